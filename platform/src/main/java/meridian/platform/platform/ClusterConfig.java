@@ -1,0 +1,29 @@
+package meridian.platform.platform;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The cluster file. Every node reads the same one.
+ *
+ * @param operatorCredential in hex, the salt and hash of the first operator session's password
+ */
+public record ClusterConfig(
+        String name, String operatorCredential, List<NodeConfig> nodes, Map<Setting, Long> settings) {
+    public List<NodeConfig> nodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    public Optional<NodeConfig> node(int id) {
+        return nodes.stream().filter(node -> node.id() == id).findFirst();
+    }
+
+    public Optional<NodeConfig> node(String nodeName) {
+        return nodes.stream().filter(node -> node.name().equals(nodeName)).findFirst();
+    }
+
+    public long get(Setting setting) {
+        return settings.getOrDefault(setting, setting.defaultValue());
+    }
+}

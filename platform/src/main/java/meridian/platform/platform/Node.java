@@ -1,0 +1,36 @@
+package meridian.platform.platform;
+
+import java.util.concurrent.Executor;
+import meridian.platform.net.Network;
+
+/** What a running process offers to the role inside it. */
+public interface Node {
+    ClusterConfig cluster();
+
+    NodeConfig config();
+
+    Clock clock();
+
+    Admin admin();
+
+    /** A random non-zero number that tells this start of the node from every other. */
+    int incarnation();
+
+    /** A network for one duty; pass both to {@link #run}. */
+    Network newNetwork();
+
+    /** Gives the duty a thread that polls the network between cycles. An exception from it stops the process. */
+    void run(String name, Network network, Duty duty);
+
+    /** For slow work, such as fsync or reading a snapshot, that must not hold up a duty. */
+    Executor background();
+
+    /** True while an injected fault cuts this node off. Networks obey by themselves; shared-memory readers must ask. */
+    boolean isolated();
+
+    /** Closed, in reverse order, when the process is asked to stop. */
+    void onStop(AutoCloseable resource);
+
+    /** Stops the process with a non-zero status and this explanation. For when carrying on could be wrong. */
+    void halt(String reason);
+}

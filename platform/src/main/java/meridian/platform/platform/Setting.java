@@ -1,0 +1,48 @@
+package meridian.platform.platform;
+
+/** The keys of the cluster file's {@code [settings]} table, which spells them in lower case. */
+public enum Setting {
+    // Sequencer
+    ELECTION_TIMEOUT_MS(150, 50, 60_000, "How long a follower waits for the leader before it stands"),
+
+    // Stream
+    SEGMENT_MB(64, 1, 1024, "The size of one stream file"),
+
+    // Replicas
+    INITIAL_RULES(0, 0, 255, "The rule version of a new cluster; 0 is the newest that the binary has"),
+    SNAPSHOT_EVERY_MESSAGES(10_000_000, 100, Long.MAX_VALUE, "A snapshot is taken after this many messages"),
+    SNAPSHOT_EVERY_S(600, 1, 86_400, "or after this long"),
+    RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
+    RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
+
+    // Gateway
+    GATEWAY_TIMEOUT_MS(3_000, 500, 600_000, "A silent gateway's sessions are ended after this long");
+
+    private final long defaultValue;
+    private final long min;
+    private final long max;
+    private final String meaning;
+
+    Setting(long defaultValue, long min, long max, String meaning) {
+        this.defaultValue = defaultValue;
+        this.min = min;
+        this.max = max;
+        this.meaning = meaning;
+    }
+
+    public long defaultValue() {
+        return defaultValue;
+    }
+
+    public long min() {
+        return min;
+    }
+
+    public long max() {
+        return max;
+    }
+
+    public String meaning() {
+        return meaning;
+    }
+}

@@ -1,0 +1,30 @@
+package meridian.platform.platform.net;
+
+import java.net.InetSocketAddress;
+import org.agrona.DirectBuffer;
+
+/** One TCP connection. Only its network's thread may use it. */
+public interface Link {
+    /** Copies one frame into the outgoing queue, adding the wire's length prefix. Ignored unless the link is open. */
+    void send(DirectBuffer frame, int offset, int length);
+
+    /** Hands all queued frames to the socket, without blocking. */
+    void flush();
+
+    /** Bytes sent that the socket has not taken yet. The queue has no bound of its own: senders must watch this. */
+    long queuedBytes();
+
+    /** While paused no frame is delivered, not even one already read, and TCP holds the peer back. */
+    void pauseReading(boolean paused);
+
+    boolean isOpen();
+
+    InetSocketAddress remoteAddress();
+
+    /** Writes what the socket takes at once, then closes. No further frame is delivered. */
+    void close();
+
+    void attach(Object attachment);
+
+    Object attachment();
+}

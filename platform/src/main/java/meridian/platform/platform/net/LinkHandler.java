@@ -1,0 +1,14 @@
+package meridian.platform.platform.net;
+
+import org.agrona.DirectBuffer;
+
+/** Called from {@link Network#poll}, never from inside a call on the link. */
+public interface LinkHandler {
+    void onOpen(Link link);
+
+    /** The frame comes without its length prefix and is valid only during the call. */
+    void onFrame(Link link, DirectBuffer frame, int offset, int length);
+
+    /** Called exactly once for each link, whoever closed it. */
+    void onClose(Link link, String reason);
+}

@@ -1,0 +1,35 @@
+package meridian.stream.stream;
+
+import meridian.protocol.protocol.RecordHandler;
+
+/**
+ * A replica's view of the sequence through the relays of its machine. It moves to another relay when one stalls, and
+ * only ever yields records that a majority of sequencers vouch for.
+ */
+public interface StreamTail extends AutoCloseable {
+    /** Sets the number of the next record to be read. */
+    void seek(long sequence);
+
+    /** Hands over up to {@code limit} records and returns how many. */
+    int poll(RecordHandler handler, int limit);
+
+    /** The newest number known to exist; 0 before any relay has been heard from. */
+    long head();
+
+    /** The oldest number that can still be read. A reader behind it needs a snapshot. */
+    long oldest();
+
+    /** Tells every machine, at once, this witness's chain value at a number. */
+    void attest(long sequence, long chain);
+
+    /** Hands over attestations that have reached this machine. They may be repeated, reordered or missed. */
+    int pollAttestations(AttestationHandler handler);
+
+    @Override
+    void close();
+
+    @FunctionalInterface
+    interface AttestationHandler {
+        void onAttestation(int witnessId, long sequence, long chain);
+    }
+}
