@@ -1,4 +1,4 @@
-package meridian.platform.platform;
+package meridian.platform;
 
 /** One thread's duty cycle. It never blocks or starts threads, so a simulation can step it. */
 public interface Duty extends AutoCloseable {

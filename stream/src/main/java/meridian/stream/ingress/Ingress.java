@@ -1,4 +1,4 @@
-package meridian.stream.stream.ingress;
+package meridian.stream.ingress;
 
 import org.agrona.DirectBuffer;
 

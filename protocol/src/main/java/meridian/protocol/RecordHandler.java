@@ -1,4 +1,4 @@
-package meridian.protocol.protocol;
+package meridian.protocol;
 
 import org.agrona.DirectBuffer;
 

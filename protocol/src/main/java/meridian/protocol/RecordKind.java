@@ -1,4 +1,4 @@
-package meridian.protocol.protocol;
+package meridian.protocol;
 
 /** What a record of the sequence is. The writer's side of the wire sets it, so a client's bytes cannot forge it. */
 public enum RecordKind {

@@ -1,4 +1,4 @@
-package meridian.platform.platform.net;
+package meridian.platform.net;
 
 import org.agrona.DirectBuffer;
 

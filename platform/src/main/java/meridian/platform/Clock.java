@@ -1,4 +1,4 @@
-package meridian.platform.platform;
+package meridian.platform;
 
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package meridian.platform.platform;
+package meridian.platform;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package meridian.platform.platform;
+package meridian.platform;
 
 /** The keys of the cluster file's {@code [settings]} table, which spells them in lower case. */
 public enum Setting {

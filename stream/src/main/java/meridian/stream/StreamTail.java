@@ -1,6 +1,6 @@
-package meridian.stream.stream;
+package meridian.stream;
 
-import meridian.protocol.protocol.RecordHandler;
+import meridian.protocol.RecordHandler;
 
 /**
  * A replica's view of the sequence through the relays of its machine. It moves to another relay when one stalls, and

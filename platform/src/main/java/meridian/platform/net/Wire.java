@@ -1,4 +1,4 @@
-package meridian.platform.platform.net;
+package meridian.platform.net;
 
 /** How a link's bytes are cut into frames, and whom it trusts. */
 public enum Wire {

@@ -1,4 +1,4 @@
-package meridian.platform.platform;
+package meridian.platform;
 
 import java.util.Map;
 import java.util.Optional;
