@@ -1,5 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="meridian.protocol.sbe" id="7" version="2" byteOrder="littleEndian">
+<!-- What each message means is in docs/rules.md. Fields may be appended, never moved or retyped. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
+                   package="meridian.protocol.sbe" id="7" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -7,6 +9,419 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16"/>
     </composite>
+    <type name="Symbol" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
+    <type name="CredentialBytes" primitiveType="uint8" length="48" description="A 16-byte salt, then SHA-256 of salt and password"/>
+    <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
+    <type name="NodeIds" primitiveType="int16" length="5" description="0 marks an unused place"/>
+    <type name="AccountIds" primitiveType="int32" length="32" description="0 marks an unused place"/>
+    <enum name="Flag" encodingType="uint8">
+      <validValue name="No">0</validValue>
+      <validValue name="Yes">1</validValue>
+    </enum>
+    <enum name="Side" encodingType="uint8">
+      <validValue name="Buy">1</validValue>
+      <validValue name="Sell">2</validValue>
+    </enum>
+    <enum name="OrderType" encodingType="uint8">
+      <validValue name="Limit">1</validValue>
+      <validValue name="Market">2</validValue>
+    </enum>
+    <enum name="TimeInForce" encodingType="uint8">
+      <validValue name="GoodTillCancel">1</validValue>
+      <validValue name="ImmediateOrCancel">2</validValue>
+      <validValue name="FillOrKill">3</validValue>
+      <validValue name="PostOnly">4</validValue>
+    </enum>
+    <enum name="SelfTradeRule" encodingType="uint8">
+      <validValue name="CancelResting">0</validValue>
+      <validValue name="CancelIncoming">1</validValue>
+      <validValue name="CancelBoth">2</validValue>
+    </enum>
+    <enum name="Liquidity" encodingType="uint8">
+      <validValue name="Maker">1</validValue>
+      <validValue name="Taker">2</validValue>
+      <validValue name="Liquidation">3</validValue>
+      <validValue name="Deleveraging">4</validValue>
+      <validValue name="Settlement">5</validValue>
+    </enum>
+    <enum name="InstrumentKind" encodingType="uint8">
+      <validValue name="Spot">1</validValue>
+      <validValue name="Perpetual">2</validValue>
+    </enum>
+    <enum name="InstrumentStatus" encodingType="uint8">
+      <validValue name="Open">1</validValue>
+      <validValue name="CancelOnly">2</validValue>
+      <validValue name="Halted">3</validValue>
+      <validValue name="Delisted">4</validValue>
+    </enum>
+    <enum name="SessionKind" encodingType="uint8">
+      <validValue name="Trader">1</validValue>
+      <validValue name="Operator">2</validValue>
+      <validValue name="PriceFeed">3</validValue>
+      <validValue name="Clearing">4</validValue>
+    </enum>
+    <enum name="CancelReason" encodingType="uint8">
+      <validValue name="Requested">1</validValue>
+      <validValue name="MassCancel">2</validValue>
+      <validValue name="Disconnected">3</validValue>
+      <validValue name="Unfilled">4</validValue>
+      <validValue name="SelfTrade">5</validValue>
+      <validValue name="MatchLimit">6</validValue>
+      <validValue name="ReduceOnly">7</validValue>
+      <validValue name="AccountBlocked">8</validValue>
+      <validValue name="Liquidation">9</validValue>
+      <validValue name="Deleveraging">10</validValue>
+      <validValue name="Delisted">11</validValue>
+      <validValue name="RulesChanged">12</validValue>
+    </enum>
+    <enum name="RejectReason" encodingType="uint8">
+      <validValue name="UnknownRequest">1</validValue>
+      <validValue name="Malformed">2</validValue>
+      <validValue name="NotPermitted">3</validValue>
+      <validValue name="FeatureNotActive">4</validValue>
+      <validValue name="InvalidField">5</validValue>
+      <validValue name="DeadlinePassed">6</validValue>
+      <validValue name="RateLimit">7</validValue>
+      <validValue name="AccountBlocked">8</validValue>
+      <validValue name="UnknownInstrument">9</validValue>
+      <validValue name="InstrumentNotOpen">10</validValue>
+      <validValue name="InvalidPrice">11</validValue>
+      <validValue name="InvalidQuantity">12</validValue>
+      <validValue name="NotionalTooSmall">13</validValue>
+      <validValue name="NotionalTooLarge">14</validValue>
+      <validValue name="OutsidePriceBand">15</validValue>
+      <validValue name="TooManyOpenOrders">16</validValue>
+      <validValue name="InsufficientFunds">17</validValue>
+      <validValue name="InsufficientMargin">18</validValue>
+      <validValue name="PositionLimit">19</validValue>
+      <validValue name="WouldNotReduce">20</validValue>
+      <validValue name="StaleIndex">21</validValue>
+      <validValue name="WouldTake">22</validValue>
+      <validValue name="WouldNotFill">23</validValue>
+      <validValue name="UnknownOrder">24</validValue>
+      <validValue name="InvalidDisplayQuantity">25</validValue>
+      <validValue name="TooManyIcebergs">26</validValue>
+      <validValue name="UnknownAsset">27</validValue>
+      <validValue name="UnknownAccount">28</validValue>
+      <validValue name="UnknownSession">29</validValue>
+      <validValue name="AlreadyExists">30</validValue>
+      <validValue name="SupplyLimit">31</validValue>
+      <validValue name="ReplicaLacksRules">32</validValue>
+    </enum>
   </types>
-  <sbe:message name="MassCancel" id="4"><field name="clientOrderId" id="1" type="int64"/></sbe:message>
+
+  <!-- Requests from traders. Every request starts with its client order ID. -->
+  <sbe:message name="NewOrder" id="1">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="deadline" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="side" id="4" type="Side"/>
+    <field name="type" id="5" type="OrderType"/>
+    <field name="timeInForce" id="6" type="TimeInForce"/>
+    <field name="selfTradeRule" id="7" type="SelfTradeRule"/>
+    <field name="reduceOnly" id="8" type="Flag"/>
+    <field name="price" id="9" type="int64"/>
+    <field name="quantity" id="10" type="int64"/>
+    <field name="displayQuantity" id="11" type="int64" sinceVersion="2"/>
+  </sbe:message>
+  <sbe:message name="CancelOrder" id="2">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="orderRef" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ReplaceOrder" id="3">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="deadline" id="2" type="int64"/>
+    <field name="orderRef" id="3" type="int64"/>
+    <field name="price" id="4" type="int64"/>
+    <field name="quantity" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="MassCancel" id="4">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int16"/>
+  </sbe:message>
+
+  <!-- Requests from operators and price feeds. -->
+  <sbe:message name="ListAsset" id="20">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="assetId" id="2" type="int16"/>
+    <field name="decimals" id="3" type="uint8"/>
+    <field name="symbol" id="4" type="Symbol"/>
+  </sbe:message>
+  <sbe:message name="ListInstrument" id="21">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int16"/>
+    <field name="kind" id="3" type="InstrumentKind"/>
+    <field name="symbol" id="4" type="Symbol"/>
+    <field name="baseAssetId" id="5" type="int16"/>
+    <field name="quoteAssetId" id="6" type="int16"/>
+    <field name="priceDecimals" id="7" type="uint8"/>
+    <field name="quantityDecimals" id="8" type="uint8"/>
+    <field name="tickSize" id="9" type="int64"/>
+    <field name="lotSize" id="10" type="int64"/>
+    <field name="maxPrice" id="11" type="int64"/>
+    <field name="maxQuantity" id="12" type="int64"/>
+    <field name="minNotional" id="13" type="int64"/>
+    <field name="maxNotional" id="14" type="int64"/>
+    <field name="referencePrice" id="15" type="int64"/>
+    <field name="bandBps" id="16" type="int16"/>
+    <field name="makerFeeBps" id="17" type="int16"/>
+    <field name="takerFeeBps" id="18" type="int16"/>
+    <field name="initialMarginBps" id="19" type="int16"/>
+    <field name="maintenanceMarginBps" id="20" type="int16"/>
+    <field name="liquidationFeeBps" id="21" type="int16"/>
+    <field name="fundingIntervalSeconds" id="22" type="int32"/>
+    <field name="indexTimeoutMillis" id="23" type="int32"/>
+  </sbe:message>
+  <sbe:message name="OpenAccount" id="22">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="clearingSessionId" id="3" type="int32"/>
+    <field name="maxOpenOrders" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="OpenSession" id="23">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="kind" id="3" type="SessionKind"/>
+    <field name="accountId" id="4" type="int32"/>
+    <field name="cancelOnDisconnect" id="5" type="Flag"/>
+    <field name="ordersPerSecond" id="6" type="int32"/>
+    <field name="burst" id="7" type="int32"/>
+    <field name="credential" id="8" type="CredentialBytes"/>
+  </sbe:message>
+  <sbe:message name="ChangeCredential" id="24">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="credential" id="3" type="CredentialBytes"/>
+  </sbe:message>
+  <sbe:message name="Deposit" id="25">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="assetId" id="3" type="int16"/>
+    <field name="amount" id="4" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Withdraw" id="26">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="assetId" id="3" type="int16"/>
+    <field name="amount" id="4" type="int64"/>
+  </sbe:message>
+  <sbe:message name="FundInsurance" id="27">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="amount" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SetInstrumentStatus" id="28">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int16"/>
+    <field name="status" id="3" type="InstrumentStatus"/>
+  </sbe:message>
+  <sbe:message name="BlockAccount" id="29">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="blocked" id="3" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="Activate" id="30">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="rules" id="2" type="uint8"/>
+    <field name="books" id="3" type="BookSet"/>
+  </sbe:message>
+  <sbe:message name="SetWitness" id="31">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="nodeId" id="2" type="int16"/>
+    <field name="witness" id="3" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="IndexPrice" id="40">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int16"/>
+    <field name="price" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Records that the venue's own nodes put into the sequence. -->
+  <sbe:message name="Login" id="60">
+    <field name="gatewayId" id="1" type="int16"/>
+    <field name="gatewayIncarnation" id="2" type="int32"/>
+    <field name="token" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Genesis" id="61">
+    <field name="rules" id="1" type="uint8"/>
+    <field name="witnesses" id="2" type="NodeIds"/>
+    <field name="credential" id="3" type="CredentialBytes"/>
+  </sbe:message>
+  <sbe:message name="NodeAlive" id="62">
+    <field name="incarnation" id="1" type="int32"/>
+    <field name="oldestRules" id="2" type="uint8"/>
+    <field name="newestRules" id="3" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="Fence" id="63">
+    <field name="firstDivergentSequence" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SnapshotMarker" id="64">
+    <field name="previousMarker" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Liquidate" id="65">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="instrumentId" id="2" type="int16"/>
+    <field name="liquidationCount" id="3" type="int64"/>
+    <field name="counterparties" id="4" type="AccountIds"/>
+  </sbe:message>
+  <sbe:message name="ReserveClearingNumber" id="66">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="token" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Responses. The client order ID is set on the one response that is a request's outcome, and is 0 on all others. -->
+  <sbe:message name="LoggedIn" id="100">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="nextClientOrderId" id="4" type="int64"/>
+    <field name="accountId" id="5" type="int32"/>
+    <field name="epoch" id="6" type="int32"/>
+    <field name="token" id="7" type="int64"/>
+  </sbe:message>
+  <sbe:message name="LoggedOut" id="101">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="epoch" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Rejected" id="102">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="reason" id="4" type="RejectReason"/>
+    <field name="detail" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderAccepted" id="103">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="instrumentId" id="4" type="int16"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="quantity" id="7" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderFilled" id="104">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="executionId" id="5" type="int64"/>
+    <field name="instrumentId" id="6" type="int16"/>
+    <field name="side" id="7" type="Side"/>
+    <field name="liquidity" id="8" type="Liquidity"/>
+    <field name="price" id="9" type="int64"/>
+    <field name="quantity" id="10" type="int64"/>
+    <field name="openQuantity" id="11" type="int64"/>
+    <field name="fee" id="12" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderCancelled" id="105">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="reason" id="6" type="CancelReason"/>
+  </sbe:message>
+  <sbe:message name="OrderReplaced" id="106">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="orderRef" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="openQuantity" id="7" type="int64"/>
+    <field name="keptPlace" id="8" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="MassCancelled" id="107">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="count" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Done" id="108">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Liquidated" id="109">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="instrumentId" id="4" type="int16"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="penalty" id="6" type="int64"/>
+    <field name="insurancePaid" id="7" type="int64"/>
+  </sbe:message>
+
+  <!-- Market data. The number counts one instrument's messages from 1. -->
+  <sbe:message name="InstrumentUpdate" id="150">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="status" id="5" type="InstrumentStatus"/>
+    <field name="rules" id="6" type="uint8"/>
+    <field name="indexPrice" id="7" type="int64"/>
+    <field name="markPrice" id="8" type="int64"/>
+    <field name="fundingIndex" id="9" type="int64"/>
+  </sbe:message>
+  <sbe:message name="BookOrderAdded" id="151">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="orderId" id="5" type="int64"/>
+    <field name="side" id="6" type="Side"/>
+    <field name="price" id="7" type="int64"/>
+    <field name="quantity" id="8" type="int64"/>
+    <field name="levelQuantity" id="9" type="int64"/>
+  </sbe:message>
+  <sbe:message name="BookOrderReduced" id="152">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="orderId" id="5" type="int64"/>
+    <field name="side" id="6" type="Side"/>
+    <field name="price" id="7" type="int64"/>
+    <field name="quantity" id="8" type="int64"/>
+    <field name="levelQuantity" id="9" type="int64"/>
+  </sbe:message>
+  <sbe:message name="BookTrade" id="153">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="orderId" id="5" type="int64"/>
+    <field name="side" id="6" type="Side"/>
+    <field name="price" id="7" type="int64"/>
+    <field name="quantity" id="8" type="int64"/>
+    <field name="levelQuantity" id="9" type="int64"/>
+    <field name="executionId" id="10" type="int64"/>
+  </sbe:message>
+
+  <!-- A clearing session's stream, which drop copy turns into FIX. -->
+  <sbe:message name="ClearingFill" id="180">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="executionId" id="3" type="int64"/>
+    <field name="accountId" id="4" type="int32"/>
+    <field name="sessionId" id="5" type="int32"/>
+    <field name="orderId" id="6" type="int64"/>
+    <field name="orderRef" id="7" type="int64"/>
+    <field name="instrumentId" id="8" type="int16"/>
+    <field name="side" id="9" type="Side"/>
+    <field name="liquidity" id="10" type="Liquidity"/>
+    <field name="price" id="11" type="int64"/>
+    <field name="quantity" id="12" type="int64"/>
+    <field name="openQuantity" id="13" type="int64"/>
+    <field name="filledQuantity" id="14" type="int64"/>
+    <field name="filledValue" id="15" type="int64"/>
+    <field name="fee" id="16" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ClearingNumberReserved" id="181">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="token" id="3" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -1,0 +1,11 @@
+package meridian.protocol;
+
+/** The kinds of output stream. Each key of a channel has its own stream, numbered from 1 without gaps. */
+public enum Channel {
+    /** Keyed by session ID. */
+    RESPONSE,
+    /** Keyed by instrument ID. */
+    FEED,
+    /** Keyed by the ID of a clearing session. */
+    CLEARING
+}
