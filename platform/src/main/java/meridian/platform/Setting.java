@@ -7,6 +7,10 @@ public enum Setting {
 
     // Stream
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),
+    ARCHIVE_STREAM(
+            0, 0, 1, "1 moves stream files that are past retention into stream-archive instead of deleting them"),
+    HISTORY_MB_PER_S(
+            200, 1, 10_000, "How fast one node sends old stream files to each reader; a leader sends at half that"),
 
     // Replicas
     INITIAL_RULES(0, 0, 255, "The rule version of a new cluster; 0 is the newest that the binary has"),

@@ -1,0 +1,149 @@
+package meridian.stream.log;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import meridian.protocol.RecordHandler;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+import org.agrona.CloseHelper;
+
+/**
+ * Reads blocks from a directory of segments, which another process may be writing, truncating or deleting. It copies
+ * rather than maps, so none of that can crash it. Reading on is cheap; any other number costs a scan of one segment.
+ */
+public final class SegmentReader implements AutoCloseable {
+    private static final int READ_BYTES = 256 << 10;
+
+    public enum Result {
+        FOUND,
+        /** The files begin after that number, or end before it. */
+        ABSENT,
+        DAMAGED
+    }
+
+    private final Path directory;
+    private ByteBuffer window = ByteBuffer.allocate(0);
+    private FileChannel file;
+    private boolean inNewestSegment;
+    private long nextSequence;
+
+    public SegmentReader(Path directory) {
+        this.directory = directory;
+    }
+
+    /**
+     * Hands over the records from one number up to and including another, or to the end of the files. Returns the last
+     * number handed over, and throws if the start is gone or anything on the way is damaged.
+     */
+    public static long replay(Path directory, long fromSequence, long toSequence, RecordHandler handler) {
+        Block block = new Block();
+        RecordCursor records = new RecordCursor();
+        long next = fromSequence;
+        long oldest = oldestSequence(directory);
+        if (next < oldest) {
+            throw new IllegalArgumentException(next + " is gone; the oldest in " + directory + " is " + oldest);
+        }
+        try (SegmentReader reader = new SegmentReader(directory)) {
+            while (next <= toSequence) {
+                Result result = reader.read(next, block);
+                if (result == Result.DAMAGED) {
+                    throw new IllegalStateException(directory + " is damaged at " + next);
+                } else if (result == Result.ABSENT) {
+                    break;
+                }
+                next += records.open(block, next).deliver(handler, toSequence - next + 1);
+            }
+        }
+        return next - 1;
+    }
+
+    public static long oldestSequence(Path directory) {
+        try {
+            return Segment.list(directory).stream()
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException(directory + " has no stream files"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Points the flyweight at the block that holds the number. It stays valid until the next call. */
+    public Result read(long sequence, Block into) {
+        Result result;
+        try {
+            result = file != null && sequence == nextSequence ? scan(sequence, into) : Result.ABSENT;
+            if (result != Result.FOUND) {
+                result = open(sequence) ? scan(sequence, into) : Result.ABSENT;
+            }
+        } catch (IOException unreadable) {
+            result = Result.DAMAGED;
+        }
+        if (result != Result.FOUND) {
+            close();
+        }
+        return result;
+    }
+
+    /** Where in its file the last block that was found ends. */
+    long endPosition() throws IOException {
+        return file.position() - window.remaining();
+    }
+
+    private boolean open(long sequence) throws IOException {
+        close();
+        var firsts = Segment.list(directory);
+        Long first = firsts.floor(sequence);
+        if (first == null) {
+            return false;
+        }
+        file = FileChannel.open(Segment.path(directory, first));
+        file.position(Segment.HEADER_BYTES);
+        window.limit(0);
+        inNewestSegment = first.equals(firsts.last());
+        nextSequence = first;
+        return true;
+    }
+
+    private Result scan(long sequence, Block block) throws IOException {
+        while (fill(Block.HEADER_BYTES)) {
+            block.wrap(window.array(), window.position());
+            if (!block.isPlausible() || block.firstSequence() != nextSequence) {
+                return Result.DAMAGED;
+            }
+            if (!fill(block.length())) {
+                break;
+            }
+            block.wrap(window.array(), window.position());
+            window.position(window.position() + block.length());
+            nextSequence += block.count();
+            if (sequence < nextSequence) {
+                return block.checksumMatches() ? Result.FOUND : Result.DAMAGED;
+            }
+        }
+        return inNewestSegment ? Result.ABSENT : Result.DAMAGED;
+    }
+
+    private boolean fill(int bytes) throws IOException {
+        if (window.remaining() >= bytes) {
+            return true;
+        }
+        window = window.capacity() >= bytes
+                ? window.compact()
+                : ByteBuffer.allocate(bytes + READ_BYTES).put(window);
+        int read = 0;
+        while (window.position() < bytes && read >= 0) {
+            read = file.read(window);
+        }
+        return window.flip().remaining() >= bytes;
+    }
+
+    /** Lets go of the open file. The reader can still be used. */
+    @Override
+    public void close() {
+        CloseHelper.quietClose(file);
+        file = null;
+    }
+}

@@ -1,0 +1,249 @@
+package meridian.stream.log;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.platform.Node;
+import meridian.platform.Setting;
+import meridian.stream.block.Block;
+
+/**
+ * One node's copy of the stream. An append goes to a ring in memory, where readers see it at once, and reaches the
+ * segment files in the background: the disk is never on an order's path. A crash loses what was not {@link #force
+ * forced}, which comes again from Raft or from upstream.
+ *
+ * <p>One thread at a time appends, truncates or restarts. Any thread may do the rest.
+ */
+public final class StreamLog implements AutoCloseable {
+    private static final int WRITE_BYTES = 256 << 10;
+    private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Path directory;
+    private final BlockRing ring;
+    private final Executor background;
+    private final AtomicBoolean writeScheduled = new AtomicBoolean();
+    private final Runnable backgroundWrite = this::writeInBackground;
+    private final long droppedBytes;
+
+    // Guarded by this.
+    private final SegmentWriter files;
+    private final Block lastWritten = new Block();
+    private boolean closed;
+
+    private volatile long unwrittenSlot;
+    private volatile long lastDigest;
+    private volatile long retainFrom;
+    private volatile long lastUpkeepNanos;
+    private volatile RuntimeException failure;
+
+    /** Opens the node's log, dropping a torn tail. Blocks on the disk. */
+    public static StreamLog open(Node node) {
+        return open(node, new BlockRing(ByteBuffer.allocateDirect(ringBytes(node))));
+    }
+
+    /** The same with a ring of {@link #ringBytes} that the caller shares with other processes. */
+    public static StreamLog open(Node node, BlockRing ring) {
+        Path home = node.config().directory();
+        Path archive = node.cluster().get(Setting.ARCHIVE_STREAM) == 1 ? home.resolve("stream-archive") : null;
+        return new StreamLog(directoryIn(home), segmentBytes(node), archive, ring, node.background());
+    }
+
+    public static Path directoryIn(Path nodeDirectory) {
+        return nodeDirectory.resolve("stream");
+    }
+
+    public static int ringBytes(Node node) {
+        return BlockRing.bytesFor(segmentBytes(node));
+    }
+
+    private static long segmentBytes(Node node) {
+        return node.cluster().get(Setting.SEGMENT_MB) << 20;
+    }
+
+    /** @param archiveDirectory where segments go when retention is done with them; null to delete them */
+    public StreamLog(Path directory, long segmentBytes, Path archiveDirectory, BlockRing ring, Executor background) {
+        this.directory = directory;
+        this.ring = ring;
+        this.background = background;
+        try {
+            files = new SegmentWriter(directory, segmentBytes, archiveDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the stream in " + directory, e);
+        }
+        droppedBytes = files.droppedBytes();
+        adoptFiles();
+    }
+
+    /** The block must continue the log. Waits for the disk only if {@link #hasRoom} is false. */
+    public void append(Block block) {
+        if (block.firstSequence() != lastSequence() + 1 || block.previousDigest() != lastDigest) {
+            throw new IllegalArgumentException(
+                    "the block at " + block.firstSequence() + " does not continue a log ending at " + lastSequence());
+        }
+        if (!ring.fits(block.length(), unwrittenSlot)) {
+            withFiles(this::writeAll);
+        }
+        ring.add(block);
+        lastDigest = block.digest();
+        retainFrom = block.retainFrom();
+        if (ring.bytesFrom(unwrittenSlot) >= WRITE_BYTES) {
+            scheduleWrite();
+        }
+    }
+
+    /** False while the disk is a whole ring behind. For the appending thread. */
+    public boolean hasRoom() {
+        return ring.fits(Block.MAX_BYTES, unwrittenSlot);
+    }
+
+    /** Sees to it that a trickle of blocks is written too, and throws if the disk has failed. Never blocks. */
+    public void upkeep(long nowNanos) {
+        if (failure != null) {
+            throw failure;
+        }
+        if (Math.abs(nowNanos - lastUpkeepNanos) >= UPKEEP_NANOS) {
+            lastUpkeepNanos = nowNanos;
+            scheduleWrite();
+        }
+    }
+
+    /** Returns once everything appended before the call would survive a power cut. */
+    public void force() {
+        withFiles(() -> {
+            writeAll();
+            files.force();
+        });
+    }
+
+    /** Drops every block that ends after the number. If that is before the oldest, the log starts again from 1. */
+    public void truncateAfter(long sequence) {
+        withFiles(() -> {
+            writeAll();
+            files.keepUpTo(sequence);
+            adoptFiles();
+        });
+    }
+
+    /** Drops everything. The next block must follow the given number and digest. */
+    public void restartAfter(long sequence, long digest) {
+        withFiles(() -> {
+            files.restartAfter(sequence, digest);
+            adoptFiles();
+        });
+    }
+
+    /** 0 in a new log. */
+    public long lastSequence() {
+        return ring.lastSequence();
+    }
+
+    public long lastDigest() {
+        return lastDigest;
+    }
+
+    /** One more than the last if the log is empty. */
+    public long oldestSequence() {
+        return ring.oldestSequence();
+    }
+
+    /** That of the newest block appended since the log was opened, or 0. */
+    public long retainFrom() {
+        return retainFrom;
+    }
+
+    /** The size of the torn or damaged tail that was dropped on opening. */
+    public long droppedBytes() {
+        return droppedBytes;
+    }
+
+    /** The newest blocks. */
+    public BlockRing ring() {
+        return ring;
+    }
+
+    /** For a {@link SegmentReader}, which finds every block that has left the ring. */
+    public Path directory() {
+        return directory;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed && failure == null) {
+            force();
+            withFiles(files::close);
+        }
+        closed = true;
+    }
+
+    private void adoptFiles() {
+        lastDigest = files.lastDigest();
+        retainFrom = 0;
+        unwrittenSlot = ring.nextSlot();
+        ring.oldestSequence(files.firsts().first());
+        ring.clear(files.lastSequence());
+    }
+
+    private void scheduleWrite() {
+        if (!writeScheduled.get() && writeScheduled.compareAndSet(false, true)) {
+            background.execute(backgroundWrite);
+        }
+    }
+
+    private synchronized void writeInBackground() {
+        if (!closed) {
+            withFiles(() -> {
+                writeAll();
+                retireOneSegment();
+            });
+        }
+        writeScheduled.set(false);
+    }
+
+    private void writeAll() throws IOException {
+        long endSlot = ring.nextSlot();
+        while (unwrittenSlot < endSlot) {
+            long slot = unwrittenSlot;
+            int length = 0;
+            while (slot < endSlot && length < WRITE_BYTES) {
+                length += ring.lengthAt(slot++);
+            }
+            long sequence = ring.lastSequenceAt(slot - 1);
+            if (!ring.read(sequence, lastWritten)) {
+                throw new IOException("the block that ends at " + sequence + " was damaged in memory");
+            }
+            files.write(ring.bytesOf(unwrittenSlot, length), length, sequence, lastWritten.digest());
+            unwrittenSlot = slot;
+        }
+    }
+
+    /** One at a time, because freeing a file's space holds up other files' fsync. */
+    private void retireOneSegment() throws IOException {
+        long nextOldest = files.secondOldestSequence();
+        if (nextOldest <= retainFrom) {
+            ring.oldestSequence(nextOldest);
+            files.retireOldest();
+        }
+    }
+
+    /** A failure is final: after a failed write or fsync nobody can say what the file holds. */
+    synchronized void withFiles(FileWork work) {
+        if (failure != null) {
+            throw failure;
+        }
+        try {
+            work.perform();
+        } catch (IOException e) {
+            failure = new UncheckedIOException("cannot write the stream in " + directory, e);
+            throw failure;
+        }
+    }
+
+    @FunctionalInterface
+    interface FileWork {
+        void perform() throws IOException;
+    }
+}
