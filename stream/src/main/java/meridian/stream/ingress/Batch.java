@@ -1,0 +1,134 @@
+package meridian.stream.ingress;
+
+import meridian.protocol.RecordKind;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Inputs from one {@link Ingress}, in the form in which they travel to the leader and lie in its log. A submitter
+ * numbers its batches 1, 2, 3, ..., and the sequencers consider each batch once, however often it is resent.
+ *
+ * <pre>
+ * batch: i32 length, i64 submitter, i64 number, i64 release history before, inputs
+ * input: u16 payload length, u8 kind, i32 writer, i32 epoch, i64 client order ID, payload
+ * </pre>
+ */
+public final class Batch {
+    public static final int HEADER_BYTES = 28;
+    public static final int INPUT_HEADER_BYTES = 19;
+    public static final int MAX_BYTES = 32 * 1024;
+
+    private static final int SUBMITTER = 4;
+    private static final int NUMBER = 12;
+    private static final int RELEASE_BEFORE = 20;
+
+    private static final int INPUT_KIND = 2;
+    private static final int INPUT_WRITER = 3;
+    private static final int INPUT_EPOCH = 7;
+    private static final int INPUT_ORDER_ID = 11;
+
+    private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[MAX_BYTES]);
+    private int length;
+
+    public void begin(long submitter, long number) {
+        bytes.putLong(SUBMITTER, submitter);
+        bytes.putLong(NUMBER, number);
+        bytes.putLong(RELEASE_BEFORE, 0);
+        setLength(HEADER_BYTES);
+    }
+
+    public boolean hasRoomFor(int payloadBytes) {
+        return length + INPUT_HEADER_BYTES + payloadBytes <= MAX_BYTES;
+    }
+
+    public void add(
+            RecordKind kind,
+            int writerId,
+            int epoch,
+            long orderId,
+            DirectBuffer payload,
+            int offset,
+            int payloadBytes) {
+        bytes.putShort(length, (short) payloadBytes);
+        bytes.putByte(length + INPUT_KIND, kind.code());
+        bytes.putInt(length + INPUT_WRITER, writerId);
+        bytes.putInt(length + INPUT_EPOCH, epoch);
+        bytes.putLong(length + INPUT_ORDER_ID, orderId);
+        bytes.putBytes(length + INPUT_HEADER_BYTES, payload, offset, payloadBytes);
+        setLength(length + INPUT_HEADER_BYTES + payloadBytes);
+    }
+
+    public void releaseHistoryBefore(long sequence) {
+        bytes.putLong(RELEASE_BEFORE, Math.max(sequence, releaseBefore(bytes, 0)));
+    }
+
+    public DirectBuffer bytes() {
+        return bytes;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    private void setLength(int newLength) {
+        length = newLength;
+        bytes.putInt(0, newLength);
+    }
+
+    /** The leader checks this before it logs a batch, so that no sequencer ever meets one that it cannot read. */
+    public static boolean isWellFormed(DirectBuffer buffer, int batch, int length) {
+        if (length < HEADER_BYTES || length > MAX_BYTES || length(buffer, batch) != length) {
+            return false;
+        }
+        int end = batch + length;
+        int input = batch + HEADER_BYTES;
+        while (input + INPUT_HEADER_BYTES <= end) {
+            RecordKind kind = kind(buffer, input);
+            if (kind == null || kind == RecordKind.TICK || payloadBytes(buffer, input) > Ingress.MAX_PAYLOAD_BYTES) {
+                return false;
+            }
+            input = nextInput(buffer, input);
+        }
+        return input == end;
+    }
+
+    public static int length(DirectBuffer buffer, int batch) {
+        return buffer.getInt(batch);
+    }
+
+    public static long submitter(DirectBuffer buffer, int batch) {
+        return buffer.getLong(batch + SUBMITTER);
+    }
+
+    public static long number(DirectBuffer buffer, int batch) {
+        return buffer.getLong(batch + NUMBER);
+    }
+
+    public static long releaseBefore(DirectBuffer buffer, int batch) {
+        return buffer.getLong(batch + RELEASE_BEFORE);
+    }
+
+    public static int payloadBytes(DirectBuffer buffer, int input) {
+        return Short.toUnsignedInt(buffer.getShort(input));
+    }
+
+    public static RecordKind kind(DirectBuffer buffer, int input) {
+        return RecordKind.of(buffer.getByte(input + INPUT_KIND));
+    }
+
+    public static int writerId(DirectBuffer buffer, int input) {
+        return buffer.getInt(input + INPUT_WRITER);
+    }
+
+    public static int epoch(DirectBuffer buffer, int input) {
+        return buffer.getInt(input + INPUT_EPOCH);
+    }
+
+    public static long clientOrderId(DirectBuffer buffer, int input) {
+        return buffer.getLong(input + INPUT_ORDER_ID);
+    }
+
+    public static int nextInput(DirectBuffer buffer, int input) {
+        return input + INPUT_HEADER_BYTES + payloadBytes(buffer, input);
+    }
+}

@@ -1,0 +1,59 @@
+package meridian.stream.ingress;
+
+import meridian.platform.net.Link;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * What a submitter and a sequencer say to each other besides {@link Batch}es.
+ *
+ * <p>A <em>reign</em> is a stretch of time in which a leader has logged every batch that it was given. A leader that
+ * has to drop one ends its reign, and takes nothing more from a link until the submitter has opened the next reign and
+ * started again from its oldest uncommitted batch. So no batch overtakes another.
+ */
+public final class IngressFrames {
+    /** The reign of a sequencer that does not lead. */
+    public static final long NO_REIGN = 0;
+
+    /** Every sequencer sends its status at least this often. */
+    public static final long STATUS_PERIOD_NANOS = 100_000_000;
+
+    private static final int OPEN_BYTES = 8;
+    private static final int STATUS_BYTES = 24;
+
+    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[STATUS_BYTES]);
+
+    public void sendOpen(Link link, long reign) {
+        frame.putLong(0, reign);
+        link.send(frame, 0, OPEN_BYTES);
+    }
+
+    /** @param committedBatch the link's batches up to this one are on a majority of disks */
+    public void sendStatus(Link link, long reign, long term, long committedBatch) {
+        frame.putLong(0, reign);
+        frame.putLong(8, term);
+        frame.putLong(16, committedBatch);
+        link.send(frame, 0, STATUS_BYTES);
+    }
+
+    /** Shorter than any batch. */
+    public static boolean isOpen(int length) {
+        return length == OPEN_BYTES;
+    }
+
+    public static boolean isStatus(int length) {
+        return length == STATUS_BYTES;
+    }
+
+    public static long reign(DirectBuffer openOrStatus, int offset) {
+        return openOrStatus.getLong(offset);
+    }
+
+    public static long term(DirectBuffer status, int offset) {
+        return status.getLong(offset + 8);
+    }
+
+    public static long committedBatch(DirectBuffer status, int offset) {
+        return status.getLong(offset + 16);
+    }
+}

@@ -1,0 +1,211 @@
+package meridian.stream.ingress;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import meridian.platform.Clock;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.RecordKind;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Stays connected to every sequencer, so that a new leader can announce itself at once and nobody has to find out
+ * first that the old one is gone.
+ */
+public final class SequencerClient implements Ingress {
+    /** A link that says nothing, or a leader that commits nothing, for this long is dialled afresh. */
+    private static final long PATIENCE_NANOS = 1_000_000_000;
+
+    private static final long REDIAL_NANOS = 50_000_000;
+    private static final DirectBuffer NO_PAYLOAD = new UnsafeBuffer(new byte[0]);
+
+    /** Tells apart the clients within one process. */
+    private static final AtomicInteger INSTANCES = new AtomicInteger();
+
+    private final Network network;
+    private final Clock clock;
+    private final int nodeId;
+    private final Outbox outbox;
+    private final Connection[] connections;
+    private final IngressFrames frames = new IngressFrames();
+
+    private Connection leader;
+    private long leaderTerm;
+    private long leaderReign;
+    private long leaderHeardNanos;
+    private long progressNanos;
+
+    public SequencerClient(Node node, Network network) {
+        this.network = network;
+        clock = node.clock();
+        nodeId = node.config().id();
+        long instance = INSTANCES.incrementAndGet() & 0x3F_FFFF;
+        outbox = new Outbox((long) nodeId << 54 | instance << 32 | Integer.toUnsignedLong(node.incarnation()));
+        long nowNanos = clock.nanoTime();
+        leaderHeardNanos = nowNanos - PATIENCE_NANOS;
+        connections = node.cluster().nodes(NodeRole.SEQUENCER).stream()
+                .map(sequencer -> new Connection(sequencer.serviceAddress(), nowNanos))
+                .toArray(Connection[]::new);
+    }
+
+    @Override
+    public void request(int sessionId, int epoch, long clientOrderId, DirectBuffer payload, int offset, int length) {
+        offer(RecordKind.REQUEST, sessionId, epoch, clientOrderId, payload, offset, length);
+    }
+
+    @Override
+    public void login(int sessionId, int replacedEpoch, DirectBuffer payload, int offset, int length) {
+        offer(RecordKind.LOGIN, sessionId, replacedEpoch, 0, payload, offset, length);
+    }
+
+    @Override
+    public void logout(int sessionId, int epoch) {
+        offer(RecordKind.LOGOUT, sessionId, epoch, 0, NO_PAYLOAD, 0, 0);
+    }
+
+    @Override
+    public void service(DirectBuffer payload, int offset, int length) {
+        offer(RecordKind.SERVICE, nodeId, 0, 0, payload, offset, length);
+    }
+
+    @Override
+    public void releaseHistoryBefore(long sequence) {
+        outbox.batchWithRoomFor(0).releaseHistoryBefore(sequence);
+    }
+
+    private void offer(
+            RecordKind kind, int writerId, int epoch, long orderId, DirectBuffer payload, int offset, int length) {
+        if (length < 0 || length > MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException("a payload of " + length + " bytes cannot be sequenced");
+        }
+        outbox.batchWithRoomFor(length).add(kind, writerId, epoch, orderId, payload, offset, length);
+    }
+
+    @Override
+    public int poll(long nowNanos) {
+        for (Connection connection : connections) {
+            connection.maintain(nowNanos);
+        }
+        if (leader == null) {
+            return 0;
+        }
+        if (!outbox.awaitsCommit()) {
+            progressNanos = nowNanos;
+        } else if (nowNanos - progressNanos > PATIENCE_NANOS) {
+            leader.hangUp(nowNanos);
+            return 1;
+        }
+        int batches = outbox.send(leader.link);
+        if (batches > 0) {
+            leader.link.flush();
+        }
+        return batches;
+    }
+
+    @Override
+    public long pendingBytes() {
+        return outbox.pendingBytes();
+    }
+
+    @Override
+    public boolean available() {
+        return clock.nanoTime() - leaderHeardNanos < PATIENCE_NANOS;
+    }
+
+    @Override
+    public void close() {
+        for (Connection connection : connections) {
+            connection.hangUp(clock.nanoTime());
+        }
+    }
+
+    private void onStatus(Connection from, long reign, long term, long committedBatch) {
+        if (from == leader && outbox.onCommitted(committedBatch)) {
+            progressNanos = from.heardNanos;
+        }
+        if (reign == IngressFrames.NO_REIGN) {
+            forget(from);
+            return;
+        }
+        if (leader == null || term > leaderTerm || (from == leader && reign != leaderReign)) {
+            follow(from, reign, term);
+        }
+        if (from == leader) {
+            leaderHeardNanos = from.heardNanos;
+        }
+    }
+
+    private void follow(Connection newLeader, long reign, long term) {
+        leader = newLeader;
+        leaderReign = reign;
+        leaderTerm = term;
+        progressNanos = newLeader.heardNanos;
+        frames.sendOpen(newLeader.link, reign);
+        outbox.rewind();
+    }
+
+    private void forget(Connection connection) {
+        if (leader == connection) {
+            leader = null;
+        }
+    }
+
+    private final class Connection implements LinkHandler {
+        private final InetSocketAddress address;
+        private Link link;
+        private long heardNanos;
+        private long dialNanos;
+
+        Connection(InetSocketAddress address, long nowNanos) {
+            this.address = address;
+            dialNanos = nowNanos;
+        }
+
+        void maintain(long nowNanos) {
+            if (link == null && nowNanos - dialNanos >= 0) {
+                link = network.connect(address, Wire.PEER, this);
+                heardNanos = nowNanos;
+            } else if (link != null && nowNanos - heardNanos > PATIENCE_NANOS) {
+                hangUp(nowNanos);
+            }
+        }
+
+        void hangUp(long nowNanos) {
+            if (link != null) {
+                link.close();
+                link = null;
+            }
+            dialNanos = nowNanos + REDIAL_NANOS;
+            forget(this);
+        }
+
+        @Override
+        public void onOpen(Link opened) {}
+
+        @Override
+        public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
+            heardNanos = clock.nanoTime();
+            if (IngressFrames.isStatus(length)) {
+                onStatus(
+                        this,
+                        IngressFrames.reign(frame, offset),
+                        IngressFrames.term(frame, offset),
+                        IngressFrames.committedBatch(frame, offset));
+            } else {
+                hangUp(heardNanos);
+            }
+        }
+
+        @Override
+        public void onClose(Link closed, String reason) {
+            if (closed == link) {
+                hangUp(clock.nanoTime());
+            }
+        }
+    }
+}
