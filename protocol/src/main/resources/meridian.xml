@@ -108,6 +108,19 @@
       <validValue name="SupplyLimit">31</validValue>
       <validValue name="ReplicaLacksRules">32</validValue>
     </enum>
+    <enum name="BookView" encodingType="uint8">
+      <validValue name="Orders">1</validValue>
+      <validValue name="Levels">2</validValue>
+    </enum>
+    <enum name="RefusalReason" encodingType="uint8">
+      <validValue name="NotPermitted">1</validValue>
+      <validValue name="UnknownAccount">2</validValue>
+      <validValue name="UnknownInstrument">3</validValue>
+      <validValue name="InvalidField">4</validValue>
+      <validValue name="AlreadySubscribed">5</validValue>
+      <validValue name="NoLongerRetained">6</validValue>
+      <validValue name="Behind">7</validValue>
+    </enum>
   </types>
 
   <!-- Requests from traders. Every request starts with its client order ID. -->
@@ -423,5 +436,162 @@
     <field name="sequence" id="1" type="int64"/>
     <field name="time" id="2" type="int64"/>
     <field name="token" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Subscribing to market data: docs/market-data.md. -->
+  <sbe:message name="Subscribe" id="200">
+    <field name="instrumentId" id="1" type="int16"/>
+    <field name="view" id="2" type="BookView"/>
+    <field name="fromNumber" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Unsubscribe" id="201">
+    <field name="instrumentId" id="1" type="int16"/>
+  </sbe:message>
+  <sbe:message name="Subscribed" id="210">
+    <field name="instrumentId" id="1" type="int16"/>
+    <field name="view" id="2" type="BookView"/>
+    <field name="fromNumber" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SubscriptionRefused" id="211">
+    <field name="instrumentId" id="1" type="int16"/>
+    <field name="reason" id="2" type="RefusalReason"/>
+    <field name="oldestNumber" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Unsubscribed" id="212">
+    <field name="instrumentId" id="1" type="int16"/>
+  </sbe:message>
+  <sbe:message name="SnapshotStart" id="213">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="status" id="5" type="InstrumentStatus"/>
+    <field name="rules" id="6" type="uint8"/>
+    <field name="indexPrice" id="7" type="int64"/>
+    <field name="markPrice" id="8" type="int64"/>
+    <field name="fundingIndex" id="9" type="int64"/>
+    <field name="entries" id="10" type="int32"/>
+  </sbe:message>
+  <sbe:message name="SnapshotEntry" id="214">
+    <field name="instrumentId" id="1" type="int16"/>
+    <field name="orderId" id="2" type="int64"/>
+    <field name="side" id="3" type="Side"/>
+    <field name="price" id="4" type="int64"/>
+    <field name="quantity" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SnapshotEnd" id="215">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+  </sbe:message>
+  <sbe:message name="LevelUpdate" id="216">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="levelQuantity" id="7" type="int64"/>
+    <field name="tradedQuantity" id="8" type="int64"/>
+  </sbe:message>
+
+  <!-- Queries to risk replicas: docs/queries.md. -->
+  <sbe:message name="AccountQuery" id="230">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="accountId" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="ReferenceQuery" id="231">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="VenueQuery" id="232">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="QueryAnswered" id="240">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="queryId" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="QueryRefused" id="241">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="queryId" id="3" type="int64"/>
+    <field name="reason" id="4" type="RefusalReason"/>
+  </sbe:message>
+  <sbe:message name="AccountReport" id="242">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="blocked" id="2" type="Flag"/>
+    <field name="openOrders" id="3" type="int32"/>
+    <field name="maxOpenOrders" id="4" type="int32"/>
+    <field name="liquidationCount" id="5" type="int64"/>
+    <field name="equity" id="6" type="int64"/>
+    <field name="initialMargin" id="7" type="int64"/>
+    <field name="maintenanceMargin" id="8" type="int64"/>
+    <field name="free" id="9" type="int64"/>
+  </sbe:message>
+  <sbe:message name="BalanceReport" id="243">
+    <field name="assetId" id="1" type="int16"/>
+    <field name="balance" id="2" type="int64"/>
+    <field name="holds" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="PositionReport" id="244">
+    <field name="instrumentId" id="1" type="int16"/>
+    <field name="size" id="2" type="int64"/>
+    <field name="cost" id="3" type="int64"/>
+    <field name="unrealised" id="4" type="int64"/>
+    <field name="buys" id="5" type="int64"/>
+    <field name="sells" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="AssetReport" id="245">
+    <field name="assetId" id="1" type="int16"/>
+    <field name="decimals" id="2" type="uint8"/>
+    <field name="symbol" id="3" type="Symbol"/>
+  </sbe:message>
+  <sbe:message name="InstrumentReport" id="246">
+    <field name="instrumentId" id="1" type="int16"/>
+    <field name="kind" id="2" type="InstrumentKind"/>
+    <field name="symbol" id="3" type="Symbol"/>
+    <field name="baseAssetId" id="4" type="int16"/>
+    <field name="quoteAssetId" id="5" type="int16"/>
+    <field name="priceDecimals" id="6" type="uint8"/>
+    <field name="quantityDecimals" id="7" type="uint8"/>
+    <field name="tickSize" id="8" type="int64"/>
+    <field name="lotSize" id="9" type="int64"/>
+    <field name="maxPrice" id="10" type="int64"/>
+    <field name="maxQuantity" id="11" type="int64"/>
+    <field name="minNotional" id="12" type="int64"/>
+    <field name="maxNotional" id="13" type="int64"/>
+    <field name="referencePrice" id="14" type="int64"/>
+    <field name="bandBps" id="15" type="int16"/>
+    <field name="makerFeeBps" id="16" type="int16"/>
+    <field name="takerFeeBps" id="17" type="int16"/>
+    <field name="initialMarginBps" id="18" type="int16"/>
+    <field name="maintenanceMarginBps" id="19" type="int16"/>
+    <field name="liquidationFeeBps" id="20" type="int16"/>
+    <field name="fundingIntervalSeconds" id="21" type="int32"/>
+    <field name="indexTimeoutMillis" id="22" type="int32"/>
+    <field name="status" id="23" type="InstrumentStatus"/>
+    <field name="rules" id="24" type="uint8"/>
+    <field name="indexPrice" id="25" type="int64"/>
+    <field name="markPrice" id="26" type="int64"/>
+    <field name="fundingIndex" id="27" type="int64"/>
+    <field name="staleIndex" id="28" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="VenueReport" id="247">
+    <field name="rules" id="1" type="uint8"/>
+    <field name="witnesses" id="2" type="NodeIds"/>
+    <field name="insuranceFund" id="3" type="int64"/>
+    <field name="highestAccountId" id="4" type="int32"/>
+    <field name="highestSessionId" id="5" type="int32"/>
+  </sbe:message>
+  <sbe:message name="NodeReport" id="248">
+    <field name="nodeId" id="1" type="int16"/>
+    <field name="live" id="2" type="Flag"/>
+    <field name="oldestRules" id="3" type="uint8"/>
+    <field name="newestRules" id="4" type="uint8"/>
+    <field name="lastAlive" id="5" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>
