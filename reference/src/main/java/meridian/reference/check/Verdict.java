@@ -1,0 +1,26 @@
+package meridian.reference.check;
+
+import java.util.List;
+
+/**
+ * What the checker found. The counts are of what recorded clients sent and received.
+ *
+ * @param violations the first few of each kind, in words; empty if every promise held
+ * @param sent distinct requests, so not counting resends
+ * @param shed valid orders rejected for lateness or by a rate limit
+ * @param rejected all other rejections
+ * @param fills executions, each counted once
+ */
+public record Verdict(
+        List<String> violations,
+        long sent,
+        long unanswered,
+        long shed,
+        long rejected,
+        long fills,
+        long liquidations,
+        List<Switch> switches) {
+
+    /** Books went over to this version of the rules at this record. */
+    public record Switch(long sequence, int version, int books) {}
+}

@@ -1,0 +1,18 @@
+package meridian.reference.record;
+
+/** What a client saw or did. {@link Recorder} says what an event's party, numbers and message are for each kind. */
+public enum EventKind {
+    LOGIN_ACCEPTED,
+    REQUEST_SENT,
+    INVALID_REQUEST_SENT,
+    RESPONSE_RECEIVED,
+    NOTICE_RECEIVED,
+    READING_PAUSED,
+    READING_RESUMED,
+    FEED_SUBSCRIBED,
+    FEED_SNAPSHOT,
+    SNAPSHOT_ORDER,
+    FEED_RECEIVED,
+    REPORT_RECEIVED,
+    NUMBERS_WITHOUT_REPORT
+}
