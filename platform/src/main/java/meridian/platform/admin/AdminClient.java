@@ -1,0 +1,89 @@
+package meridian.platform.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import meridian.platform.NodeConfig;
+
+/** Talks to nodes' admin ports. Calls block, and any number of threads may share one client. */
+public final class AdminClient {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(120);
+
+    /** The node's {@code /status}, or nothing if it is down or does not answer within two seconds. */
+    public Optional<JsonNode> status(NodeConfig node) {
+        return status(node, STATUS_TIMEOUT);
+    }
+
+    public Optional<JsonNode> status(NodeConfig node, Duration timeout) {
+        try {
+            return Optional.of(JSON.readTree(request(node, "GET", "/status", timeout)));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    public String metrics(NodeConfig node) throws IOException {
+        return new String(request(node, "GET", "/metrics", STATUS_TIMEOUT), StandardCharsets.UTF_8);
+    }
+
+    /** Returns the action's result. If the node refuses, the exception gives its reason. */
+    public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters) throws IOException {
+        return JSON.readTree(request(node, "POST", "/admin/" + name + query(parameters), ACTION_TIMEOUT));
+    }
+
+    public JsonNode fault(NodeConfig node, String name, Map<String, ?> parameters) throws IOException {
+        return JSON.readTree(request(node, "POST", "/fault/" + name + query(parameters), ACTION_TIMEOUT));
+    }
+
+    private byte[] request(NodeConfig node, String method, String path, Duration timeout) throws IOException {
+        URI uri = URI.create("http://" + node.host() + ":" + node.adminAddress().getPort() + path);
+        var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout((int) Math.min(CONNECT_TIMEOUT.toMillis(), timeout.toMillis()));
+        connection.setReadTimeout((int) timeout.toMillis());
+        connection.setRequestMethod(method);
+        // A kept connection would outlive the process that it was made to.
+        connection.setRequestProperty("Connection", "close");
+        try {
+            if (method.equals("POST")) {
+                // Streaming also stops the JDK from silently sending the action a second time.
+                connection.setDoOutput(true);
+                connection.setFixedLengthStreamingMode(0);
+            }
+            if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+                return connection.getInputStream().readAllBytes();
+            }
+            InputStream error = connection.getErrorStream();
+            throw new IOException(
+                    error == null
+                            ? connection.getResponseMessage()
+                            : JSON.readTree(error).path("error").asText());
+        } catch (IOException e) {
+            throw new IOException(node.name() + ": " + e.getMessage(), e);
+        } finally {
+            connection.disconnect();
+        }
+    }
+
+    private static String query(Map<String, ?> parameters) {
+        return parameters.entrySet().stream()
+                .map(parameter -> encode(parameter.getKey()) + "=" + encode(parameter.getValue()))
+                .collect(Collectors.joining("&", "?", ""));
+    }
+
+    private static String encode(Object value) {
+        return URLEncoder.encode(String.valueOf(value), StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,122 @@
+package meridian.platform.admin;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import meridian.platform.Admin;
+import meridian.platform.Clock;
+import meridian.platform.NodeConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node has to show and offer to operators. It owns no socket or thread; {@link AdminServer} does. */
+public final class AdminRegistry implements Admin {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminRegistry.class);
+    private static final int EVENTS_KEPT = 128;
+
+    private final NodeConfig node;
+    private final Clock clock;
+    private final boolean faultInjection;
+    private final Map<String, Metric> metrics = new ConcurrentSkipListMap<>();
+    private final Map<String, Supplier<?>> facts = new ConcurrentSkipListMap<>();
+    private final Map<String, Supplier<Optional<String>>> conditions = new ConcurrentSkipListMap<>();
+    private final Map<String, Action> actionsByPath = new ConcurrentHashMap<>();
+    private final Deque<Event> events = new ArrayDeque<>();
+
+    public AdminRegistry(NodeConfig node, Clock clock, boolean faultInjection) {
+        this.node = node;
+        this.clock = clock;
+        this.faultInjection = faultInjection;
+    }
+
+    @Override
+    public void gauge(String name, String help, LongSupplier value) {
+        metrics.put(name, new Metric(name, help, false, value));
+    }
+
+    @Override
+    public void counter(String name, String help, LongSupplier value) {
+        metrics.put(name, new Metric(name, help, true, value));
+    }
+
+    @Override
+    public void fact(String name, Supplier<?> value) {
+        facts.put(name, value);
+    }
+
+    @Override
+    public void readiness(String name, Supplier<Optional<String>> whyNot) {
+        conditions.put(name, whyNot);
+    }
+
+    @Override
+    public void action(String name, Action action) {
+        actionsByPath.put("/admin/" + name, action);
+    }
+
+    @Override
+    public void fault(String name, Action action) {
+        if (faultInjection) {
+            actionsByPath.put("/fault/" + name, action);
+        }
+    }
+
+    @Override
+    public void event(String kind, long sequence, String detail) {
+        LOG.info("{} at {}: {}: {}", node.name(), sequence, kind, detail);
+        synchronized (events) {
+            if (events.size() == EVENTS_KEPT) {
+                events.removeFirst();
+            }
+            events.addLast(new Event(TimeUnit.NANOSECONDS.toMillis(clock.epochNanos()), kind, sequence, detail));
+        }
+    }
+
+    public List<String> reasonsNotReady() {
+        return conditions.values().stream()
+                .flatMap(condition -> condition.get().stream())
+                .toList();
+    }
+
+    /** The body of {@code /status}. */
+    public Map<String, Object> status() {
+        List<String> reasons = reasonsNotReady();
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("name", node.name());
+        status.put("role", node.role().label());
+        status.put("ready", reasons.isEmpty());
+        status.put("not_ready", reasons);
+        metrics.forEach((name, metric) -> status.put(name, metric.value().getAsLong()));
+        facts.forEach((name, fact) -> status.put(name, fact.get()));
+        synchronized (events) {
+            status.put("events", events.stream().map(Event::fields).toList());
+        }
+        return status;
+    }
+
+    /** The action at {@code /admin/NAME} or {@code /fault/NAME}, or null. */
+    public Action actionAt(String path) {
+        return actionsByPath.get(path);
+    }
+
+    Collection<Metric> metrics() {
+        return metrics.values();
+    }
+
+    record Metric(String name, String help, boolean onlyGrows, LongSupplier value) {}
+
+    private record Event(long epochMillis, String kind, long sequence, String detail) {
+        Map<String, Object> fields() {
+            return Map.of("time_ms", epochMillis, "kind", kind, "sequence", sequence, "detail", detail);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package meridian.platform.admin;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import meridian.platform.Admin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves an {@link AdminRegistry} over HTTP, on threads that no order ever waits for. */
+public final class AdminServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
+    private static final int THREADS = 8;
+    private static final String JSON_TYPE = "application/json";
+
+    static {
+        // Otherwise every reply waits 40 ms for a delayed ACK between its header and its body.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+    }
+
+    private final AdminRegistry registry;
+    private final HttpServer server;
+    private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, task -> {
+        Thread thread = new Thread(task, "admin");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    public AdminServer(InetSocketAddress address, AdminRegistry registry) {
+        this.registry = registry;
+        try {
+            server = HttpServer.create(address, 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+        server.setExecutor(threads);
+        server.createContext("/", this::serve);
+        server.start();
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Reply reply;
+            try {
+                reply = route(exchange);
+            } catch (Exception e) {
+                LOG.warn("{} failed: {}", exchange.getRequestURI(), e.toString());
+                reply = Reply.error(409, e.getMessage() == null ? e.toString() : e.getMessage());
+            }
+            exchange.getResponseHeaders().set("Content-Type", reply.contentType());
+            exchange.sendResponseHeaders(reply.status(), reply.body().length);
+            exchange.getResponseBody().write(reply.body());
+        }
+    }
+
+    private Reply route(HttpExchange exchange) throws Exception {
+        String path = exchange.getRequestURI().getPath();
+        return switch (path) {
+            case "/status" -> Reply.json(200, registry.status());
+            case "/metrics" -> new Reply(200, PrometheusPage.CONTENT_TYPE, PrometheusPage.render(registry.metrics()));
+            case "/health" -> Reply.json(200, Map.of("alive", true));
+            case "/ready" -> {
+                List<String> reasons = registry.reasonsNotReady();
+                yield Reply.json(reasons.isEmpty() ? 200 : 503, Map.of("not_ready", reasons));
+            }
+            default -> perform(exchange, path);
+        };
+    }
+
+    private Reply perform(HttpExchange exchange, String path) throws Exception {
+        Admin.Action action = registry.actionAt(path);
+        if (action == null) {
+            return Reply.error(404, "this node has nothing at " + path);
+        }
+        if (!exchange.getRequestMethod().equals("POST")) {
+            return Reply.error(405, path + " needs POST");
+        }
+        return Reply.json(
+                200, action.perform(parameters(exchange.getRequestURI().getRawQuery())));
+    }
+
+    private static Map<String, String> parameters(String query) {
+        Map<String, String> parameters = new LinkedHashMap<>();
+        if (query != null && !query.isEmpty()) {
+            for (String pair : query.split("&")) {
+                String[] keyAndValue = pair.split("=", 2);
+                parameters.put(decode(keyAndValue[0]), keyAndValue.length == 2 ? decode(keyAndValue[1]) : "");
+            }
+        }
+        return parameters;
+    }
+
+    private static String decode(String text) {
+        return URLDecoder.decode(text, StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        threads.shutdown();
+    }
+
+    private record Reply(int status, String contentType, byte[] body) {
+        private static final ObjectMapper JSON = new ObjectMapper();
+
+        static Reply json(int status, Object value) throws IOException {
+            return new Reply(status, JSON_TYPE, JSON.writeValueAsBytes(value));
+        }
+
+        static Reply error(int status, String message) throws IOException {
+            return json(status, Map.of("error", message));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package meridian.platform.config;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+
+/** Reads and writes a {@link ClusterConfig} as TOML. Relative paths in it start at the file's own directory. */
+public final class ClusterFile {
+    private static final int MAX_NODE_ID = 1023;
+    private static final int MAX_FIRST_PORT = 65_536 - NodeConfig.PORTS;
+
+    private ClusterFile() {}
+
+    /** @throws ConfigException if the file is missing or wrong */
+    public static ClusterConfig read(Path file) {
+        TomlTable top = new TomlTable(file.toString(), parse(file));
+        top.allowOnly(List.of("name", "operator_credential", "settings", "node"));
+        String credential = top.text("operator_credential", "<hex>");
+        if (!credential.matches("(\\p{XDigit}{2})*")) {
+            throw top.refusal("operator_credential", "is not hex; 'meridian credential' makes one");
+        }
+        return new ClusterConfig(
+                top.text("name", "production"),
+                credential,
+                readNodes(top, file.toAbsolutePath().getParent()),
+                readSettings(new TomlTable(file + ", [settings]", top.content().path("settings"))));
+    }
+
+    private static JsonNode parse(Path file) {
+        try {
+            return new TomlMapper().readTree(Files.readString(file));
+        } catch (JacksonException e) {
+            String line =
+                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+            throw new ConfigException(file + line + " is not valid TOML: " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new ConfigException(
+                    "cannot read the cluster file " + file + " (" + e.getClass().getSimpleName() + ")");
+        }
+    }
+
+    private static Map<Setting, Long> readSettings(TomlTable table) {
+        table.allowOnly(Arrays.stream(Setting.values()).map(ClusterFile::key).toList());
+        Map<Setting, Long> settings = new EnumMap<>(Setting.class);
+        for (Setting setting : Setting.values()) {
+            if (table.has(key(setting))) {
+                settings.put(setting, table.number(key(setting), setting.min(), setting.max()));
+            }
+        }
+        return settings;
+    }
+
+    private static List<NodeConfig> readNodes(TomlTable top, Path base) {
+        JsonNode tables = top.content().path("node");
+        if (!tables.isArray() || tables.isEmpty()) {
+            throw top.refusal("node", "is missing; add a [[node]] table for each process");
+        }
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (JsonNode content : tables) {
+            TomlTable table = new TomlTable(top.place() + ", [[node]] number " + (nodes.size() + 1), content);
+            NodeConfig node = readNode(table, base);
+            nodes.forEach(earlier -> refuseClash(table, node, earlier));
+            nodes.add(node);
+        }
+        return List.copyOf(nodes);
+    }
+
+    private static NodeConfig readNode(TomlTable table, Path base) {
+        table.allowOnly(List.of("id", "name", "role", "host", "port", "directory"));
+        String name = table.text("name", "gateway-1");
+        if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
+            throw table.refusal("name", "cannot be \"" + name + "\"; use letters, digits, '-', '_' and '.'");
+        }
+        return new NodeConfig(
+                (int) table.number("id", 1, MAX_NODE_ID),
+                name,
+                readRole(table),
+                table.text("host", "10.0.0.1"),
+                (int) table.number("port", 1, MAX_FIRST_PORT),
+                base.resolve(table.text("directory", "/var/lib/meridian/" + name))
+                        .normalize());
+    }
+
+    private static NodeRole readRole(TomlTable table) {
+        String label = table.text("role", NodeRole.GATEWAY.label());
+        List<String> labels =
+                Arrays.stream(NodeRole.values()).map(NodeRole::label).toList();
+        if (!labels.contains(label)) {
+            throw table.refusal("role", "cannot be \"" + label + "\"; use one of " + String.join(", ", labels));
+        }
+        return NodeRole.values()[labels.indexOf(label)];
+    }
+
+    private static void refuseClash(TomlTable table, NodeConfig node, NodeConfig earlier) {
+        boolean sameHost = node.host().equals(earlier.host());
+        if (node.id() == earlier.id()) {
+            throw table.refusal("id", "is also that of " + earlier.name() + "; give each node its own");
+        }
+        if (node.name().equals(earlier.name())) {
+            throw table.refusal("name", "repeats \"" + earlier.name() + "\"; give each node its own");
+        }
+        if (sameHost && Math.abs(node.port() - earlier.port()) < NodeConfig.PORTS) {
+            throw table.refusal(
+                    "port", "overlaps the ports of " + earlier.name() + "; keep them " + NodeConfig.PORTS + " apart");
+        }
+        if (sameHost && node.directory().equals(earlier.directory())) {
+            throw table.refusal("directory", "is also that of " + earlier.name() + "; give each node its own");
+        }
+    }
+
+    /** Written by hand, because Jackson's TOML writer knows neither [[tables]] nor comments. */
+    public static void write(ClusterConfig cluster, Path file) throws IOException {
+        StringBuilder toml = new StringBuilder();
+        toml.append("name = ").append(quote(cluster.name())).append('\n');
+        toml.append("operator_credential = ")
+                .append(quote(cluster.operatorCredential()))
+                .append('\n');
+        toml.append("\n[settings]\n");
+        for (Setting setting : Setting.values()) {
+            toml.append(cluster.settings().containsKey(setting) ? "" : "# ");
+            toml.append(key(setting) + " = " + cluster.get(setting) + " # " + setting.meaning() + "\n");
+        }
+        for (NodeConfig node : cluster.nodes()) {
+            toml.append("\n[[node]]\nid = " + node.id() + "\nname = " + quote(node.name()));
+            toml.append("\nrole = " + quote(node.role().label()) + "\nhost = " + quote(node.host()));
+            toml.append("\nport = " + node.port() + "\ndirectory = "
+                    + quote(node.directory().toString()) + "\n");
+        }
+        Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), toml);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** The setting's spelling in the file. */
+    public static String key(Setting setting) {
+        return setting.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A JSON string is also a TOML string. */
+    private static String quote(String text) {
+        return TextNode.valueOf(text).toString();
+    }
+}

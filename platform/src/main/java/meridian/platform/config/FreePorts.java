@@ -1,0 +1,71 @@
+package meridian.platform.config;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import meridian.platform.NodeConfig;
+
+/**
+ * Finds loopback ports below the ephemeral range, so that no outgoing connection takes one while its node is down. A
+ * JVM claims whole blocks by keeping their first port bound, which keeps concurrent JVMs out of each other's way.
+ */
+public final class FreePorts {
+    private static final int FIRST_PORT = 18_048;
+    private static final int END_PORT = 32_768;
+    private static final int BLOCK_PORTS = 128;
+    private static final int GROUPS_PER_BLOCK = BLOCK_PORTS / NodeConfig.PORTS - 1;
+    private static final int MAX_BLOCKS = 4;
+    private static final int CLAIM_ATTEMPTS = 1_000;
+
+    private static final List<ServerSocket> CLAIMS = new ArrayList<>();
+    private static int nextGroup;
+
+    private FreePorts() {}
+
+    /** The first of {@link NodeConfig#PORTS} free ports in a row. */
+    public static synchronized int next() {
+        for (int attempt = 0; attempt < MAX_BLOCKS * GROUPS_PER_BLOCK; attempt++) {
+            int group = nextGroup++ % (MAX_BLOCKS * GROUPS_PER_BLOCK);
+            int block = group / GROUPS_PER_BLOCK;
+            if (block == CLAIMS.size()) {
+                CLAIMS.add(claimBlock());
+            }
+            int port = CLAIMS.get(block).getLocalPort() + (1 + group % GROUPS_PER_BLOCK) * NodeConfig.PORTS;
+            if (areFree(port, NodeConfig.PORTS)) {
+                return port;
+            }
+        }
+        throw new IllegalStateException("all the ports that this process may use are taken");
+    }
+
+    public static boolean areFree(int firstPort, int count) {
+        for (int port = firstPort; port < firstPort + count; port++) {
+            try {
+                bind(port).close();
+            } catch (IOException taken) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static ServerSocket claimBlock() {
+        for (int attempt = 0; attempt < CLAIM_ATTEMPTS; attempt++) {
+            int port = FIRST_PORT
+                    + BLOCK_PORTS * ThreadLocalRandom.current().nextInt((END_PORT - FIRST_PORT) / BLOCK_PORTS);
+            try {
+                return bind(port);
+            } catch (IOException claimedByAnotherProcess) {
+                continue;
+            }
+        }
+        throw new IllegalStateException("no free ports between " + FIRST_PORT + " and " + END_PORT);
+    }
+
+    private static ServerSocket bind(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+}

@@ -1,0 +1,39 @@
+package meridian.platform.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes on a listener's new connections. Netty's ServerBootstrap installs its own acceptor in a later task, and when
+ * tasks run under a time budget, a connection that arrives before that task is never heard of.
+ */
+final class Acceptor extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
+    private static final long REST_MILLIS = 250;
+
+    private final Consumer<Channel> onAccepted;
+
+    Acceptor(Consumer<Channel> onAccepted) {
+        this.onAccepted = onAccepted;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+        onAccepted.accept((Channel) accepted);
+    }
+
+    /** Usually the process is out of file descriptors, and trying again at once would spin. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.warn("cannot accept on {}: {}", context.channel().localAddress(), cause.toString());
+        ChannelConfig config = context.channel().config();
+        config.setAutoRead(false);
+        context.executor().schedule(() -> config.setAutoRead(true), REST_MILLIS, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,220 @@
+package meridian.platform.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.admin.AdminRegistry;
+import meridian.platform.admin.AdminServer;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node with real threads, sockets and time. Closing it stops everything that its role started. */
+public final class LiveNode implements Node, AutoCloseable {
+    /** The exit status of a halted process. */
+    public static final int HALT_STATUS = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LiveNode.class);
+    private static final long BACKGROUND_STOP_TIMEOUT_SECONDS = 10;
+
+    private final ClusterConfig cluster;
+    private final NodeConfig config;
+    private final boolean ownsProcess;
+    private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
+    private final AdminRegistry admin;
+    private final AdminServer adminServer;
+    private final ExecutorService background;
+    private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+    private final CompletableFuture<String> haltReason = new CompletableFuture<>();
+    private volatile boolean isolated;
+    private volatile boolean started;
+    private volatile boolean stopping;
+
+    /** One of several in a JVM, as in a test: faults can be injected, and a halt stops only this node. */
+    public static LiveNode embedded(ClusterConfig cluster, String name) {
+        NodeConfig config = cluster.node(name).orElseThrow(() -> new IllegalArgumentException("no node " + name));
+        LiveNode node = new LiveNode(cluster, config, true, false);
+        node.markStarted();
+        return node;
+    }
+
+    /** The only one in its process, which a halt ends. It is not ready before {@link #markStarted}. */
+    public static LiveNode standalone(ClusterConfig cluster, NodeConfig config, boolean faultInjection) {
+        return new LiveNode(cluster, config, faultInjection, true);
+    }
+
+    private LiveNode(ClusterConfig cluster, NodeConfig config, boolean faultInjection, boolean ownsProcess) {
+        this.cluster = cluster;
+        this.config = config;
+        this.ownsProcess = ownsProcess;
+        try {
+            Files.createDirectories(config.directory());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create " + config.directory() + ": " + e, e);
+        }
+        // A stopping node drops new background work: a duty that is still winding down must not fail on it.
+        background = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                1,
+                TimeUnit.MINUTES,
+                new SynchronousQueue<>(),
+                this::newBackgroundThread,
+                new ThreadPoolExecutor.DiscardPolicy());
+        admin = new AdminRegistry(config, clock(), faultInjection);
+        describeItself();
+        // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
+        adminServer = new AdminServer(config.adminAddress(), admin);
+    }
+
+    private void describeItself() {
+        admin.readiness(
+                "process",
+                () -> stopping ? Optional.of("stopping") : started ? Optional.empty() : Optional.of("starting"));
+        admin.gauge(
+                "up_and_ready",
+                "1 when the node is ready",
+                () -> admin.reasonsNotReady().isEmpty() ? 1 : 0);
+        admin.fact("pid", ProcessHandle.current()::pid);
+        admin.fact("incarnation", this::incarnation);
+        admin.fact("isolated", this::isolated);
+        admin.fault("isolate", parameters -> {
+            isolate(Boolean.parseBoolean(parameters.getOrDefault("on", "true")));
+            return Map.of("isolated", isolated);
+        });
+    }
+
+    /** Says that the role has registered all its conditions of readiness. */
+    public void markStarted() {
+        started = true;
+    }
+
+    public void isolate(boolean cutOff) {
+        isolated = cutOff;
+    }
+
+    /** Completes with the reason if the node halts. */
+    public CompletableFuture<String> haltReason() {
+        return haltReason;
+    }
+
+    @Override
+    public ClusterConfig cluster() {
+        return cluster;
+    }
+
+    @Override
+    public NodeConfig config() {
+        return config;
+    }
+
+    @Override
+    public Clock clock() {
+        return Clock.SYSTEM;
+    }
+
+    @Override
+    public AdminRegistry admin() {
+        return admin;
+    }
+
+    @Override
+    public int incarnation() {
+        return incarnation;
+    }
+
+    @Override
+    public Network newNetwork() {
+        return new NettyNetwork(this::isolated);
+    }
+
+    @Override
+    public void run(String name, Network network, Duty duty) {
+        var thread = new DutyThread(config.name() + "/" + name, network, duty, clock(), this::fail);
+        onStop(thread);
+        thread.start();
+    }
+
+    @Override
+    public Executor background() {
+        return background;
+    }
+
+    /** A halted node that shares its JVM goes silent at once, like one whose process has ended. */
+    @Override
+    public boolean isolated() {
+        return isolated || haltReason.isDone();
+    }
+
+    @Override
+    public void onStop(AutoCloseable resource) {
+        resources.push(resource);
+    }
+
+    @Override
+    public void halt(String reason) {
+        LOG.error("{} halts: {}", config.name(), reason);
+        if (ownsProcess) {
+            // No shutdown hooks: a node that cannot be trusted must not write or send anything more.
+            Runtime.getRuntime().halt(HALT_STATUS);
+        }
+        if (haltReason.complete(reason)) {
+            new Thread(this::close, config.name() + "/halt").start();
+        }
+    }
+
+    private void fail(Throwable failure) {
+        LOG.error("{} failed", Thread.currentThread().getName(), failure);
+        if (!stopping) {
+            halt(failure.toString());
+        }
+    }
+
+    private Thread newBackgroundThread(Runnable task) {
+        Thread thread = new Thread(task, config.name() + "/background");
+        thread.setDaemon(true);
+        thread.setUncaughtExceptionHandler((failed, failure) -> fail(failure));
+        return thread;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (stopping) {
+            return;
+        }
+        stopping = true;
+        resources.addLast(this::finishBackgroundWork);
+        resources.addLast(adminServer);
+        for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
+            try {
+                resource.close();
+            } catch (Exception e) {
+                LOG.warn("{} did not stop cleanly", config.name(), e);
+            }
+        }
+    }
+
+    private void finishBackgroundWork() throws InterruptedException {
+        background.shutdown();
+        if (!background.awaitTermination(BACKGROUND_STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+            background.shutdownNow();
+        }
+    }
+}

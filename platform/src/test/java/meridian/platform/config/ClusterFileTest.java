@@ -1,0 +1,58 @@
+package meridian.platform.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+    private ClusterConfig cluster;
+    private Path file;
+
+    @BeforeEach
+    void writeAGoodFile(@TempDir Path directory) throws IOException {
+        cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 3)
+                .nodes(NodeRole.GATEWAY, 1)
+                .set(Setting.SEGMENT_MB, 8)
+                .operatorCredential("00ff")
+                .basePort(9000)
+                .build();
+        file = directory.resolve("cluster.toml");
+        ClusterFile.write(cluster, file);
+    }
+
+    @Test
+    void whatIsWrittenReadsBackTheSame() {
+        assertThat(ClusterFile.read(file)).isEqualTo(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            segment_mb = 8   | segment_mb = 0    | 'segment_mb' cannot be 0; give a whole number from 1 to 1024
+            segment_mb = 8   | segment_size = 8  | 'segment_size' is unknown; use one of
+            port = 9004      | port = 9003       | number 2: 'port' overlaps the ports of sequencer-1
+            port = 9004      | port = "9004"     | 'port' cannot be "9004"
+            id = 4           | id = 1            | 'id' is also that of sequencer-1
+            role = "gateway" | role = "gate"     | 'role' cannot be "gate"; use one of sequencer, relay
+            role = "gateway" | # no role         | number 4: 'role' is missing
+            "00ff"           | "secret"          | 'operator_credential' is not hex
+            name = "local"   | name = local      | line 1 is not valid TOML
+            """)
+    void aWrongFileIsRefusedWithTheKeyAndTheFix(String good, String bad, String message) throws IOException {
+        Files.writeString(file, Files.readString(file).replace(good, bad));
+        assertThatThrownBy(() -> ClusterFile.read(file))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining(message);
+    }
+}

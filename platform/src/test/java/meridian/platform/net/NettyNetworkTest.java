@@ -1,0 +1,204 @@
+package meridian.platform.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import meridian.platform.config.FreePorts;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+@ParameterizedClass
+@MethodSource("transports")
+class NettyNetworkTest {
+    @Parameter
+    Transport transport;
+
+    private final InetSocketAddress address = new InetSocketAddress("127.0.0.1", FreePorts.next());
+    private final Recorder server = new Recorder();
+    private final Recorder client = new Recorder();
+    private NettyNetwork serverSide;
+    private NettyNetwork clientSide;
+    private boolean clientIsolated;
+
+    static List<Transport> transports() {
+        return List.of(Transport.best(), Transport.NIO);
+    }
+
+    @BeforeEach
+    void createNetworks() {
+        serverSide = new NettyNetwork(transport, () -> false);
+        clientSide = new NettyNetwork(transport, () -> clientIsolated);
+    }
+
+    @AfterEach
+    void closeNetworks() {
+        serverSide.close();
+        clientSide.close();
+    }
+
+    @Test
+    void framesOfEverySizeArriveWholeAndInOrder() {
+        connect(Wire.PEER, Wire.PEER);
+        Random random = new Random(1);
+        List<String> frames = new ArrayList<>(List.of("", "x".repeat(16 << 20)));
+        for (int i = 0; i < 2_000; i++) {
+            frames.add(i + "y".repeat(random.nextInt(1 << random.nextInt(17))));
+        }
+
+        client.say(frames.toArray(String[]::new));
+
+        assertThat(client.link.queuedBytes()).isPositive();
+        pollUntil(() -> server.heard.size() > frames.size());
+        assertThat(server.heard.subList(1, server.heard.size()).equals(frames)).isTrue();
+        assertThat(client.link.queuedBytes()).isZero();
+    }
+
+    @Test
+    void soupFramesHaveABigEndianLengthAndMayArriveInPieces() {
+        connect(Wire.SOUP, Wire.RAW);
+        for (String piece : List.of("\0", "\3ab", "c\0\1", "d")) {
+            client.say(piece);
+            pollForAWhile();
+        }
+        server.say("ok");
+        pollUntil(() -> server.heard.size() == 3 && client.heard.size() == 2);
+
+        assertThat(server.heard).containsExactly("open", "abc", "d");
+        assertThat(client.heard).containsExactly("open", "\0\2ok");
+    }
+
+    @Test
+    void anOversizedFrameClosesTheLink() {
+        connect(Wire.PEER, Wire.RAW);
+        client.say("GET / HTTP/1.1");
+        pollUntil(() -> client.heard.contains("close"));
+        assertThat(server.heard).containsExactly("open", "close");
+    }
+
+    @Test
+    void aPausedLinkKeepsFramesAlreadyReadEvenAfterThePeerCloses() {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.afterFrame = link -> link.pauseReading(true);
+        client.say("one", "two", "three");
+        client.link.close();
+        pollUntil(() -> server.heard.size() > 1);
+        pollForAWhile();
+        assertThat(server.heard).containsExactly("open", "one");
+
+        server.afterFrame = link -> {};
+        server.link.pauseReading(false);
+        pollUntil(() -> server.heard.contains("close"));
+        assertThat(server.heard).containsExactly("open", "one", "two", "three", "close");
+    }
+
+    @Test
+    void closingStopsDeliveryAndIsReportedOnceFromPoll() {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.afterFrame = link -> {
+            link.close();
+            link.close();
+            assertThat(server.heard).doesNotContain("close");
+        };
+        client.say("one", "two");
+        pollUntil(() -> client.heard.contains("close"));
+        pollForAWhile();
+        assertThat(server.heard).containsExactly("open", "one", "close");
+    }
+
+    @Test
+    void aRefusedConnectionIsOnlyClosed() {
+        clientSide.connect(address, Wire.PEER, client);
+        pollUntil(() -> !client.heard.isEmpty());
+        pollForAWhile();
+        assertThat(client.heard).containsExactly("close");
+    }
+
+    @Test
+    void aPortIsTakenAtOnceAndFreedByClosing() {
+        serverSide.listen(address, Wire.PEER, server);
+        assertThatThrownBy(() -> clientSide.listen(address, Wire.PEER, client)).hasMessageContaining("cannot listen");
+        serverSide.close();
+        clientSide.listen(address, Wire.PEER, client);
+    }
+
+    @Test
+    void isolationHoldsEverythingAndLosesNothing() {
+        connect(Wire.PEER, Wire.PEER);
+        clientIsolated = true;
+        server.say("in");
+        client.say("out");
+        Recorder second = new Recorder();
+        clientSide.connect(address, Wire.PEER, second);
+        pollForAWhile();
+        assertThat(List.of(server.heard, client.heard)).containsOnly(List.of("open"));
+        assertThat(second.heard).isEmpty();
+
+        clientIsolated = false;
+        pollUntil(() -> server.heard.size() == 3 && client.heard.contains("in") && second.heard.contains("open"));
+        assertThat(server.heard).containsExactlyInAnyOrder("open", "out", "open");
+
+        clientIsolated = true;
+        client.link.close();
+        pollForAWhile();
+        assertThat(server.heard).doesNotContain("close");
+        clientIsolated = false;
+        pollUntil(() -> server.heard.contains("close"));
+    }
+
+    @Test
+    void aHandlersExceptionComesOutOfPoll() {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.afterFrame = link -> {
+            throw new IllegalStateException("broken invariant");
+        };
+        client.say("one");
+        assertThatThrownBy(() -> pollUntil(() -> false)).hasMessage("broken invariant");
+    }
+
+    @Test
+    void aWakeUpEndsTheCurrentOrTheNextWait() throws InterruptedException {
+        for (int round = 0; round < 200; round++) {
+            Thread waker = new Thread(clientSide::wakeUp);
+            waker.start();
+            if (round % 2 == 0) {
+                waker.join();
+            }
+            while (clientSide.poll(TimeUnit.HOURS.toNanos(1)) == 0) {
+                Thread.onSpinWait();
+            }
+            waker.join();
+            clientSide.poll(0);
+        }
+    }
+
+    private void connect(Wire serverWire, Wire clientWire) {
+        serverSide.listen(address, serverWire, server);
+        clientSide.connect(address, clientWire, client);
+        pollUntil(() -> server.link != null && client.link != null);
+    }
+
+    private void pollForAWhile() {
+        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50);
+        pollUntil(() -> System.nanoTime() > endNanos);
+    }
+
+    private void pollUntil(BooleanSupplier done) {
+        while (!done.getAsBoolean()) {
+            assertThat(Thread.interrupted()).as("timed out").isFalse();
+            serverSide.poll(100_000);
+            clientSide.poll(100_000);
+        }
+    }
+}
