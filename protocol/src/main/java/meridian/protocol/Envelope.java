@@ -1,0 +1,39 @@
+package meridian.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
+import org.agrona.DirectBuffer;
+
+/** The fields that all requests, or all responses, have in the same place. Offsets are those of the SBE header. */
+public final class Envelope {
+    public static final int HEADER_BYTES = MessageHeaderDecoder.ENCODED_LENGTH;
+    public static final int REQUEST_ID_OFFSET = HEADER_BYTES + NewOrderDecoder.clientOrderIdEncodingOffset();
+    public static final int MIN_REQUEST_BYTES = REQUEST_ID_OFFSET + Long.BYTES;
+    public static final int MIN_RESPONSE_BYTES = HEADER_BYTES + DoneDecoder.BLOCK_LENGTH;
+
+    private Envelope() {}
+
+    public static int templateId(DirectBuffer message, int offset) {
+        return message.getShort(offset + MessageHeaderDecoder.templateIdEncodingOffset(), LITTLE_ENDIAN) & 0xFFFF;
+    }
+
+    public static long requestId(DirectBuffer request, int offset) {
+        return request.getLong(offset + REQUEST_ID_OFFSET, LITTLE_ENDIAN);
+    }
+
+    public static long sequence(DirectBuffer response, int offset) {
+        return response.getLong(offset + HEADER_BYTES + DoneDecoder.sequenceEncodingOffset(), LITTLE_ENDIAN);
+    }
+
+    public static long timeNanos(DirectBuffer response, int offset) {
+        return response.getLong(offset + HEADER_BYTES + DoneDecoder.timeEncodingOffset(), LITTLE_ENDIAN);
+    }
+
+    /** The client order ID of the request whose outcome this is, or 0 if it is no outcome. */
+    public static long outcomeId(DirectBuffer response, int offset) {
+        return response.getLong(offset + HEADER_BYTES + DoneDecoder.clientOrderIdEncodingOffset(), LITTLE_ENDIAN);
+    }
+}

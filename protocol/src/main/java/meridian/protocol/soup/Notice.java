@@ -1,0 +1,87 @@
+package meridian.protocol.soup;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/**
+ * Advice that is not part of the sequence. It travels as a debug packet, which stock clients ignore, reading {@code CODE
+ * NUMBER TEXT}: for example {@code skipped_id 42 the next client order ID is 42}. Only people should read the text.
+ */
+public record Notice(Code code, long number, String text) {
+    public enum Code {
+        /** Follows Login Accepted. The number is this connection's epoch, which picks out its own {@code LoggedIn}. */
+        LOGGED_IN,
+        /** The request with this client order ID has an outcome already, so the copy was dropped. */
+        ALREADY_SEQUENCED,
+        /** This connection has sent this client order ID before and its outcome is to come, so the copy was dropped. */
+        ALREADY_PENDING,
+        /** A request was dropped because its client order ID is ahead of this, the expected one. */
+        SKIPPED_ID,
+        /** The venue cannot give outcomes just now. Requests that have none are pending, not rejected. */
+        UNAVAILABLE,
+        AVAILABLE,
+        /** Venue time in nanoseconds, for a session that has had no response to read it from lately. */
+        TIME,
+
+        // The connection is closed after each of the rest.
+
+        /** This server is about to stop. Go to another. */
+        DRAINING,
+        /** This server is cut off or behind. Go to another. */
+        CUT_OFF,
+        /** The venue has ended this login, whose epoch is the number. Log in again. */
+        LOGGED_OUT,
+        /** A newer login, whose epoch is the number, has taken the session. */
+        REPLACED,
+        SLOW_READER,
+        /** The client did not log in, or sent nothing, for too long. */
+        TIMED_OUT,
+        PROTOCOL_ERROR,
+        NOT_AUTHORIZED,
+        /** The login may succeed if it is made again, here or elsewhere. */
+        TRY_AGAIN,
+        /** The message asked for is no longer retained. The number is the oldest that is. */
+        GONE,
+        /** The message asked for does not exist yet. The number is the newest that does. */
+        IN_THE_FUTURE,
+
+        /** Never sent: stands for a debug packet that is not a notice, or is one from a newer server. */
+        OTHER;
+
+        private final String label = name().toLowerCase(Locale.ROOT);
+    }
+
+    private static final Map<String, Code> CODES = new HashMap<>();
+
+    static {
+        for (Code code : Code.values()) {
+            CODES.put(code.label, code);
+        }
+    }
+
+    /** The packet fills the returned buffer. */
+    public DirectBuffer encode() {
+        return Fields.packet(Soup.DEBUG, toString());
+    }
+
+    public static Notice decode(DirectBuffer packet, int offset, int length) {
+        String line = packet.getStringWithoutLengthAscii(offset + 1, length - 1);
+        String[] words = line.split(" ", 3);
+        Code code = CODES.get(words[0]);
+        try {
+            if (code != null && words.length == 3) {
+                return new Notice(code, Fields.number(words[1]), words[2]);
+            }
+        } catch (MalformedPacketException e) {
+            // SoupBinTCP allows any text in a debug packet.
+        }
+        return new Notice(Code.OTHER, 0, line);
+    }
+
+    @Override
+    public String toString() {
+        return code.label + ' ' + number + ' ' + text;
+    }
+}

@@ -1,0 +1,20 @@
+package meridian.protocol.soup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** What gateways and their clients agree on beyond SoupBinTCP itself. See docs/protocol.md. */
+public final class OrderEntry {
+    /** A session's responses are one stream for life, so there is only ever one SoupBinTCP session. */
+    public static final String SESSION_NAME = "MERIDIAN";
+
+    /** An order's deadline is this long after it is first sent, which leaves its outcome time to arrive within 2 s. */
+    public static final long ORDER_LIFETIME_NANOS = MILLISECONDS.toNanos(1_800);
+
+    /** A gateway that owes a client an answer sends it a heartbeat after this long, instead of after a second. */
+    public static final long WAITING_HEARTBEAT_NANOS = MILLISECONDS.toNanos(250);
+
+    /** So a client that is owed an answer and hears nothing for this long should go to another gateway. */
+    public static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
+
+    private OrderEntry() {}
+}
