@@ -242,6 +242,11 @@ public final class StreamLog implements AutoCloseable {
         }
     }
 
+    /** Only inside {@link #withFiles}. */
+    SegmentWriter files() {
+        return files;
+    }
+
     @FunctionalInterface
     interface FileWork {
         void perform() throws IOException;

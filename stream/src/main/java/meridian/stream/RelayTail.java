@@ -1,0 +1,174 @@
+package meridian.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.protocol.RecordHandler;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+import meridian.stream.net.RelayConnection;
+import meridian.stream.relay.LocalRelay;
+
+/**
+ * Takes each block from whichever relay of this machine has it first, so losing one costs no time. Following live
+ * makes no system call; a reader that has fallen out of the relays' memory reads their files.
+ */
+public final class RelayTail implements StreamTail {
+    private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private final Node node;
+    private final LocalRelay[] relays;
+    private final RelayConnection[] connections;
+    private final Block block = new Block();
+    private final RecordCursor records = new RecordCursor();
+    private boolean chained;
+    private long lastDigest;
+    private boolean forkReported;
+    private long head;
+    private long upkeepNanos;
+
+    public RelayTail(Node node, Network network) {
+        this.node = node;
+        long nowNanos = node.clock().nanoTime();
+        List<LocalRelay> local = new ArrayList<>();
+        List<RelayConnection> all = new ArrayList<>();
+        for (NodeConfig relay : node.cluster().nodes(NodeRole.RELAY)) {
+            RelayConnection connection = new RelayConnection(node, network, relay.peerAddress());
+            all.add(connection);
+            if (relay.host().equals(node.config().host())) {
+                local.add(new LocalRelay(relay.directory(), connection, nowNanos));
+            }
+        }
+        if (local.isEmpty()) {
+            throw new IllegalArgumentException(
+                    node.config().name() + " needs a relay on " + node.config().host());
+        }
+        this.relays = local.toArray(LocalRelay[]::new);
+        this.connections = all.toArray(RelayConnection[]::new);
+        this.upkeepNanos = nowNanos - UPKEEP_NANOS;
+    }
+
+    @Override
+    public void seek(long sequence) {
+        if (sequence < 1) {
+            throw new IllegalArgumentException("numbers start at 1, not " + sequence);
+        }
+        records.moveTo(sequence);
+        chained = false;
+    }
+
+    @Override
+    public int poll(RecordHandler handler, int limit) {
+        if (!isInTouch()) {
+            return 0;
+        }
+        int delivered = 0;
+        while (delivered < limit && (records.hasNext() || openNextBlock())) {
+            delivered += records.deliver(handler, limit - delivered);
+        }
+        return delivered;
+    }
+
+    private boolean openNextBlock() {
+        long sequence = records.nextSequence();
+        for (LocalRelay relay : relays) {
+            if (relay.readRecent(sequence, block) && openIfChained(sequence)) {
+                return true;
+            }
+        }
+        for (LocalRelay relay : relays) {
+            if (relay.readOld(sequence, block, upkeepNanos) && openIfChained(sequence)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean openIfChained(long sequence) {
+        if (chained && (block.firstSequence() != sequence || block.previousDigest() != lastDigest)) {
+            if (!forkReported) {
+                forkReported = true;
+                node.admin().event("stream_forked", sequence, "a relay offers another history, and is passed over");
+            }
+            return false;
+        }
+        chained = true;
+        lastDigest = block.digest();
+        records.open(block, sequence);
+        return true;
+    }
+
+    @Override
+    public long head() {
+        if (isInTouch()) {
+            for (LocalRelay relay : relays) {
+                head = Math.max(head, relay.head());
+            }
+        }
+        return head;
+    }
+
+    @Override
+    public long oldest() {
+        isInTouch();
+        long newest = 0;
+        for (LocalRelay relay : relays) {
+            newest = Math.max(newest, relay.lastSequence());
+        }
+        // The old files of a relay that ends before the reader's position are no help.
+        long oldest = Long.MAX_VALUE;
+        for (LocalRelay relay : relays) {
+            if (relay.lastSequence() >= Math.min(newest, records.nextSequence())) {
+                oldest = Math.min(oldest, relay.oldestSequence());
+            }
+        }
+        return oldest == Long.MAX_VALUE ? 1 : oldest;
+    }
+
+    @Override
+    public void attest(long sequence, long chain) {
+        for (RelayConnection connection : connections) {
+            connection.attest(sequence, chain);
+        }
+    }
+
+    @Override
+    public int pollAttestations(AttestationHandler handler) {
+        int received = 0;
+        if (isInTouch()) {
+            for (LocalRelay relay : relays) {
+                received += relay.pollAttestations(handler);
+            }
+        }
+        return received;
+    }
+
+    /** Does the upkeep when it is due. False while an injected fault cuts this node off. */
+    private boolean isInTouch() {
+        long nowNanos = node.clock().nanoTime();
+        if (nowNanos - upkeepNanos >= UPKEEP_NANOS) {
+            upkeepNanos = nowNanos;
+            for (LocalRelay relay : relays) {
+                relay.upkeep();
+            }
+            for (RelayConnection connection : connections) {
+                connection.upkeep(nowNanos);
+            }
+        }
+        return !node.isolated();
+    }
+
+    @Override
+    public void close() {
+        for (LocalRelay relay : relays) {
+            relay.close();
+        }
+        for (RelayConnection connection : connections) {
+            connection.close();
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package meridian.stream.net;
+
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
+import meridian.platform.net.Network;
+import meridian.stream.block.Block;
+
+/**
+ * Takes blocks from one of several servers, any of which is trusted alone, while the others stand by. It prefers them
+ * in the order given, a leader last, and leaves one that brings nothing although another is ahead.
+ */
+public final class Feeder implements AutoCloseable {
+    private static final long LIVE_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long HISTORY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int NONE = -1;
+
+    private final Source[] sources;
+    private final long[] shunnedUntilNanos;
+    private int current = NONE;
+    private long wantedSequence;
+    private long waitingSinceNanos;
+
+    public Feeder(Clock clock, Network network, List<InetSocketAddress> addresses) {
+        sources = addresses.stream().map(at -> new Source(clock, network, at)).toArray(Source[]::new);
+        shunnedUntilNanos = new long[sources.length];
+        Arrays.fill(shunnedUntilNanos, clock.nanoTime());
+    }
+
+    /** The authentic block that holds the number, or null. Valid until the next call. */
+    public Block blockAt(long sequence, long nowNanos) {
+        Block block = current == NONE ? null : sources[current].advanceTo(sequence);
+        if (block != null && !block.isAuthentic()) {
+            distrust(nowNanos);
+            return null;
+        }
+        return block;
+    }
+
+    /** The last block came from a source that is not to be used for a while. */
+    public void distrust(long nowNanos) {
+        shunnedUntilNanos[current] = nowNanos + SHUN_NANOS;
+        sources[current].follow(Feed.STATUS, wantedSequence, nowNanos);
+        current = NONE;
+    }
+
+    /** Chooses the source; call it after taking what has come. Unless {@code feeding}, all of them stand by. */
+    public void follow(long sequence, boolean feeding, long nowNanos) {
+        long head = head(nowNanos);
+        if (sequence != wantedSequence || head < sequence || current == NONE || sources[current].peek() != null) {
+            waitingSinceNanos = nowNanos;
+        }
+        wantedSequence = sequence;
+        // A source that has the number is only reading its disk; one that lacks it has fallen behind.
+        boolean reading = current != NONE && sources[current].has(sequence);
+        if (nowNanos - waitingSinceNanos > (reading ? HISTORY_PATIENCE_NANOS : LIVE_PATIENCE_NANOS)) {
+            shunnedUntilNanos[current] = nowNanos + SHUN_NANOS;
+        }
+        int chosen = feeding ? choose(sequence, nowNanos) : NONE;
+        if (chosen != current) {
+            current = chosen;
+            waitingSinceNanos = nowNanos;
+        }
+        for (int i = 0; i < sources.length; i++) {
+            sources[i].follow(i == current ? Feed.BLOCKS : Feed.STATUS, sequence, nowNanos);
+        }
+    }
+
+    private int choose(long sequence, long nowNanos) {
+        int leader = NONE;
+        for (int i = 0; i < sources.length; i++) {
+            Source source = sources[i];
+            boolean suits = source.isAlive(nowNanos)
+                    && nowNanos - shunnedUntilNanos[i] >= 0
+                    && source.oldestSequence() <= sequence
+                    && (i == current || source.isAbreast());
+            if (suits && !source.leads()) {
+                return i;
+            } else if (suits) {
+                leader = i;
+            }
+        }
+        return leader;
+    }
+
+    public boolean hasSource() {
+        return current != NONE;
+    }
+
+    /** The newest number that a live source has, or 0. */
+    public long head(long nowNanos) {
+        long head = 0;
+        for (Source source : sources) {
+            if (source.isAlive(nowNanos)) {
+                head = Math.max(head, source.lastSequence());
+            }
+        }
+        return head;
+    }
+
+    /** The first number from the given one on that a live source has, or {@code Long.MAX_VALUE}. */
+    public long firstAvailable(long sequence, long nowNanos) {
+        long first = Long.MAX_VALUE;
+        for (Source source : sources) {
+            long candidate = Math.max(sequence, source.oldestSequence());
+            if (source.isAlive(nowNanos) && source.has(candidate)) {
+                first = Math.min(first, candidate);
+            }
+        }
+        return first;
+    }
+
+    /** The newest retain-from that a live source has seen. */
+    public long retainFrom(long nowNanos) {
+        long retainFrom = 0;
+        for (Source source : sources) {
+            if (source.isAlive(nowNanos)) {
+                retainFrom = Math.max(retainFrom, source.retainFrom());
+            }
+        }
+        return retainFrom;
+    }
+
+    public boolean allAlive(long nowNanos) {
+        for (Source source : sources) {
+            if (!source.isAlive(nowNanos)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        for (Source source : sources) {
+            source.close();
+        }
+    }
+}

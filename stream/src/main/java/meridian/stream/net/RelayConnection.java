@@ -1,0 +1,68 @@
+package meridian.stream.net;
+
+import java.net.InetSocketAddress;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import org.agrona.DirectBuffer;
+
+/** What a replica has to tell a relay. Only the newest attestation matters, so none is ever queued. */
+public final class RelayConnection extends Connection {
+    private final Frames frames = new Frames();
+    private final int nodeId;
+    private long attestedSequence;
+    private long attestedChain;
+    private boolean attestationUnsent;
+    private long damagedSequence;
+
+    public RelayConnection(Node node, Network network, InetSocketAddress address) {
+        super(node.clock(), network, address);
+        this.nodeId = node.config().id();
+    }
+
+    public void attest(long sequence, long chain) {
+        attestedSequence = sequence;
+        attestedChain = chain;
+        attestationUnsent = true;
+        sendNews();
+    }
+
+    public void reportDamage(long sequence) {
+        damagedSequence = sequence;
+        sendNews();
+    }
+
+    /** Most replicas never have anything to say, and never connect. */
+    public void upkeep(long nowNanos) {
+        if (isOpen() || attestationUnsent || damagedSequence != 0) {
+            keepOpen(nowNanos);
+            sendNews();
+        }
+    }
+
+    private void sendNews() {
+        if (!isOpen() || link().queuedBytes() > 0) {
+            return;
+        }
+        if (attestationUnsent) {
+            attestationUnsent = false;
+            frames.attest(link(), nodeId, attestedSequence, attestedChain);
+        }
+        if (damagedSequence != 0) {
+            frames.damage(link(), damagedSequence);
+            damagedSequence = 0;
+        }
+    }
+
+    @Override
+    protected void opened(long nowNanos) {
+        sendNews();
+    }
+
+    @Override
+    protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {}
+
+    @Override
+    protected void lost() {
+        attestationUnsent = attestedSequence != 0;
+    }
+}

@@ -1,0 +1,150 @@
+package meridian.stream.net;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.stream.block.Block;
+import meridian.stream.log.SegmentRebuild;
+import meridian.stream.log.StreamLog;
+import org.agrona.CloseHelper;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Fetches one damaged segment at a time from the other keepers of the stream, while the log stays in service. */
+final class SegmentRepair implements Duty {
+    private static final int WRITE_BYTES = 1 << 20;
+    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Node node;
+    private final Network network;
+    private final StreamLog log;
+    private final ExpandableArrayBuffer fetched = new ExpandableArrayBuffer();
+    private int fetchedBytes;
+    private long lastDigest;
+    private long progressNanos;
+    private StreamReader reader;
+    private int attempts;
+
+    /** While set, the fields belong to the background. */
+    private volatile boolean diskBusy;
+
+    private SegmentRebuild rebuild;
+
+    SegmentRepair(Node node, Network network, StreamLog log) {
+        this.node = node;
+        this.network = network;
+        this.log = log;
+    }
+
+    /** Ignored during another repair: whoever cannot read the number keeps saying so. */
+    void suspect(long sequence) {
+        if (diskBusy || rebuild != null || sequence < log.oldestSequence() || sequence > log.lastSequence()) {
+            return;
+        }
+        onDisk(() -> {
+            rebuild = SegmentRebuild.around(log, sequence).orElse(null);
+            if (rebuild != null) {
+                node.admin().event("stream_damaged", sequence, "fetching its segment again");
+            }
+        });
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        if (diskBusy) {
+            return 0;
+        }
+        if (rebuild == null) {
+            close();
+            return 0;
+        }
+        if (reader == null) {
+            startFetching(nowNanos);
+        }
+        int work = reader.doWork(nowNanos);
+        if (work > 0) {
+            progressNanos = nowNanos;
+        }
+        if (reader.nextSequence() > rebuild.lastSequence()) {
+            close();
+            onDisk(this::install);
+        } else if (fetchedBytes >= WRITE_BYTES) {
+            onDisk(this::write);
+        } else if (nowNanos - progressNanos > GIVE_UP_NANOS) {
+            close();
+            onDisk(() -> abandon("no peer sent it"));
+        }
+        return work;
+    }
+
+    private void startFetching(long nowNanos) {
+        var servers = new ArrayList<>(StreamReader.sourcesFor(node));
+        // Should a peer's copy turn out to be of another history, the next attempt starts elsewhere.
+        Collections.rotate(servers, -attempts);
+        reader = new StreamReader(node.clock(), network, servers, rebuild.firstSequence(), this::onBlock);
+        fetchedBytes = 0;
+        progressNanos = nowNanos;
+    }
+
+    private void onBlock(Block block) {
+        fetched.putBytes(fetchedBytes, block.buffer(), block.offset(), block.length());
+        fetchedBytes += block.length();
+        lastDigest = block.digest();
+        if (block.lastSequence() >= rebuild.lastSequence()) {
+            reader.close();
+        }
+    }
+
+    private void write() throws IOException {
+        rebuild.write(fetched.byteArray(), fetchedBytes);
+        fetchedBytes = 0;
+    }
+
+    private void install() throws IOException {
+        write();
+        rebuild.install(lastDigest);
+        node.admin().event("stream_repaired", rebuild.firstSequence(), "up to " + rebuild.lastSequence());
+        attempts = 0;
+        discardRebuild();
+    }
+
+    private void abandon(String reason) {
+        node.admin().event("stream_unrepaired", rebuild == null ? 0 : rebuild.firstSequence(), reason);
+        attempts++;
+        discardRebuild();
+    }
+
+    private void discardRebuild() {
+        CloseHelper.quietClose(rebuild);
+        rebuild = null;
+    }
+
+    private void onDisk(DiskWork work) {
+        diskBusy = true;
+        node.background().execute(() -> {
+            try {
+                work.perform();
+            } catch (IOException | UncheckedIOException e) {
+                abandon(e.toString());
+            }
+            diskBusy = false;
+            network.wakeUp();
+        });
+    }
+
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+
+    private interface DiskWork {
+        void perform() throws IOException;
+    }
+}

@@ -1,0 +1,214 @@
+package meridian.stream.net;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
+import meridian.platform.net.Network;
+import meridian.stream.block.Block;
+import org.agrona.DirectBuffer;
+
+/** A reader's view of one {@link StreamServer}: what it says it has, and a bounded queue of what it has sent. */
+public final class Source extends Connection {
+    /** A reader further behind than this is reading history, and not following live. */
+    public static final long FAR_BEHIND = 200_000;
+
+    private static final int PAUSE_BYTES = 2 << 20;
+    private static final long ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long RESUBSCRIBE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Frames frames = new Frames();
+    private final Block block = new Block();
+    private byte[] queue = new byte[64 << 10];
+    private int queueStart;
+    private int queueEnd;
+    private boolean paused;
+
+    private Feed feed = Feed.STATUS;
+    private int subscription;
+    private long wantedSequence = 1;
+    private long incomingSequence;
+    private long owingSinceNanos;
+
+    private boolean known;
+    private long oldestSequence;
+    private long lastSequence;
+    private long retainFrom;
+    private int members;
+    private boolean leads;
+    private boolean abreast;
+    private long wantedAtLastStatus;
+
+    public Source(Clock clock, Network network, InetSocketAddress address) {
+        super(clock, network, address);
+    }
+
+    /** Keeps the link and the subscription in line with what the reader needs next. */
+    public void follow(Feed wantedFeed, long sequence, long nowNanos) {
+        wantedSequence = sequence;
+        if (paused) {
+            excuseSilence(nowNanos);
+        }
+        keepOpen(nowNanos);
+        if (feed == Feed.STATUS || paused || !has(incomingSequence)) {
+            owingSinceNanos = nowNanos;
+        }
+        boolean outrun = feed != Feed.STATUS && sequence - incomingSequence > FAR_BEHIND;
+        if (wantedFeed != feed || outrun || nowNanos - owingSinceNanos > RESUBSCRIBE_NANOS) {
+            feed = wantedFeed;
+            subscribe(nowNanos);
+        }
+    }
+
+    /** The first block sent and not yet consumed, or null. Without {@link #sendsBodies} it is a header alone. */
+    public Block peek() {
+        return queueStart == queueEnd ? null : block.wrap(queue, queueStart);
+    }
+
+    public void consume() {
+        queueStart += bytesOf(block.wrap(queue, queueStart));
+        if (paused && queueEnd - queueStart < PAUSE_BYTES / 2) {
+            pause(false);
+        }
+    }
+
+    /** The block that holds the number, if it has come, having dropped older ones. Otherwise null. */
+    public Block advanceTo(long sequence) {
+        Block front = peek();
+        while (front != null && front.lastSequence() < sequence) {
+            consume();
+            front = peek();
+        }
+        return front != null && front.contains(sequence) ? front : null;
+    }
+
+    public boolean sendsBodies() {
+        return feed == Feed.BLOCKS;
+    }
+
+    public boolean isAlive(long nowNanos) {
+        return known && nowNanos - heardNanos() < ALIVE_NANOS;
+    }
+
+    public boolean has(long sequence) {
+        return known && oldestSequence <= sequence && sequence <= lastSequence;
+    }
+
+    /** Whether, at its last status, it had all that the reader had at the one before. */
+    public boolean isAbreast() {
+        return abreast;
+    }
+
+    public long oldestSequence() {
+        return oldestSequence;
+    }
+
+    public long lastSequence() {
+        return lastSequence;
+    }
+
+    public long retainFrom() {
+        return retainFrom;
+    }
+
+    /** As last heard, even from a source since lost. */
+    public int members() {
+        return members;
+    }
+
+    public boolean leads() {
+        return leads;
+    }
+
+    @Override
+    protected void opened(long nowNanos) {
+        wantedAtLastStatus = wantedSequence;
+        subscribe(nowNanos);
+    }
+
+    @Override
+    protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
+        byte type = Frames.typeOf(frame, offset, length);
+        if (type == Frames.STATUS) {
+            onStatus(frame, offset);
+        } else if (type == Frames.DATA && frame.getInt(offset + 1, LITTLE_ENDIAN) == subscription) {
+            owingSinceNanos = nowNanos;
+            onData(frame, offset + Frames.DATA_HEADER_BYTES, length - Frames.DATA_HEADER_BYTES);
+        }
+    }
+
+    @Override
+    protected void lost() {
+        known = false;
+        paused = false;
+    }
+
+    private void subscribe(long nowNanos) {
+        queueStart = 0;
+        queueEnd = 0;
+        incomingSequence = wantedSequence;
+        owingSinceNanos = nowNanos;
+        if (isOpen()) {
+            pause(false);
+            frames.subscribe(link(), ++subscription, wantedSequence, feed);
+        }
+    }
+
+    private void onStatus(DirectBuffer frame, int offset) {
+        known = true;
+        oldestSequence = frame.getLong(offset + 1, LITTLE_ENDIAN);
+        lastSequence = frame.getLong(offset + 9, LITTLE_ENDIAN);
+        retainFrom = frame.getLong(offset + 17, LITTLE_ENDIAN);
+        members = Byte.toUnsignedInt(frame.getByte(offset + 25));
+        leads = frame.getByte(offset + 26) != 0;
+        abreast = lastSequence >= wantedAtLastStatus - 1;
+        wantedAtLastStatus = wantedSequence;
+    }
+
+    private void onData(DirectBuffer frame, int offset, int length) {
+        makeRoom(length);
+        frame.getBytes(offset, queue, queueEnd, length);
+        int end = queueEnd + length;
+        while (queueEnd < end) {
+            block.wrap(queue, queueEnd);
+            if (end - queueEnd < Block.HEADER_BYTES
+                    || !block.isPlausible()
+                    || end - queueEnd < bytesOf(block)
+                    || !block.contains(incomingSequence)) {
+                close();
+                return;
+            }
+            incomingSequence = block.lastSequence() + 1;
+            queueEnd += bytesOf(block);
+        }
+        lastSequence = Math.max(lastSequence, incomingSequence - 1);
+        if (queueEnd - queueStart >= PAUSE_BYTES) {
+            pause(true);
+        }
+    }
+
+    private void makeRoom(int length) {
+        int queued = queueEnd - queueStart;
+        if (queued == 0 || queueEnd + length > queue.length) {
+            System.arraycopy(queue, queueStart, queue, 0, queued);
+            queueStart = 0;
+            queueEnd = queued;
+            if (2 * (queued + length) > queue.length) {
+                queue = Arrays.copyOf(queue, 4 * (queued + length));
+            }
+        }
+    }
+
+    private void pause(boolean wanted) {
+        if (paused != wanted) {
+            paused = wanted;
+            link().pauseReading(wanted);
+        }
+    }
+
+    private int bytesOf(Block queued) {
+        return sendsBodies() ? queued.length() : Block.HEADER_BYTES;
+    }
+}

@@ -1,0 +1,118 @@
+package meridian.stream.net;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import meridian.platform.Clock;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.protocol.RecordHandler;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+
+/**
+ * Reads the stream over the network from any number, and goes on following it live. Blocks come undamaged, without
+ * gaps and chained to each other, but on the word of one server. A relay's word is a majority's; whoever reads from a
+ * sequencer must know the digest to expect at the end.
+ */
+public final class StreamReader implements Duty {
+    private static final int BYTES_PER_CYCLE = 256 << 10;
+    private static final long ROLL_CALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Clock clock;
+    private final Feeder feeder;
+    private final Consumer<Block> handler;
+    private final long startedNanos;
+    private long nextSequence;
+    private long lastDigest;
+    private boolean chained;
+    private boolean closed;
+
+    /** The first block is the one that holds {@code fromSequence}. Each is valid only during the call. */
+    public StreamReader(
+            Clock clock, Network network, List<InetSocketAddress> servers, long fromSequence, Consumer<Block> handler) {
+        this.clock = clock;
+        this.feeder = new Feeder(clock, network, servers);
+        this.handler = handler;
+        this.startedNanos = clock.nanoTime();
+        this.nextSequence = fromSequence;
+    }
+
+    public static StreamReader ofRecords(
+            Clock clock, Network network, List<InetSocketAddress> servers, long fromSequence, RecordHandler handler) {
+        RecordCursor records = new RecordCursor();
+        return new StreamReader(
+                clock,
+                network,
+                servers,
+                fromSequence,
+                block -> records.open(block, Math.max(fromSequence, block.firstSequence()))
+                        .deliver(handler, Long.MAX_VALUE));
+    }
+
+    /** Every other keeper of the stream: the relays, then the sequencers. */
+    public static List<InetSocketAddress> sourcesFor(Node node) {
+        return Stream.of(NodeRole.RELAY, NodeRole.SEQUENCER)
+                .flatMap(role -> node.cluster().nodes(role).stream())
+                .filter(peer -> peer.id() != node.config().id())
+                .map(NodeConfig::peerAddress)
+                .toList();
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        int blocks = 0;
+        for (int bytes = 0; bytes < BYTES_PER_CYCLE && !closed; blocks++) {
+            Block block = feeder.blockAt(nextSequence, nowNanos);
+            if (block == null) {
+                break;
+            }
+            if (chained && (block.firstSequence() != nextSequence || block.previousDigest() != lastDigest)) {
+                feeder.distrust(nowNanos);
+                break;
+            }
+            chained = true;
+            lastDigest = block.digest();
+            nextSequence = block.lastSequence() + 1;
+            bytes += block.length();
+            handler.accept(block);
+        }
+        if (!closed) {
+            feeder.follow(nextSequence, true, nowNanos);
+        }
+        return blocks;
+    }
+
+    public long nextSequence() {
+        return nextSequence;
+    }
+
+    /** The newest number that any server is known to have; 0 until one has been heard from. */
+    public long head() {
+        return feeder.head(clock.nanoTime());
+    }
+
+    /** Whether every server that answers has dropped the next number. {@link #oldest} is then where to go on. */
+    public boolean gone() {
+        long nowNanos = clock.nanoTime();
+        return oldest() > nextSequence && (feeder.allAlive(nowNanos) || nowNanos - startedNanos > ROLL_CALL_NANOS);
+    }
+
+    /** The first number, from the next one on, that is to be had. */
+    public long oldest() {
+        long first = feeder.firstAvailable(nextSequence, clock.nanoTime());
+        return first == Long.MAX_VALUE ? nextSequence : first;
+    }
+
+    /** The handler may call this, and then gets no further block. */
+    @Override
+    public void close() {
+        closed = true;
+        feeder.close();
+    }
+}

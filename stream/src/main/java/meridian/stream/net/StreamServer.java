@@ -1,0 +1,137 @@
+package meridian.stream.net;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.Setting;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.stream.StreamTail.AttestationHandler;
+import meridian.stream.block.Block;
+import meridian.stream.log.StreamLog;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+
+/**
+ * Serves a node's log, from any number, on its peer address, and has damaged segments fetched again. The log may be
+ * appended to on another thread, which should then wake the network.
+ */
+public final class StreamServer implements Duty {
+    private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long PACING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final Feed[] FEEDS = Feed.values();
+
+    private final Node node;
+    private final Network network;
+    private final StreamLog log;
+    private final Standing standing;
+    private final AttestationHandler attestations;
+    private final SegmentRepair repair;
+    private final long historyBytesPerSecond;
+    private final AutoCloseable listener;
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final Frames frames = new Frames();
+    private final DataFrame frame = new DataFrame();
+    private final Block block = new Block();
+    private boolean pacing;
+
+    /** For a sequencer. */
+    public StreamServer(Node node, Network network, StreamLog log, Standing standing) {
+        this(node, network, log, standing, (witnessId, sequence, chain) -> {});
+    }
+
+    public StreamServer(Node node, Network network, StreamLog log, Standing standing, AttestationHandler attestations) {
+        this.node = node;
+        this.network = network;
+        this.log = log;
+        this.standing = standing;
+        this.attestations = attestations;
+        this.repair = new SegmentRepair(node, network, log);
+        this.historyBytesPerSecond = node.cluster().get(Setting.HISTORY_MB_PER_S) << 20;
+        this.listener = network.listen(node.config().peerAddress(), Wire.PEER, new Clients());
+        node.admin().gauge("stream_oldest", "The oldest number in this node's stream files", log::oldestSequence);
+        if (log.droppedBytes() > 0) {
+            node.admin().event("stream_torn", log.lastSequence(), log.droppedBytes() + " bad bytes dropped after it");
+        }
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        long pace = standing.leads() ? historyBytesPerSecond / 2 : historyBytesPerSecond;
+        int work = 0;
+        pacing = false;
+        for (int i = 0; i < subscribers.size(); i++) {
+            Subscriber subscriber = subscribers.get(i);
+            work += subscriber.sendData(nowNanos, frame, block, pace);
+            subscriber.sendStatus(nowNanos, frames, standing);
+            pacing |= subscriber.inHistory();
+        }
+        log.upkeep(nowNanos);
+        return work + repair.doWork(nowNanos);
+    }
+
+    @Override
+    public long idleNanos() {
+        return pacing ? PACING_NANOS : IDLE_NANOS;
+    }
+
+    /** Leaves the log open. */
+    @Override
+    public void close() {
+        CloseHelper.quietClose(listener);
+        for (Subscriber subscriber : subscribers) {
+            subscriber.close();
+        }
+        repair.close();
+    }
+
+    private final class Clients implements LinkHandler {
+        @Override
+        public void onOpen(Link link) {
+            var history = new HistoryRead(log.directory(), node.background(), network::wakeUp);
+            var subscriber = new Subscriber(
+                    link, log, history, repair::suspect, node.clock().nanoTime());
+            link.attach(subscriber);
+            subscribers.add(subscriber);
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer in, int offset, int length) {
+            switch (Frames.typeOf(in, offset, length)) {
+                case Frames.SUBSCRIBE -> onSubscribe(link, in, offset);
+                case Frames.ATTEST ->
+                    attestations.onAttestation(
+                            in.getInt(offset + 1, LITTLE_ENDIAN),
+                            in.getLong(offset + 5, LITTLE_ENDIAN),
+                            in.getLong(offset + 13, LITTLE_ENDIAN));
+                case Frames.DAMAGE -> repair.suspect(in.getLong(offset + 1, LITTLE_ENDIAN));
+                default -> {}
+            }
+        }
+
+        private void onSubscribe(Link link, DirectBuffer in, int offset) {
+            int feed = Byte.toUnsignedInt(in.getByte(offset + 13));
+            if (feed >= FEEDS.length) {
+                link.close();
+                return;
+            }
+            ((Subscriber) link.attachment())
+                    .subscribe(
+                            in.getInt(offset + 1, LITTLE_ENDIAN), in.getLong(offset + 5, LITTLE_ENDIAN), FEEDS[feed]);
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {
+            if (link.attachment() instanceof Subscriber subscriber) {
+                subscribers.remove(subscriber);
+                subscriber.leaveHistory();
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package meridian.stream.net;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import meridian.platform.net.Link;
+import meridian.stream.block.Block;
+import meridian.stream.log.StreamLog;
+
+/** One client of a {@link StreamServer}. It is only a position in the log, so a slow one holds nothing back. */
+final class Subscriber {
+    private static final int MAX_QUEUED_BYTES = 256 << 10;
+    private static final long STANDBY_STATUS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long STATUS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Link link;
+    private final StreamLog log;
+    private final HistoryRead history;
+    private final LongConsumer onUnreadable;
+    private Feed feed;
+    private int subscription;
+    private long nextSequence;
+    private boolean inHistory;
+    private long historyStartedNanos;
+    private long historyDueNanos;
+    private long statusDueNanos;
+
+    Subscriber(Link link, StreamLog log, HistoryRead history, LongConsumer onUnreadable, long nowNanos) {
+        this.link = link;
+        this.log = log;
+        this.history = history;
+        this.onUnreadable = onUnreadable;
+        this.statusDueNanos = nowNanos;
+        this.historyDueNanos = nowNanos;
+    }
+
+    void subscribe(int newSubscription, long fromSequence, Feed newFeed) {
+        subscription = newSubscription;
+        nextSequence = fromSequence;
+        feed = newFeed;
+        leaveHistory();
+    }
+
+    boolean inHistory() {
+        return inHistory;
+    }
+
+    void sendStatus(long nowNanos, Frames frames, Standing standing) {
+        if (nowNanos - statusDueNanos >= 0 && link.queuedBytes() < MAX_QUEUED_BYTES) {
+            // A relay notices that its source has stalled by hearing that one on standby is ahead.
+            statusDueNanos = nowNanos + (feed == Feed.STATUS ? STANDBY_STATUS_NANOS : STATUS_NANOS);
+            frames.status(link, log.oldestSequence(), log.lastSequence(), log.retainFrom(), standing);
+        }
+    }
+
+    /** Sends at most one frame. The frame and the block are scratch space. */
+    int sendData(long nowNanos, DataFrame frame, Block block, long historyBytesPerSecond) {
+        if (feed == null
+                || feed == Feed.STATUS
+                || nextSequence > log.lastSequence()
+                || link.queuedBytes() >= MAX_QUEUED_BYTES) {
+            return 0;
+        }
+        if (history.isStarted()) {
+            return finishHistoryRead(historyBytesPerSecond);
+        }
+        frame.begin(subscription, feed, nextSequence);
+        while (!frame.isFull() && log.ring().read(frame.nextSequence(), block)) {
+            frame.add(block);
+        }
+        if (!frame.isEmpty()) {
+            leaveHistory();
+            return send(frame);
+        }
+        inHistory = true;
+        if (nowNanos - historyDueNanos >= 0) {
+            historyStartedNanos = nowNanos;
+            history.start(subscription, feed, nextSequence);
+        }
+        return 0;
+    }
+
+    private int finishHistoryRead(long bytesPerSecond) {
+        DataFrame frame = history.take();
+        if (frame == null) {
+            return 0;
+        }
+        if (frame.subscription() != subscription) {
+            return 1;
+        }
+        if (frame.isEmpty()) {
+            // The client goes elsewhere when nothing comes, and may ask again.
+            feed = null;
+            leaveHistory();
+            onUnreadable.accept(nextSequence);
+            return 1;
+        }
+        historyDueNanos = historyStartedNanos + TimeUnit.SECONDS.toNanos(frame.coveredBytes()) / bytesPerSecond;
+        return send(frame);
+    }
+
+    private int send(DataFrame frame) {
+        frame.sendTo(link);
+        nextSequence = frame.nextSequence();
+        return 1;
+    }
+
+    void leaveHistory() {
+        if (inHistory) {
+            inHistory = false;
+            history.releaseFile();
+        }
+    }
+
+    void close() {
+        link.close();
+    }
+}

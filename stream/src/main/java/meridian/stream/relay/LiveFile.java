@@ -1,0 +1,155 @@
+package meridian.stream.relay;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import meridian.stream.log.BlockRing;
+import org.agrona.BufferUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.concurrent.broadcast.BroadcastBufferDescriptor;
+
+/**
+ * The memory that a relay shares with its machine's replicas: the ring of newest blocks, attestations and a heartbeat.
+ * It lies on tmpfs where there is one, and {@code live.path} in the relay's directory names it. Each start of the relay
+ * makes a new file, fully allocated and never truncated, so that no reader's mapping can fault.
+ */
+final class LiveFile {
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+    private static final String PREFIX = "meridian-live-";
+    private static final String POINTER = "live.path";
+    private static final long FORMAT = 0x3156_494C_524DL; // "MRLIV1"
+
+    private static final int HEARTBEAT = 64;
+    private static final int UPSTREAM_HEAD = 72;
+    private static final int ATTESTATIONS = 128;
+    private static final int ATTESTATIONS_BYTES = (256 << 10) + BroadcastBufferDescriptor.TRAILER_LENGTH;
+    private static final int RING = ATTESTATIONS + ATTESTATIONS_BYTES;
+
+    private final Path path;
+    private final MappedByteBuffer memory;
+    private final UnsafeBuffer header;
+    private final BlockRing ring;
+
+    private LiveFile(Path path, MappedByteBuffer memory) {
+        this.path = path;
+        this.memory = memory;
+        this.header = new UnsafeBuffer(memory, 0, ATTESTATIONS);
+        this.ring = new BlockRing(memory.slice(RING, memory.capacity() - RING));
+    }
+
+    /** Readers find it only after {@link #publish}. */
+    static LiveFile create(Path relayDirectory, int ringBytes) throws IOException {
+        Files.createDirectories(relayDirectory);
+        Files.deleteIfExists(relayDirectory.resolve(POINTER));
+        String owner = Integer.toHexString(relayDirectory.toAbsolutePath().hashCode());
+        deleteOrphans(relayDirectory, owner);
+        try {
+            deleteOrphans(SHARED_MEMORY, owner);
+            return createIn(SHARED_MEMORY, owner, RING + ringBytes);
+        } catch (IOException absentOrFull) {
+            return createIn(relayDirectory, owner, RING + ringBytes);
+        }
+    }
+
+    private static LiveFile createIn(Path directory, String owner, int bytes) throws IOException {
+        Path path =
+                Files.createTempFile(directory, PREFIX + ProcessHandle.current().pid() + "-" + owner + "-", "");
+        try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+            ByteBuffer zeros = ByteBuffer.allocate(64 << 10);
+            while (file.position() < bytes) {
+                file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), bytes - file.position())));
+            }
+            LiveFile live =
+                    new LiveFile(path, file.map(MapMode.READ_WRITE, 0, bytes).load());
+            live.header.putLong(0, FORMAT);
+            return live;
+        } catch (IOException e) {
+            Files.delete(path);
+            throw e;
+        }
+    }
+
+    /** A killed relay cannot tidy up, so the next to start does: after its own predecessor and any dead process. */
+    private static void deleteOrphans(Path directory, String owner) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, PREFIX + "*")) {
+            for (Path file : files) {
+                String[] name =
+                        file.getFileName().toString().substring(PREFIX.length()).split("-");
+                if (name.length == 3
+                        && name[0].matches("\\d{1,18}")
+                        && (name[1].equals(owner)
+                                || ProcessHandle.of(Long.parseLong(name[0])).isEmpty())) {
+                    // Another user's file stays.
+                    file.toFile().delete();
+                }
+            }
+        }
+    }
+
+    void publish(Path relayDirectory) throws IOException {
+        Path draft = Files.writeString(
+                relayDirectory.resolve(POINTER + ".partial"),
+                path.toAbsolutePath().toString());
+        Files.move(draft, relayDirectory.resolve(POINTER), ATOMIC_MOVE);
+    }
+
+    void withdraw(Path relayDirectory) throws IOException {
+        Files.deleteIfExists(relayDirectory.resolve(POINTER));
+        Files.deleteIfExists(path);
+    }
+
+    /** The file that a relay last published. */
+    static Path publishedBy(Path relayDirectory) throws IOException {
+        return Path.of(Files.readString(relayDirectory.resolve(POINTER)));
+    }
+
+    static LiveFile openForReading(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path, READ)) {
+            MappedByteBuffer memory = file.map(MapMode.READ_ONLY, 0, file.size());
+            if (memory.capacity() <= RING || new UnsafeBuffer(memory).getLong(0) != FORMAT) {
+                BufferUtil.free(memory);
+                throw new IOException(path + " is not a relay's live file in a format that this binary knows");
+            }
+            return new LiveFile(path, memory);
+        }
+    }
+
+    Path path() {
+        return path;
+    }
+
+    BlockRing ring() {
+        return ring;
+    }
+
+    UnsafeBuffer attestations() {
+        return new UnsafeBuffer(memory, ATTESTATIONS, ATTESTATIONS_BYTES);
+    }
+
+    void beat(long upstreamHead) {
+        header.putLongRelease(UPSTREAM_HEAD, upstreamHead);
+        header.putLongRelease(HEARTBEAT, header.getLong(HEARTBEAT) + 1);
+    }
+
+    long heartbeat() {
+        return header.getLongVolatile(HEARTBEAT);
+    }
+
+    long upstreamHead() {
+        return header.getLongVolatile(UPSTREAM_HEAD);
+    }
+
+    /** Nothing obtained from this file may be touched afterwards. */
+    void unmap() {
+        BufferUtil.free(memory);
+    }
+}

@@ -1,0 +1,99 @@
+package meridian.stream.relay;
+
+import java.io.IOException;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import meridian.stream.StreamTail.AttestationHandler;
+import meridian.stream.block.Block;
+import meridian.stream.log.SegmentReader;
+import meridian.stream.log.StreamLog;
+import meridian.stream.net.RelayConnection;
+import org.agrona.concurrent.broadcast.BroadcastReceiver;
+
+/** A replica's view of one relay on its machine, through all the deaths and restarts of that relay. */
+public final class LocalRelay implements AutoCloseable {
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Path directory;
+    private final RelayConnection connection;
+    private final SegmentReader files;
+    private LiveFile live;
+    private BroadcastReceiver attestations;
+    private long heartbeat;
+    private long filesDueNanos;
+
+    public LocalRelay(Path directory, RelayConnection connection, long nowNanos) {
+        this.directory = directory;
+        this.connection = connection;
+        this.files = new SegmentReader(StreamLog.directoryIn(directory));
+        this.filesDueNanos = nowNanos;
+    }
+
+    /** If the relay has been still since the last call, looks whether it has been replaced. */
+    public void upkeep() {
+        if (live != null && live.heartbeat() != heartbeat) {
+            heartbeat = live.heartbeat();
+            return;
+        }
+        try {
+            Path published = LiveFile.publishedBy(directory);
+            if (live == null || !live.path().equals(published)) {
+                close();
+                live = LiveFile.openForReading(published);
+                attestations = new BroadcastReceiver(live.attestations());
+            }
+        } catch (IOException | InvalidPathException stoppedOrWiped) {
+            close();
+        }
+    }
+
+    public boolean readRecent(long sequence, Block into) {
+        if (sequence > lastSequence() || !live.ring().read(sequence, into)) {
+            return false;
+        }
+        files.close();
+        return true;
+    }
+
+    /** From the files. The relay is told if they fail to give what it claims to have. */
+    public boolean readOld(long sequence, Block into, long nowNanos) {
+        if (sequence > lastSequence() || sequence < oldestSequence() || nowNanos - filesDueNanos < 0) {
+            return false;
+        }
+        if (files.read(sequence, into) == SegmentReader.Result.FOUND) {
+            return true;
+        }
+        filesDueNanos = nowNanos + RETRY_NANOS;
+        connection.reportDamage(sequence);
+        return false;
+    }
+
+    public int pollAttestations(AttestationHandler handler) {
+        return live == null ? 0 : Attestations.poll(attestations, handler);
+    }
+
+    /** 0 if the relay has nothing, or cannot be found. */
+    public long lastSequence() {
+        return live == null ? 0 : live.ring().lastSequence();
+    }
+
+    public long oldestSequence() {
+        return live == null ? 1 : live.ring().oldestSequence();
+    }
+
+    /** Beyond the last if the relay is itself catching up. */
+    public long head() {
+        return live == null ? 0 : Math.max(lastSequence(), live.upstreamHead());
+    }
+
+    @Override
+    public void close() {
+        files.close();
+        if (live != null) {
+            live.unmap();
+            live = null;
+            attestations = null;
+        }
+    }
+}

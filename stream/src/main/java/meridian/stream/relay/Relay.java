@@ -1,0 +1,84 @@
+package meridian.stream.relay;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.stream.log.StreamLog;
+import meridian.stream.net.Source;
+import meridian.stream.net.Standing;
+import meridian.stream.net.StreamServer;
+
+/** Brings the vouched-for stream and the witnesses' attestations to one machine, and passes the stream on. */
+public final class Relay implements Duty {
+    private final Path directory;
+    private final LiveFile live;
+    private final StreamLog log;
+    private final Upstream upstream;
+    private final StreamServer server;
+
+    public static void start(Node node) {
+        Network network = node.newNetwork();
+        node.run("relay", network, new Relay(node, network));
+    }
+
+    public Relay(Node node, Network network) {
+        directory = node.config().directory();
+        try {
+            live = LiveFile.create(directory, StreamLog.ringBytes(node));
+            log = StreamLog.open(node, live.ring());
+            upstream = new Upstream(node, network, log);
+            server = new StreamServer(node, network, log, Standing.NONE, Attestations.writer(live));
+            live.publish(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot start the relay in " + directory, e);
+        }
+        node.admin().gauge("sequence", "The newest number stored", log::lastSequence);
+        node.admin().gauge("head", "The newest number known to exist", this::head);
+        node.admin().readiness("stream", this::whyNotReady);
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        int work = upstream.pull(nowNanos);
+        work += server.doWork(nowNanos);
+        upstream.plan(nowNanos);
+        live.beat(upstream.head());
+        return work;
+    }
+
+    @Override
+    public long idleNanos() {
+        // With no room the disk is awaited, and it wakes nobody.
+        return log.hasRoom() ? server.idleNanos() : Duty.super.idleNanos();
+    }
+
+    private long head() {
+        return Math.max(log.lastSequence(), upstream.head());
+    }
+
+    private Optional<String> whyNotReady() {
+        long upstreamHead = upstream.head();
+        long behind = upstreamHead - log.lastSequence();
+        if (upstreamHead == 0) {
+            return Optional.of("hears neither a majority of sequencers nor another relay");
+        }
+        return behind > Source.FAR_BEHIND || log.lastSequence() == 0
+                ? Optional.of("catching up: " + behind + " messages behind")
+                : Optional.empty();
+    }
+
+    @Override
+    public void close() {
+        upstream.close();
+        server.close();
+        try (log) {
+            live.withdraw(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package meridian.stream.relay;
+
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.stream.block.Block;
+import meridian.stream.log.StreamLog;
+import meridian.stream.net.Feeder;
+import meridian.stream.net.Source;
+
+/**
+ * Fills a relay's log. A block is taken on the word of a majority of sequencers, or of one relay, which had such a
+ * word. Hearing a block twice does no harm, so a second way in is simply opened beside one that seems stuck.
+ */
+final class Upstream implements AutoCloseable {
+    private static final int BYTES_PER_CYCLE = 256 << 10;
+    private static final long PLAN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long ROOT_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** Longer than an election, or every election would send all relays to the new leader. */
+    private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+    private static final long DETOUR_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Node node;
+    private final StreamLog log;
+    private final boolean isRoot;
+    private final Quorum sequencers;
+    private final Feeder relays;
+    private long nextSequence;
+    private long progressNanos;
+    private long levelNanos;
+    private long plannedNanos;
+    private long detourUntilNanos;
+    private volatile long head;
+
+    Upstream(Node node, Network network, StreamLog log) {
+        RelayTree place = RelayTree.placeOf(node.config(), node.cluster().nodes(NodeRole.RELAY));
+        this.node = node;
+        this.log = log;
+        this.isRoot = place.isRoot();
+        this.sequencers = new Quorum(node, network);
+        this.relays = new Feeder(
+                node.clock(),
+                network,
+                place.upstream().stream().map(NodeConfig::peerAddress).toList());
+        this.nextSequence = log.lastSequence() + 1;
+        this.progressNanos = node.clock().nanoTime();
+        this.levelNanos = progressNanos;
+        this.plannedNanos = progressNanos - PLAN_NANOS;
+        this.detourUntilNanos = progressNanos;
+    }
+
+    /** Appends what has been vouched for, and returns the number of blocks. */
+    int pull(long nowNanos) {
+        int blocks = 0;
+        sequencers.audit(log.lastSequence(), log.lastDigest());
+        for (int bytes = 0; bytes < BYTES_PER_CYCLE && log.hasRoom(); blocks++) {
+            Block block = nextBlock(nowNanos);
+            if (block == null) {
+                break;
+            }
+            if (nextSequence > log.lastSequence() + 1) {
+                node.admin().event("stream_skipped", block.firstSequence(), "nobody upstream has what came before");
+                log.restartAfter(block.firstSequence() - 1, block.previousDigest());
+            }
+            log.append(block);
+            bytes += block.length();
+            nextSequence = log.lastSequence() + 1;
+            progressNanos = nowNanos;
+            sequencers.audit(log.lastSequence(), log.lastDigest());
+        }
+        return blocks;
+    }
+
+    private Block nextBlock(long nowNanos) {
+        Block block = sequencers.blockAt(nextSequence);
+        if (block != null && !fits(block)) {
+            node.halt("the stream in " + log.directory() + " is not the sequencers' history at " + log.lastSequence()
+                    + "; if it is another cluster's, move it away");
+            return null;
+        }
+        if (block != null) {
+            return block;
+        }
+        block = relays.blockAt(nextSequence, nowNanos);
+        if (block != null && !fits(block)) {
+            // One of us is wrong. If we are, we starve, ask the sequencers, and find out.
+            relays.distrust(nowNanos);
+            return null;
+        }
+        return block;
+    }
+
+    private boolean fits(Block block) {
+        return nextSequence > log.lastSequence() + 1
+                || block.firstSequence() == nextSequence && block.previousDigest() == log.lastDigest();
+    }
+
+    /** Decides whom to listen to. */
+    void plan(long nowNanos) {
+        if (nowNanos - plannedNanos < PLAN_NANOS) {
+            return;
+        }
+        plannedNanos = nowNanos;
+        skipWhatIsGone(nowNanos);
+        long stalledNanos = nowNanos - progressNanos;
+        boolean needsSequencers = isRoot ? planAsRoot(stalledNanos, nowNanos) : planAsChild(stalledNanos, nowNanos);
+        if (needsSequencers) {
+            sequencers.follow(nextSequence, stalledNanos, nowNanos);
+        } else {
+            sequencers.close();
+        }
+        head = Math.max(relays.head(nowNanos), sequencers.head(nowNanos));
+    }
+
+    private boolean planAsRoot(long stalledNanos, long nowNanos) {
+        long lag = relays.head(nowNanos) - (nextSequence - 1);
+        if (lag <= 0) {
+            levelNanos = nowNanos;
+        }
+        boolean inHistory = lag > Source.FAR_BEHIND;
+        if (inHistory || Math.min(stalledNanos, nowNanos - levelNanos) > ROOT_PATIENCE_NANOS) {
+            detourUntilNanos = nowNanos + DETOUR_NANOS;
+        }
+        relays.follow(nextSequence, isOnDetour(nowNanos), nowNanos);
+        return !inHistory || !relays.hasSource() || stalledNanos > STARVED_NANOS;
+    }
+
+    private boolean planAsChild(long stalledNanos, long nowNanos) {
+        relays.follow(nextSequence, true, nowNanos);
+        if (!relays.hasSource() || stalledNanos > STARVED_NANOS) {
+            detourUntilNanos = nowNanos + DETOUR_NANOS;
+        }
+        return isOnDetour(nowNanos);
+    }
+
+    private boolean isOnDetour(long nowNanos) {
+        return nowNanos - detourUntilNanos < 0;
+    }
+
+    /** Gives up on history only if snapshots stand in for it, or if no sequencer is left to wait for. */
+    private void skipWhatIsGone(long nowNanos) {
+        long first = Math.min(
+                relays.firstAvailable(nextSequence, nowNanos), sequencers.firstAvailable(nextSequence, nowNanos));
+        if (first == nextSequence || first == Long.MAX_VALUE) {
+            return;
+        }
+        boolean released = first <= Math.max(relays.retainFrom(nowNanos), sequencers.retainFrom(nowNanos));
+        if (released || sequencers.allAlive(nowNanos) && nowNanos - progressNanos > STARVED_NANOS) {
+            nextSequence = first;
+            // Subscriptions to the lost number have ended; fresh ones start at the new.
+            close();
+        }
+    }
+
+    /** The newest number that somebody upstream is known to have; 0 while nobody answers. Any thread may ask. */
+    long head() {
+        return head;
+    }
+
+    @Override
+    public void close() {
+        sequencers.close();
+        relays.close();
+    }
+}
