@@ -5,14 +5,19 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.ReplaceOrderDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 
 /** The fields that all requests, or all responses, have in the same place. Offsets are those of the SBE header. */
 public final class Envelope {
     public static final int HEADER_BYTES = MessageHeaderDecoder.ENCODED_LENGTH;
     public static final int REQUEST_ID_OFFSET = HEADER_BYTES + NewOrderDecoder.clientOrderIdEncodingOffset();
     public static final int MIN_REQUEST_BYTES = REQUEST_ID_OFFSET + Long.BYTES;
+    public static final int MAX_REQUEST_BYTES = 1024;
     public static final int MIN_RESPONSE_BYTES = HEADER_BYTES + DoneDecoder.BLOCK_LENGTH;
+
+    private static final int DEADLINE_OFFSET = HEADER_BYTES + NewOrderDecoder.deadlineEncodingOffset();
 
     private Envelope() {}
 
@@ -22,6 +27,18 @@ public final class Envelope {
 
     public static long requestId(DirectBuffer request, int offset) {
         return request.getLong(offset + REQUEST_ID_OFFSET, LITTLE_ENDIAN);
+    }
+
+    /** Whether this is a new order or a replace, the requests that have a deadline, and leaves it at 0. */
+    public static boolean lacksDeadline(DirectBuffer request, int offset, int length) {
+        int templateId = templateId(request, offset);
+        return (templateId == NewOrderDecoder.TEMPLATE_ID || templateId == ReplaceOrderDecoder.TEMPLATE_ID)
+                && length >= DEADLINE_OFFSET + Long.BYTES
+                && request.getLong(offset + DEADLINE_OFFSET) == 0;
+    }
+
+    public static void setDeadline(MutableDirectBuffer request, int offset, long venueNanos) {
+        request.putLong(offset + DEADLINE_OFFSET, venueNanos, LITTLE_ENDIAN);
     }
 
     public static long sequence(DirectBuffer response, int offset) {

@@ -51,6 +51,10 @@ public record Notice(Code code, long number, String text) {
         OTHER;
 
         private final String label = name().toLowerCase(Locale.ROOT);
+
+        public boolean closes() {
+            return compareTo(DRAINING) >= 0 && this != OTHER;
+        }
     }
 
     private static final Map<String, Code> CODES = new HashMap<>();

@@ -1,0 +1,51 @@
+package meridian.client;
+
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+
+/** An order to be placed. Prices and quantities are in the instrument's units: see {@link Decimals}. */
+public record Order(
+        int instrumentId,
+        Side side,
+        OrderType type,
+        long price,
+        long quantity,
+        TimeInForce timeInForce,
+        SelfTradeRule selfTradeRule,
+        boolean isReduceOnly,
+        long displayQuantity) {
+
+    /** Good till cancelled, unless told otherwise. */
+    public static Order limit(int instrumentId, Side side, long price, long quantity) {
+        return plain(instrumentId, side, OrderType.Limit, price, quantity, TimeInForce.GoodTillCancel);
+    }
+
+    /** Immediate or cancel, unless told otherwise. */
+    public static Order market(int instrumentId, Side side, long quantity) {
+        return plain(instrumentId, side, OrderType.Market, 0, quantity, TimeInForce.ImmediateOrCancel);
+    }
+
+    private static Order plain(
+            int instrumentId, Side side, OrderType type, long price, long quantity, TimeInForce life) {
+        return new Order(instrumentId, side, type, price, quantity, life, SelfTradeRule.CancelResting, false, 0);
+    }
+
+    public Order timeInForce(TimeInForce life) {
+        return new Order(instrumentId, side, type, price, quantity, life, selfTradeRule, isReduceOnly, displayQuantity);
+    }
+
+    public Order selfTradeRule(SelfTradeRule rule) {
+        return new Order(instrumentId, side, type, price, quantity, timeInForce, rule, isReduceOnly, displayQuantity);
+    }
+
+    public Order reduceOnly() {
+        return new Order(instrumentId, side, type, price, quantity, timeInForce, selfTradeRule, true, displayQuantity);
+    }
+
+    /** Makes it an iceberg, which needs rules version 2. */
+    public Order displaying(long shown) {
+        return new Order(instrumentId, side, type, price, quantity, timeInForce, selfTradeRule, isReduceOnly, shown);
+    }
+}

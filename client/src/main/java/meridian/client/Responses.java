@@ -1,0 +1,88 @@
+package meridian.client;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.LiquidatedDecoder;
+import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.LoggedOutDecoder;
+import meridian.protocol.sbe.MassCancelledDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.OrderAcceptedDecoder;
+import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.RejectedDecoder;
+import org.agrona.DirectBuffer;
+
+/** Turns the bytes of a response into a {@link Response}. */
+public final class Responses {
+    private Responses() {}
+
+    public static Response decode(long number, DirectBuffer message, int offset) {
+        MessageHeaderDecoder sbe = new MessageHeaderDecoder().wrap(message, offset);
+        Response.Header header = new Response.Header(
+                number,
+                Envelope.sequence(message, offset),
+                Envelope.timeNanos(message, offset),
+                Envelope.outcomeId(message, offset));
+        return switch (sbe.templateId()) {
+            case LoggedInDecoder.TEMPLATE_ID -> {
+                var fields = new LoggedInDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.LoggedIn(header, fields.nextClientOrderId(), fields.accountId(), fields.epoch());
+            }
+            case LoggedOutDecoder.TEMPLATE_ID -> {
+                var fields = new LoggedOutDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.LoggedOut(header, fields.epoch());
+            }
+            case RejectedDecoder.TEMPLATE_ID -> {
+                var fields = new RejectedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.Rejected(header, fields.reason(), fields.detail());
+            }
+            case OrderAcceptedDecoder.TEMPLATE_ID -> {
+                var fields = new OrderAcceptedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.OrderAccepted(
+                        header, fields.instrumentId(), fields.side(), fields.price(), fields.quantity());
+            }
+            case OrderFilledDecoder.TEMPLATE_ID -> {
+                var fields = new OrderFilledDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.OrderFilled(
+                        header,
+                        fields.orderRef(),
+                        fields.executionId(),
+                        fields.instrumentId(),
+                        fields.side(),
+                        fields.liquidity(),
+                        fields.price(),
+                        fields.quantity(),
+                        fields.openQuantity(),
+                        fields.fee());
+            }
+            case OrderCancelledDecoder.TEMPLATE_ID -> {
+                var fields = new OrderCancelledDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.OrderCancelled(header, fields.orderRef(), fields.quantity(), fields.reason());
+            }
+            case OrderReplacedDecoder.TEMPLATE_ID -> {
+                var fields = new OrderReplacedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.OrderReplaced(
+                        header,
+                        fields.orderRef(),
+                        fields.price(),
+                        fields.quantity(),
+                        fields.openQuantity(),
+                        fields.keptPlace() == Flag.Yes);
+            }
+            case MassCancelledDecoder.TEMPLATE_ID -> {
+                var fields = new MassCancelledDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.MassCancelled(header, fields.count());
+            }
+            case LiquidatedDecoder.TEMPLATE_ID -> {
+                var fields = new LiquidatedDecoder().wrapAndApplyHeader(message, offset, sbe);
+                yield new Response.Liquidated(
+                        header, fields.instrumentId(), fields.quantity(), fields.penalty(), fields.insurancePaid());
+            }
+            case DoneDecoder.TEMPLATE_ID -> new Response.Done(header);
+            default -> new Response.Unknown(header, sbe.templateId());
+        };
+    }
+}

@@ -1,0 +1,60 @@
+package meridian.client;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+
+/**
+ * Who logs in, and where.
+ *
+ * @param gateways all that may be used; each session tries them in an order of its own, which spreads the load
+ * @param firstResponse the number of the first response wanted, or 0 to start at this login
+ * @param network makes the network of a client that runs its own thread
+ */
+public record SessionConfig(
+        List<InetSocketAddress> gateways,
+        int sessionId,
+        String password,
+        long firstResponse,
+        Supplier<Network> network) {
+    private static final int MAX_SESSION_ID = 999_999;
+    private static final int MAX_PASSWORD_LENGTH = 10;
+
+    public SessionConfig {
+        gateways = List.copyOf(gateways);
+        if (gateways.isEmpty()) {
+            throw new IllegalArgumentException("a session needs at least one gateway");
+        }
+        if (sessionId < 1 || sessionId > MAX_SESSION_ID) {
+            throw new IllegalArgumentException("session IDs run from 1 to " + MAX_SESSION_ID + ", not " + sessionId);
+        }
+        if (password.length() > MAX_PASSWORD_LENGTH) {
+            throw new IllegalArgumentException("a password has at most " + MAX_PASSWORD_LENGTH + " characters");
+        }
+        if (firstResponse < 0) {
+            throw new IllegalArgumentException("responses are numbered from 1");
+        }
+    }
+
+    public SessionConfig(List<InetSocketAddress> gateways, int sessionId, String password) {
+        this(gateways, sessionId, password, 0, NettyNetwork::new);
+    }
+
+    /** For a program that has restarted and wants every response since the last one that it handled. */
+    public SessionConfig resumingFrom(long responseNumber) {
+        return new SessionConfig(gateways, sessionId, password, responseNumber, network);
+    }
+
+    /** For example, a network that speaks TLS. */
+    public SessionConfig over(Supplier<Network> newNetwork) {
+        return new SessionConfig(gateways, sessionId, password, firstResponse, newNetwork);
+    }
+
+    /** Leaves out the password. */
+    @Override
+    public String toString() {
+        return "session " + sessionId + " at " + gateways;
+    }
+}

@@ -1,0 +1,196 @@
+package meridian.client;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import meridian.client.session.Session;
+import meridian.client.session.SessionListener;
+import meridian.platform.Clock;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one {@link Session} on a thread of its own, and gives other threads a future for each request. */
+final class SessionThread implements SessionListener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionThread.class);
+    private static final int MAX_OUTSTANDING = 65_536;
+    private static final int MAX_ENCODED_BYTES = 192;
+    private static final int REQUESTS_PER_CYCLE = 1_024;
+
+    private record Call(DirectBuffer request, int length, CompletableFuture<Response> outcome) {}
+
+    private final SessionConfig config;
+    private final Consumer<Response> responses;
+    private final Network network;
+    private final Thread thread;
+    private final Semaphore room = new Semaphore(MAX_OUTSTANDING);
+    private final Queue<Call> unsent = new ConcurrentLinkedQueue<>();
+    private final Queue<Call> unanswered = new ArrayDeque<>();
+    private final CompletableFuture<Void> loggedIn = new CompletableFuture<>();
+
+    private volatile CompletableFuture<?> newest = loggedIn;
+    private volatile SessionException ending;
+    private volatile String trouble = "no gateway has answered";
+    private volatile int accountId;
+
+    SessionThread(SessionConfig config, Duration loginTimeout, Consumer<Response> responses) {
+        this.config = config;
+        this.responses = responses;
+        network = config.network().get();
+        thread = NettyNetwork.newPollingThread("meridian-session-" + config.sessionId(), this::run);
+        thread.setDaemon(true);
+        thread.start();
+        try {
+            await(loggedIn, loginTimeout, "could not log in");
+        } catch (SessionException e) {
+            close();
+            throw e;
+        }
+    }
+
+    int accountId() {
+        return accountId;
+    }
+
+    /** @param encode writes a header and request at the start of a zeroed buffer */
+    <T extends Response> CompletableFuture<T> call(Class<T> outcomeType, Consumer<UnsafeBuffer> encode) {
+        UnsafeBuffer request = new UnsafeBuffer(new byte[MAX_ENCODED_BYTES]);
+        encode.accept(request);
+        int length = Envelope.HEADER_BYTES
+                + new MessageHeaderDecoder().wrap(request, 0).blockLength();
+        if (Thread.currentThread() != thread) {
+            room.acquireUninterruptibly();
+        } else if (!room.tryAcquire()) {
+            throw new IllegalStateException("a callback cannot wait for room among " + MAX_OUTSTANDING + " requests");
+        }
+        Call call = new Call(request, length, new CompletableFuture<>());
+        CompletableFuture<T> typed = call.outcome().thenApply(outcomeType::cast);
+        synchronized (unsent) {
+            unsent.add(call);
+            newest = typed;
+        }
+        if (ending == null) {
+            network.wakeUp();
+        } else {
+            abandon(unsent);
+        }
+        return typed;
+    }
+
+    /** Outcomes come in order, so the newest is the last. */
+    void awaitOutcomes(Duration timeout) {
+        await(newest, timeout, "still has requests without an outcome");
+    }
+
+    private void await(CompletableFuture<?> future, Duration timeout, String complaint) {
+        String subject = "session " + config.sessionId() + " ";
+        try {
+            future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof RejectedException)) {
+                throw new SessionException(e.getCause().getMessage(), e.getCause());
+            }
+        } catch (TimeoutException e) {
+            throw new SessionException(subject + complaint + " after " + timeout.toMillis() + " ms: " + trouble);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SessionException(subject + "was interrupted", e);
+        }
+    }
+
+    private void run() {
+        try (network;
+                Session session = new Session(network, Clock.SYSTEM, config, this)) {
+            while (ending == null) {
+                int work = sendCalls(session) + session.doWork(System.nanoTime());
+                network.poll(work > 0 ? 0 : session.idleNanos());
+            }
+        } catch (RuntimeException | Error e) {
+            ending = new SessionException("session " + config.sessionId() + " failed: " + e, e);
+            LOG.error("{} failed", config, e);
+        }
+        loggedIn.completeExceptionally(ending);
+        abandon(unanswered);
+        abandon(unsent);
+    }
+
+    private int sendCalls(Session session) {
+        int sent = 0;
+        for (Call call; sent < REQUESTS_PER_CYCLE && session.canSend() && (call = unsent.poll()) != null; sent++) {
+            unanswered.add(call);
+            session.send(call.request(), 0, call.length());
+        }
+        return sent;
+    }
+
+    private void abandon(Queue<Call> calls) {
+        for (Call call; (call = calls.poll()) != null; ) {
+            room.release();
+            call.outcome().completeExceptionally(ending);
+        }
+    }
+
+    @Override
+    public void onResponse(long number, DirectBuffer message, int offset, int length) {
+        Response response = Responses.decode(number, message, offset);
+        if (response instanceof Response.LoggedIn login) {
+            accountId = login.accountId();
+        }
+        responses.accept(response);
+        // An outcome replayed before the first login belongs to an earlier run of the program.
+        if (response.clientOrderId() != 0 && loggedIn.isDone()) {
+            CompletableFuture<Response> outcome = unanswered.remove().outcome();
+            room.release();
+            if (response instanceof Response.Rejected rejection) {
+                outcome.completeExceptionally(new RejectedException(rejection));
+            } else {
+                outcome.complete(response);
+            }
+        }
+    }
+
+    @Override
+    public void onReady(InetSocketAddress gateway) {
+        trouble = gateway + " is waiting for the venue";
+        loggedIn.complete(null);
+    }
+
+    @Override
+    public void onDisconnected(InetSocketAddress gateway, String reason) {
+        trouble = gateway + ": " + reason;
+        LOG.debug("session {} left {}", config.sessionId(), trouble);
+    }
+
+    @Override
+    public void onFailed(String reason) {
+        ending = new SessionException("session " + config.sessionId() + ": " + reason);
+    }
+
+    @Override
+    public void close() {
+        if (ending == null) {
+            ending = new SessionException("session " + config.sessionId() + " was closed");
+        }
+        network.wakeUp();
+        if (Thread.currentThread() != thread) {
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

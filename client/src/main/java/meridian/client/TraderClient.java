@@ -1,0 +1,98 @@
+package meridian.client;
+
+import static meridian.client.FieldValues.flag;
+import static meridian.client.FieldValues.header;
+import static meridian.client.FieldValues.int16;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.ReplaceOrderEncoder;
+
+/**
+ * A trader's session, for any thread. Each request is sent at once, in order, and executes exactly once however many
+ * gateways fail meanwhile. Its future completes with its outcome, or fails with {@link RejectedException} or {@link
+ * SessionException}. Futures and the listener are called on the client's own thread, which they must not block.
+ */
+public final class TraderClient implements AutoCloseable {
+    private final SessionThread session;
+
+    private TraderClient(SessionThread session) {
+        this.session = session;
+    }
+
+    public static TraderClient connect(SessionConfig config, Duration timeout) {
+        return connect(config, timeout, response -> {});
+    }
+
+    /** @param listener gets every response, fills included, once and in order; if it throws, the session ends */
+    public static TraderClient connect(SessionConfig config, Duration timeout, Consumer<Response> listener) {
+        return new TraderClient(new SessionThread(config, timeout, listener));
+    }
+
+    public int accountId() {
+        return session.accountId();
+    }
+
+    /** Its fills follow the acceptance, at the listener. */
+    public CompletableFuture<Response.OrderAccepted> place(Order order) {
+        return session.call(
+                Response.OrderAccepted.class,
+                buffer -> new NewOrderEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .instrumentId(int16(order.instrumentId()))
+                        .side(order.side())
+                        .type(order.type())
+                        .timeInForce(order.timeInForce())
+                        .selfTradeRule(order.selfTradeRule())
+                        .reduceOnly(flag(order.isReduceOnly()))
+                        .price(order.price())
+                        .quantity(order.quantity())
+                        .displayQuantity(order.displayQuantity()));
+    }
+
+    public CompletableFuture<Response.OrderCancelled> cancel(long orderRef) {
+        return session.call(
+                Response.OrderCancelled.class,
+                buffer -> new CancelOrderEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .orderRef(orderRef));
+    }
+
+    /**
+     * @param quantity the new total, fills included
+     * @return {@code OrderReplaced}, or {@code OrderCancelled} if that much had been filled already
+     */
+    public CompletableFuture<Response> replace(long orderRef, long price, long quantity) {
+        return session.call(
+                Response.class,
+                buffer -> new ReplaceOrderEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .orderRef(orderRef)
+                        .price(price)
+                        .quantity(quantity));
+    }
+
+    /** @param instrumentId 0 for all */
+    public CompletableFuture<Response.MassCancelled> massCancel(int instrumentId) {
+        return session.call(
+                Response.MassCancelled.class,
+                buffer -> new MassCancelEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .instrumentId(int16(instrumentId)));
+    }
+
+    /** Waits until every request made so far has an outcome, be it a rejection. */
+    public void awaitOutcomes(Duration timeout) {
+        session.awaitOutcomes(timeout);
+    }
+
+    /** Logs out at once. Requests without an outcome fail with {@link SessionException}. */
+    @Override
+    public void close() {
+        session.close();
+    }
+}

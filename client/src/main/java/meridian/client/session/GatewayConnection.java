@@ -1,0 +1,152 @@
+package meridian.client.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import meridian.platform.Clock;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.LoginAccepted;
+import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+
+/** The SoupBinTCP side of one attempt at one gateway: login, heartbeats, and noticing that it has gone quiet. */
+final class GatewayConnection implements LinkHandler {
+    private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
+    private static final DirectBuffer LOGOUT = Soup.packet(Soup.LOGOUT_REQUEST);
+    private static final long IDLE_PATIENCE_NANOS = Soup.HEARTBEAT_NANOS * 5 / 2;
+
+    private final Session session;
+    private final Clock clock;
+    private final InetSocketAddress gateway;
+    private final LoginRequest login;
+    private final Link link;
+
+    private boolean accepted;
+    private boolean ended;
+    private long nextNumber;
+    private int epoch;
+    private Notice lastNotice;
+    private long heardNanos;
+    private long owedNothingNanos;
+    private long sentNanos;
+
+    GatewayConnection(Session session, Network network, Clock clock, InetSocketAddress gateway, LoginRequest login) {
+        this.session = session;
+        this.clock = clock;
+        this.gateway = gateway;
+        this.login = login;
+        heardNanos = owedNothingNanos = clock.nanoTime();
+        link = network.connect(gateway, Wire.SOUP, this);
+    }
+
+    InetSocketAddress gateway() {
+        return gateway;
+    }
+
+    /** 0 until the gateway has said. */
+    int epoch() {
+        return epoch;
+    }
+
+    void send(DirectBuffer packet) {
+        link.send(packet, 0, packet.capacity());
+        sentNanos = clock.nanoTime();
+    }
+
+    void keepAlive(long nowNanos, boolean owedAnAnswer) {
+        if (!owedAnAnswer) {
+            owedNothingNanos = nowNanos;
+        }
+        long silentNanos = nowNanos - heardNanos;
+        if (silentNanos > IDLE_PATIENCE_NANOS
+                || Math.min(silentNanos, nowNanos - owedNothingNanos) > OrderEntry.PATIENCE_NANOS) {
+            end("silent for " + silentNanos / MILLISECONDS.toNanos(1) + " ms");
+            return;
+        }
+        if (accepted && nowNanos - sentNanos > Soup.HEARTBEAT_NANOS) {
+            send(HEARTBEAT);
+        }
+        link.flush();
+    }
+
+    /** This process has not been listening, so the silence says nothing about the gateway. */
+    void excuseSilence(long nowNanos) {
+        heardNanos = nowNanos;
+    }
+
+    void logOut() {
+        if (accepted) {
+            send(LOGOUT);
+        }
+        ended = true;
+        link.close();
+    }
+
+    @Override
+    public void onOpen(Link opened) {
+        send(login.encode());
+        link.flush();
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer packet, int offset, int length) {
+        heardNanos = clock.nanoTime();
+        try {
+            switch (length == 0 ? 0 : packet.getByte(offset)) {
+                case Soup.SEQUENCED_DATA -> onResponse(packet, offset + 1, length - 1);
+                case Soup.SERVER_HEARTBEAT -> {}
+                case Soup.DEBUG -> onNotice(Notice.decode(packet, offset, length));
+                case Soup.LOGIN_ACCEPTED -> onAccepted(LoginAccepted.decode(packet, offset, length));
+                case Soup.LOGIN_REJECTED -> end("the login was refused");
+                default -> throw new MalformedPacketException("a packet has an unexpected type");
+            }
+        } catch (MalformedPacketException e) {
+            end(e.getMessage());
+        }
+    }
+
+    private void onAccepted(LoginAccepted answer) throws MalformedPacketException {
+        if (accepted || (login.nextNumber() != 0 && answer.nextNumber() != login.nextNumber())) {
+            throw new MalformedPacketException("the gateway would not resume from response " + login.nextNumber());
+        }
+        accepted = true;
+        nextNumber = answer.nextNumber();
+    }
+
+    private void onResponse(DirectBuffer message, int offset, int length) throws MalformedPacketException {
+        if (!accepted || length < Envelope.MIN_RESPONSE_BYTES) {
+            throw new MalformedPacketException("a response is too short, or came before Login Accepted");
+        }
+        session.onResponse(nextNumber++, message, offset, length, heardNanos);
+    }
+
+    private void onNotice(Notice notice) {
+        lastNotice = notice;
+        if (notice.code() == Notice.Code.LOGGED_IN) {
+            epoch = (int) notice.number();
+        }
+        session.onNotice(notice, heardNanos);
+    }
+
+    @Override
+    public void onClose(Link closed, String reason) {
+        end(reason);
+    }
+
+    private void end(String reason) {
+        if (!ended) {
+            ended = true;
+            link.close();
+            boolean explained = lastNotice != null && lastNotice.code().closes();
+            session.onDisconnected(explained ? lastNotice.text() : reason);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package meridian.client.session;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import meridian.client.SessionConfig;
+import meridian.platform.Clock;
+import meridian.platform.Duty;
+import meridian.platform.net.Network;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * An order-entry session that outlives its connections. It numbers requests and keeps each until its outcome; when a
+ * gateway fails it logs in at another, resumes the responses where they stopped, and resends what its sequenced {@code
+ * LoggedIn} shows to be missing. It has no thread: many sessions can share the one that polls their network.
+ */
+public final class Session implements Duty {
+    private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
+    private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
+    private static final long RIVALRY_NANOS = SECONDS.toNanos(5);
+
+    private record Request(long clientOrderId, long madeNanos, DirectBuffer packet) {}
+
+    private final Network network;
+    private final Clock clock;
+    private final SessionConfig config;
+    private final SessionListener listener;
+    private final GatewayRota rota;
+    private final VenueTime venueTime = new VenueTime();
+    private final Queue<Request> unanswered = new ArrayDeque<>();
+
+    private GatewayConnection connection;
+    private boolean ready;
+    private boolean closed;
+    /** Whether the newest {@code LoggedIn} among the responses so far began a connection on which we could send. */
+    private boolean inOwnEpoch;
+
+    private long nextResponse;
+    private long nextClientOrderId;
+    private long connectNanos;
+    private long cycleNanos;
+    private long replacedNanos;
+
+    public Session(Network network, Clock clock, SessionConfig config, SessionListener listener) {
+        this.network = network;
+        this.clock = clock;
+        this.config = config;
+        this.listener = listener;
+        rota = new GatewayRota(config.gateways(), config.sessionId());
+        nextResponse = config.firstResponse();
+        connectNanos = cycleNanos = clock.nanoTime();
+        replacedNanos = cycleNanos - RIVALRY_NANOS;
+    }
+
+    /** True from the first login on, connected or not. Until then the next client order ID is unknown. */
+    public boolean canSend() {
+        return nextClientOrderId != 0 && !closed;
+    }
+
+    public int unanswered() {
+        return unanswered.size();
+    }
+
+    /**
+     * Queues a copy of an SBE request, to leave in the next {@link #doWork}. Its client order ID, which is returned, is
+     * filled in, and so is a deadline of 0.
+     */
+    public long send(DirectBuffer request, int offset, int length) {
+        if (!canSend()) {
+            throw new IllegalStateException(config + " has not logged in yet, or has ended");
+        }
+        if (length < Envelope.MIN_REQUEST_BYTES || length > Envelope.MAX_REQUEST_BYTES) {
+            throw new IllegalArgumentException("a request cannot be " + length + " bytes long");
+        }
+        long nowNanos = clock.nanoTime();
+        UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + length]);
+        Soup.data(packet, Soup.UNSEQUENCED_DATA, request, offset, length);
+        packet.putLong(1 + Envelope.REQUEST_ID_OFFSET, nextClientOrderId, LITTLE_ENDIAN);
+        if (Envelope.lacksDeadline(packet, 1, length)) {
+            Envelope.setDeadline(packet, 1, venueTime.at(nowNanos) + OrderEntry.ORDER_LIFETIME_NANOS);
+        }
+        unanswered.add(new Request(nextClientOrderId, nowNanos, packet));
+        if (ready) {
+            connection.send(packet);
+        }
+        return nextClientOrderId++;
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        boolean stalled = nowNanos - cycleNanos > OWN_STALL_NANOS;
+        cycleNanos = nowNanos;
+        if (connection != null) {
+            if (stalled) {
+                connection.excuseSilence(nowNanos);
+            }
+            connection.keepAlive(nowNanos, !ready || !unanswered.isEmpty());
+        }
+        if (connection != null || closed || nowNanos - connectNanos < 0) {
+            return 0;
+        }
+        LoginRequest login =
+                new LoginRequest(Integer.toString(config.sessionId()), config.password(), "", nextResponse);
+        connection = new GatewayConnection(this, network, clock, rota.next(), login);
+        return 1;
+    }
+
+    @Override
+    public long idleNanos() {
+        return IDLE_NANOS;
+    }
+
+    /** Logs out at once, without waiting for outcomes. */
+    @Override
+    public void close() {
+        closed = true;
+        ready = false;
+        if (connection != null) {
+            connection.logOut();
+            connection = null;
+        }
+    }
+
+    void onResponse(long number, DirectBuffer message, int offset, int length, long nowNanos) {
+        nextResponse = number + 1;
+        long stampNanos = Envelope.timeNanos(message, offset);
+        venueTime.stampedBefore(stampNanos, nowNanos);
+        long outcomeId = Envelope.outcomeId(message, offset);
+        if (outcomeId != 0 && canSend()) {
+            Request request = unanswered.poll();
+            if (!inOwnEpoch || request == null || request.clientOrderId() != outcomeId) {
+                fail("another client has used client order ID " + outcomeId + "; no unanswered request was executed");
+                return;
+            }
+            venueTime.stampedAfter(stampNanos, request.madeNanos());
+        }
+        boolean ownLogin = false;
+        if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
+            var loggedIn = new LoggedInDecoder().wrapAndApplyHeader(message, offset, new MessageHeaderDecoder());
+            ownLogin = inOwnEpoch = loggedIn.epoch() == connection.epoch();
+            if (ownLogin) {
+                resendFrom(loggedIn.nextClientOrderId());
+            }
+        }
+        listener.onResponse(number, message, offset, length);
+        if (ownLogin && ready) {
+            listener.onReady(connection.gateway());
+        }
+    }
+
+    /** Every earlier request has had its outcome, since outcomes precede the {@code LoggedIn} that counts them. */
+    private void resendFrom(long firstMissingId) {
+        if (nextClientOrderId == 0) {
+            nextClientOrderId = firstMissingId;
+        } else if (firstMissingId != nextClientOrderId - unanswered.size()) {
+            fail("the venue expects client order ID " + firstMissingId + ", which contradicts its responses");
+            return;
+        }
+        unanswered.forEach(request -> connection.send(request.packet()));
+        ready = true;
+        rota.succeeded();
+    }
+
+    void onNotice(Notice notice, long nowNanos) {
+        listener.onNotice(notice);
+        switch (notice.code()) {
+            case TIME -> venueTime.stampedAt(notice.number(), nowNanos);
+            case NOT_AUTHORIZED, GONE, IN_THE_FUTURE, PROTOCOL_ERROR, SKIPPED_ID -> fail(notice.text());
+            case REPLACED -> onReplaced(nowNanos);
+            default -> {}
+        }
+    }
+
+    /** Once may be a late copy of a login of our own. Twice is a rival, and taking turns would help neither. */
+    private void onReplaced(long nowNanos) {
+        if (nowNanos - replacedNanos < RIVALRY_NANOS) {
+            fail("another client has logged in to this session");
+        }
+        replacedNanos = nowNanos;
+    }
+
+    void onDisconnected(String reason) {
+        InetSocketAddress gateway = connection.gateway();
+        connection = null;
+        ready = false;
+        connectNanos = cycleNanos + rota.failed();
+        listener.onDisconnected(gateway, reason);
+    }
+
+    private void fail(String reason) {
+        if (!closed) {
+            close();
+            listener.onFailed(reason);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package meridian.client.session;
+
+/**
+ * Estimates venue time from the stamps on responses and the local monotonic clock, so the local wall clock may be as wrong
+ * as it likes. A stamp was made before its response arrived and, on an outcome, after its request left.
+ */
+final class VenueTime {
+    private long offsetNanos = Long.MIN_VALUE;
+
+    long at(long localNanos) {
+        return localNanos + offsetNanos;
+    }
+
+    /** The stamp may be old, as in a replay, so it can only move the estimate forwards. */
+    void stampedBefore(long venueNanos, long localNanos) {
+        offsetNanos = Math.max(offsetNanos, venueNanos - localNanos);
+    }
+
+    void stampedAfter(long venueNanos, long localNanos) {
+        offsetNanos = Math.min(offsetNanos, venueNanos - localNanos);
+    }
+
+    /** The stamp is fresh, so it corrects drift in either direction. */
+    void stampedAt(long venueNanos, long localNanos) {
+        offsetNanos = venueNanos - localNanos;
+    }
+}
