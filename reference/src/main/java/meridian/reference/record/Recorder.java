@@ -17,7 +17,6 @@ public final class Recorder implements AutoCloseable {
     private static final DirectBuffer NO_MESSAGE = new UnsafeBuffer(new byte[0]);
 
     private final Event event = new Event();
-    private final UnsafeBuffer fields = new UnsafeBuffer(new byte[ExecutionReport.LENGTH]);
     private final RecordingWriter writer;
 
     public Recorder(Path file) throws IOException {
@@ -58,35 +57,28 @@ public final class Recorder implements AutoCloseable {
         record(EventKind.READING_RESUMED, sessionId, timeNanos, 0, 0);
     }
 
-    /** Once for each instrument that a subscriber follows from its first message. Reconnections need no event. */
+    /** Once for each instrument that a subscriber follows order by order, so that utter silence is noticed too. */
     public void feedSubscribed(int subscriberId, int instrumentId) {
         record(EventKind.FEED_SUBSCRIBED, subscriberId, 0, instrumentId, 0);
     }
 
-    /** A subscriber joins with the book as it was after {@code lastNumber}. Its orders follow, oldest first in a level. */
-    public void feedSnapshot(int subscriberId, int instrumentId, long lastNumber) {
-        record(EventKind.FEED_SNAPSHOT, subscriberId, 0, instrumentId, lastNumber);
-    }
-
-    /** The message is a {@code BookOrderAdded}, of which only instrument, order ID, side, price and quantity count. */
-    public void snapshotOrder(int subscriberId, DirectBuffer message, int offset, int length) {
-        record(EventKind.SNAPSHOT_ORDER, subscriberId, 0, 0, 0, message, offset, length);
-    }
-
+    /** Every message from a market data replica, snapshots included. */
     public void feedReceived(int subscriberId, DirectBuffer message, int offset, int length) {
         record(EventKind.FEED_RECEIVED, subscriberId, 0, 0, 0, message, offset, length);
     }
 
-    /** The number is FIX's MsgSeqNum, and {@code possibleDuplicate} its PossDupFlag. */
-    public void reportReceived(int clearingSessionId, long number, boolean possibleDuplicate, ExecutionReport report) {
-        report.write(fields);
-        long flag = possibleDuplicate ? 1 : 0;
-        record(EventKind.REPORT_RECEIVED, clearingSessionId, 0, number, flag, fields, 0, ExecutionReport.LENGTH);
-    }
-
-    /** A FIX session message used this one number ({@code nextNumber = number + 1}), or a gap fill skipped several. */
-    public void numbersWithoutReport(int clearingSessionId, long number, long nextNumber) {
-        record(EventKind.NUMBERS_WITHOUT_REPORT, clearingSessionId, 0, number, nextNumber);
+    /** Every ExecutionReport with its MsgSeqNum and PossDupFlag, turned back into a {@code ClearingFill}. */
+    public void reportReceived(
+            int clearingSessionId, long number, boolean possibleDuplicate, DirectBuffer fill, int offset, int length) {
+        record(
+                EventKind.REPORT_RECEIVED,
+                clearingSessionId,
+                0,
+                number,
+                possibleDuplicate ? 1 : 0,
+                fill,
+                offset,
+                length);
     }
 
     /** A recording is complete only once this has returned. */
