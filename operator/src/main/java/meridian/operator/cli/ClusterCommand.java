@@ -1,0 +1,20 @@
+package meridian.operator.cli;
+
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that acts on one cluster and returns its exit status. */
+public abstract class ClusterCommand implements Callable<Integer> {
+    @Mixin
+    protected ClusterOption target;
+
+    @Spec
+    private CommandSpec spec;
+
+    protected PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+}

@@ -1,0 +1,97 @@
+package meridian.operator.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeRole;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show every node's state, lag and build. Exits 0 only if all are ready.")
+public final class StatusCommand extends ClusterCommand {
+    @Option(names = "--json", description = "Print everything that each node reports, as JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() {
+        Cluster cluster = target.cluster();
+        List<NodeStatus> statuses = cluster.statuses(cluster.config().nodes());
+        if (json) {
+            out().println(toJson(statuses).toPrettyString());
+        } else {
+            print(statuses, out());
+        }
+        return statuses.stream().allMatch(NodeStatus::ready) ? 0 : 1;
+    }
+
+    private static ArrayNode toJson(List<NodeStatus> statuses) {
+        ArrayNode nodes = JsonNodeFactory.instance.arrayNode();
+        for (NodeStatus status : statuses) {
+            if (status.answered()) {
+                nodes.add(status.json());
+            } else {
+                var silent = nodes.addObject()
+                        .put("name", status.name())
+                        .put("role", status.node().role().label());
+                silent.put("ready", false)
+                        .putArray("not_ready")
+                        .add(status.whyNotReady().orElseThrow());
+            }
+        }
+        return nodes;
+    }
+
+    private static void print(List<NodeStatus> statuses, PrintWriter out) {
+        long head = statuses.stream().mapToLong(NodeStatus::sequence).max().orElse(0);
+        Table table = new Table("NODE", "STATE", ">SEQUENCE", ">BEHIND", ">CERTIFIED", "BUILD", "NOTES");
+        for (NodeStatus status : statuses) {
+            if (status.answered()) {
+                table.row(
+                        status.name(),
+                        status.ready() ? "ready" : "not ready",
+                        status.sequence(),
+                        head - status.sequence(),
+                        status.text("certified"),
+                        status.text("build"),
+                        notes(status));
+            } else {
+                table.row(
+                        status.name(),
+                        "down",
+                        "",
+                        "",
+                        "",
+                        "",
+                        "no answer from " + status.node().host() + ":"
+                                + status.node().port());
+            }
+        }
+        table.print(out);
+        long ready = statuses.stream().filter(NodeStatus::ready).count();
+        out.printf("%n%d of %d nodes are ready.%n", ready, statuses.size());
+    }
+
+    private static String notes(NodeStatus status) {
+        List<String> notes = new ArrayList<>();
+        if (status.leads()) {
+            notes.add("leader of term " + status.number("term"));
+        }
+        if (status.witnesses()) {
+            notes.add("witness");
+        }
+        if (status.node().role() == NodeRole.GATEWAY) {
+            notes.add(
+                    status.number("sessions") + " sessions at " + status.node().host() + ":"
+                            + status.node().serviceAddress().getPort());
+        }
+        if (status.node().role().isReplica()) {
+            notes.add("knows rules up to " + status.number("rules_max"));
+        }
+        status.whyNotReady().ifPresent(notes::add);
+        return String.join(", ", notes);
+    }
+}

@@ -1,0 +1,98 @@
+package meridian.operator.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import meridian.operator.OperatorException;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.admin.AdminClient;
+
+/** A running cluster, on this machine or on others, as seen through its admin ports. */
+public final class Cluster {
+    private static final Executor QUESTIONS = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "status");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private final ClusterConfig config;
+    private final AdminClient admin = new AdminClient();
+
+    public Cluster(ClusterConfig config) {
+        this.config = config;
+    }
+
+    public ClusterConfig config() {
+        return config;
+    }
+
+    public NodeConfig node(String name) {
+        return config.node(name)
+                .orElseThrow(() -> new OperatorException("the cluster has no node '" + name + "'; its nodes are "
+                        + String.join(
+                                ", ",
+                                config.nodes().stream().map(NodeConfig::name).toList())));
+    }
+
+    /** Where clients reach the nodes of a role. */
+    public List<InetSocketAddress> addresses(NodeRole role) {
+        return config.nodes(role).stream().map(NodeConfig::serviceAddress).toList();
+    }
+
+    public NodeStatus status(NodeConfig node) {
+        return new NodeStatus(node, admin.status(node).orElse(MissingNode.getInstance()));
+    }
+
+    /** Asks all of them at once, so that silent nodes cost one timeout between them. */
+    public List<NodeStatus> statuses(Collection<NodeConfig> nodes) {
+        var answers = nodes.stream()
+                .map(node -> CompletableFuture.supplyAsync(() -> status(node), QUESTIONS))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** A deposed leader may not know it yet, so the claim with the highest term counts. */
+    public Optional<NodeStatus> leader() {
+        return statuses(config.nodes(NodeRole.SEQUENCER)).stream()
+                .filter(NodeStatus::leads)
+                .max(Comparator.comparingLong(status -> status.number("term")));
+    }
+
+    public NodeStatus awaitLeader(Duration timeout) {
+        var found = new AtomicReference<NodeStatus>();
+        Await.until("a leader", timeout, () -> {
+            found.set(leader().orElse(null));
+            return Await.unless(found.get() != null, "no sequencer leads");
+        });
+        return found.get();
+    }
+
+    public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters) {
+        try {
+            return admin.action(node, name, parameters);
+        } catch (IOException e) {
+            throw new OperatorException(e.getMessage(), e);
+        }
+    }
+
+    public JsonNode fault(NodeConfig node, String name, Map<String, ?> parameters) {
+        try {
+            return admin.fault(node, name, parameters);
+        } catch (IOException e) {
+            throw new OperatorException(e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,266 @@
+package meridian.operator.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.venue.Passwords;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterFile;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.config.FreePorts;
+import meridian.protocol.Credential;
+
+/**
+ * A cluster on this machine, each node in a process of its own. Its directory holds {@code cluster.toml}, the
+ * passwords, {@code logs/}, {@code run/} and one directory for each node. Any thread may act on any node.
+ */
+public final class LocalCluster implements AutoCloseable {
+    public static final String CLUSTER_FILE = "cluster.toml";
+
+    private static final String INDEX_FEED = "index-feed";
+    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Path directory;
+    private final Cluster cluster;
+    private final Function<NodeConfig, Launch> firstLaunch;
+    private final Map<String, LocalProcess> processes = new LinkedHashMap<>();
+    private final Thread orphanGuard = new Thread(this::killSupervised, "orphan-guard");
+
+    /** The smallest cluster that survives the loss of any one node. */
+    public static ClusterLayout standardLayout(Path directory) {
+        ClusterLayout layout = new ClusterLayout(directory);
+        for (NodeRole role : NodeRole.values()) {
+            layout.nodes(role, role == NodeRole.SEQUENCER || role == NodeRole.MATCHING ? 3 : 2);
+        }
+        return layout;
+    }
+
+    /** Writes the files of a new cluster, with a new operator password. Nothing runs before {@link #form}. */
+    public static LocalCluster create(ClusterLayout layout, Function<NodeConfig, Launch> firstLaunch) {
+        Path file = layout.directory().resolve(CLUSTER_FILE);
+        if (Files.exists(file)) {
+            throw new OperatorException(layout.directory() + " already holds a cluster");
+        }
+        String password = Credential.newPassword();
+        ClusterConfig config = layout.operatorCredential(HexFormat.of().formatHex(Credential.of(password)))
+                .build();
+        try {
+            Files.createDirectories(layout.directory());
+            Passwords.beside(file).put(Passwords.FIRST_OPERATOR, password);
+            ClusterFile.write(config, file);
+        } catch (IOException e) {
+            throw new OperatorException("cannot write " + file + ": " + e, e);
+        }
+        return new LocalCluster(layout.directory(), firstLaunch);
+    }
+
+    /** An existing cluster, running or not. A node starts as it last did, or else as {@code firstLaunch} says. */
+    public static LocalCluster attach(Path directory, Function<NodeConfig, Launch> firstLaunch) {
+        return new LocalCluster(directory.toAbsolutePath().normalize(), firstLaunch);
+    }
+
+    private LocalCluster(Path directory, Function<NodeConfig, Launch> firstLaunch) {
+        this.directory = directory;
+        this.cluster = new Cluster(ClusterFile.read(clusterFile()));
+        this.firstLaunch = firstLaunch;
+        String file = clusterFile().toString();
+        for (NodeConfig node : config().nodes()) {
+            processes.put(
+                    node.name(),
+                    new LocalProcess(directory, node.name(), List.of("node", node.name(), "--cluster", file)));
+        }
+        processes.put(INDEX_FEED, new LocalProcess(directory, INDEX_FEED, List.of(INDEX_FEED, "--cluster", file)));
+        Runtime.getRuntime().addShutdownHook(orphanGuard);
+    }
+
+    public Path directory() {
+        return directory;
+    }
+
+    public Path clusterFile() {
+        return directory.resolve(CLUSTER_FILE);
+    }
+
+    public ClusterConfig config() {
+        return cluster.config();
+    }
+
+    /** Status, the leader, actions and faults. */
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    public Passwords passwords() {
+        return Passwords.beside(clusterFile());
+    }
+
+    /** To kill, stop, pause or resume a node, or find its log and process ID. */
+    public LocalProcess process(String name) {
+        return processes.get(cluster.node(name).name());
+    }
+
+    /** The simulator that keeps the example venue's index prices fresh. */
+    public LocalProcess indexFeed() {
+        return processes.get(INDEX_FEED);
+    }
+
+    /** The first start of a new cluster: every node but those left off. Follow it with {@link #awaitReady}. */
+    public void form(Set<String> leftOff) {
+        for (NodeConfig node : config().nodes()) {
+            if (!leftOff.contains(node.name())) {
+                start(node, firstLaunch.apply(node), node.role() == NodeRole.SEQUENCER);
+            }
+        }
+    }
+
+    /** Starts a node that is not running, and returns without waiting for it. */
+    public void start(String name) {
+        start(cluster.node(name), launchOf(name), false);
+    }
+
+    public void start(String name, Distribution distribution) {
+        start(cluster.node(name), launchOf(name).with(distribution), false);
+    }
+
+    /** Kills a node and empties its disk. */
+    public void wipe(String name) {
+        process(name).kill();
+        Directories.delete(cluster.node(name).directory());
+    }
+
+    public List<NodeConfig> running() {
+        return config().nodes().stream()
+                .filter(node -> process(node.name()).isAlive())
+                .toList();
+    }
+
+    /** Waits for every node that has ever been started. */
+    public void awaitReady(Duration timeout) {
+        awaitReady(
+                config().nodes().stream()
+                        .filter(node -> process(node.name()).launch().isPresent())
+                        .toList(),
+                timeout);
+    }
+
+    /** Fails at once, quoting its log, if one of the nodes is not running. */
+    public void awaitReady(Collection<NodeConfig> nodes, Duration timeout) {
+        for (long deadlineNanos = System.nanoTime() + timeout.toNanos(); ; ) {
+            requireRunning(nodes);
+            Optional<NodeStatus> lagging = nodes.stream()
+                    .map(cluster::status)
+                    .filter(status -> !status.ready())
+                    .findFirst();
+            if (lagging.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new OperatorException("not ready after " + timeout.toSeconds() + " s:" + reasonsNotReady(nodes));
+            }
+            Await.pause(Duration.ofMillis(100));
+        }
+    }
+
+    /** Stops every process: those that serve clients first, the sequencers last. */
+    public void stop() {
+        indexFeed().stop();
+        stopTogether(config().nodes().stream()
+                .filter(node -> node.role().isReplica())
+                .toList());
+        stopTogether(config().nodes());
+    }
+
+    /** Kills every process and deletes the cluster's files, leaving any others that share its directory. */
+    public void erase() {
+        kill(processes.values());
+        config().nodes().forEach(node -> Directories.delete(node.directory()));
+        List.of(directory.resolve("logs"), directory.resolve("run"), passwords().file(), clusterFile())
+                .forEach(Directories::delete);
+        directory.toFile().delete(); // Only if it is now empty.
+    }
+
+    /** Kills the processes that are not detached. The files stay. */
+    @Override
+    public void close() {
+        killSupervised();
+        try {
+            Runtime.getRuntime().removeShutdownHook(orphanGuard);
+        } catch (IllegalStateException alreadyShuttingDown) {
+            return;
+        }
+    }
+
+    private Launch launchOf(String name) {
+        return process(name).launch().orElseGet(() -> firstLaunch.apply(cluster.node(name)));
+    }
+
+    private void start(NodeConfig node, Launch launch, boolean newCluster) {
+        LocalProcess process = process(node.name());
+        if (!process.isAlive()) {
+            // The kernel may still be taking the last process apart.
+            Await.until(
+                    "the ports of " + node.name(),
+                    PORT_RELEASE_TIMEOUT,
+                    () -> Await.unless(
+                            FreePorts.areFree(node.port(), NodeConfig.PORTS),
+                            "another process has one from " + node.port() + " on"));
+        }
+        List<String> arguments = new ArrayList<>();
+        if (newCluster) {
+            arguments.add("--new-cluster");
+        }
+        if (launch.faultInjection()) {
+            arguments.add("--fault-injection");
+        }
+        process.start(launch, arguments);
+    }
+
+    private void requireRunning(Collection<NodeConfig> nodes) {
+        for (NodeConfig node : nodes) {
+            LocalProcess process = process(node.name());
+            if (!process.isAlive()) {
+                throw new OperatorException(
+                        node.name() + " is not running. " + process.log() + " ends:\n" + process.lastWords());
+            }
+        }
+    }
+
+    private String reasonsNotReady(Collection<NodeConfig> nodes) {
+        StringBuilder reasons = new StringBuilder();
+        for (NodeStatus status : cluster.statuses(nodes)) {
+            status.whyNotReady().ifPresent(reason -> reasons.append("\n  " + status.name() + ": " + reason));
+        }
+        return reasons.toString();
+    }
+
+    private void stopTogether(List<NodeConfig> nodes) {
+        nodes.forEach(node -> process(node.name()).handle().ifPresent(ProcessHandle::destroy));
+        nodes.forEach(node -> process(node.name()).stop());
+    }
+
+    /** A supervised node notices by itself that this process has gone, but not while it is paused. */
+    private void killSupervised() {
+        kill(processes.values().stream().filter(LocalProcess::isSupervisedChild).toList());
+    }
+
+    private static void kill(Collection<LocalProcess> doomed) {
+        doomed.forEach(process -> process.handle().ifPresent(ProcessHandle::destroyForcibly));
+        doomed.forEach(LocalProcess::kill);
+    }
+}

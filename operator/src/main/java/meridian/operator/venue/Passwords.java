@@ -1,0 +1,53 @@
+package meridian.operator.venue;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.Properties;
+import meridian.operator.OperatorException;
+
+/** The passwords of the sessions that the command line may use, in a file that only its owner can read. */
+public record Passwords(Path file) {
+    public static final int FIRST_OPERATOR = 1;
+
+    public static Passwords beside(Path clusterFile) {
+        return new Passwords(clusterFile.resolveSibling("passwords"));
+    }
+
+    public String of(int sessionId) {
+        return find(sessionId)
+                .orElseThrow(() -> new OperatorException("no password for session " + sessionId + "; add a line '"
+                        + sessionId + "=PASSWORD' to " + file));
+    }
+
+    public Optional<String> find(int sessionId) {
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        Properties lines = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            lines.load(reader);
+        } catch (IOException e) {
+            throw new OperatorException("cannot read " + file + ": " + e, e);
+        }
+        return Optional.ofNullable(lines.getProperty(Integer.toString(sessionId)));
+    }
+
+    /** The last line for a session counts. */
+    public void put(int sessionId, String password) {
+        try {
+            if (!Files.exists(file)) {
+                Files.createFile(
+                        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            }
+            Files.writeString(
+                    file, sessionId + "=" + password + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+        } catch (IOException e) {
+            throw new OperatorException("cannot write " + file + ": " + e, e);
+        }
+    }
+}
