@@ -8,9 +8,18 @@ import java.util.Optional;
  * The cluster file. Every node reads the same one.
  *
  * @param operatorCredential in hex, the salt and hash of the first operator session's password
+ * @param keys with these, every port speaks TLS
  */
 public record ClusterConfig(
-        String name, String operatorCredential, List<NodeConfig> nodes, Map<Setting, Long> settings) {
+        String name,
+        String operatorCredential,
+        List<NodeConfig> nodes,
+        Map<Setting, Long> settings,
+        Optional<Keys> keys) {
+    public ClusterConfig(String name, String operatorCredential, List<NodeConfig> nodes, Map<Setting, Long> settings) {
+        this(name, operatorCredential, nodes, settings, Optional.empty());
+    }
+
     public List<NodeConfig> nodes(NodeRole role) {
         return nodes.stream().filter(node -> node.role() == role).toList();
     }

@@ -29,10 +29,11 @@ public final class Cluster {
     });
 
     private final ClusterConfig config;
-    private final AdminClient admin = new AdminClient();
+    private final AdminClient admin;
 
     public Cluster(ClusterConfig config) {
         this.config = config;
+        this.admin = new AdminClient(config.keys());
     }
 
     public ClusterConfig config() {

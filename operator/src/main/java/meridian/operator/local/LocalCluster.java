@@ -17,10 +17,12 @@ import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.keys.KeyMaker;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.FreePorts;
@@ -63,6 +65,9 @@ public final class LocalCluster implements AutoCloseable {
         try {
             Files.createDirectories(layout.directory());
             Passwords.beside(file).put(Passwords.FIRST_OPERATOR, password);
+            if (config.keys().isPresent()) {
+                KeyMaker.makeMissing(config, List.of(AdminClient.operatorName()));
+            }
             ClusterFile.write(config, file);
         } catch (IOException e) {
             throw new OperatorException("cannot write " + file + ": " + e, e);
@@ -190,6 +195,7 @@ public final class LocalCluster implements AutoCloseable {
     public void erase() {
         kill(processes.values());
         config().nodes().forEach(node -> Directories.delete(node.directory()));
+        config().keys().ifPresent(keys -> Directories.delete(keys.directory()));
         List.of(directory.resolve("logs"), directory.resolve("run"), passwords().file(), clusterFile())
                 .forEach(Directories::delete);
         directory.toFile().delete(); // Only if it is now empty.

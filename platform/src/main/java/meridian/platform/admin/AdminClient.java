@@ -13,7 +13,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
+import meridian.platform.net.Tls;
 
 /** Talks to nodes' admin ports. Calls block, and any number of threads may share one client. */
 public final class AdminClient {
@@ -21,6 +25,24 @@ public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(120);
+
+    private final String operator = operatorName();
+    private final SSLSocketFactory tls;
+
+    /** For a cluster without keys. */
+    public AdminClient() {
+        this(Optional.empty());
+    }
+
+    public AdminClient(Optional<Keys> keys) {
+        tls = keys.map(present -> Tls.forAdminClient(present, operator).getSocketFactory())
+                .orElse(null);
+    }
+
+    /** Who this process acts as. */
+    public static String operatorName() {
+        return System.getenv().getOrDefault("MERIDIAN_OPERATOR", System.getProperty("user.name"));
+    }
 
     /** The node's {@code /status}, or nothing if it is down or does not answer within two seconds. */
     public Optional<JsonNode> status(NodeConfig node) {
@@ -49,8 +71,13 @@ public final class AdminClient {
     }
 
     private byte[] request(NodeConfig node, String method, String path, Duration timeout) throws IOException {
-        URI uri = URI.create("http://" + node.host() + ":" + node.adminAddress().getPort() + path);
+        URI uri = URI.create((tls == null ? "http://" : "https://") + node.host() + ":"
+                + node.adminAddress().getPort() + path);
         var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(tls);
+        }
+        connection.setRequestProperty(AdminServer.OPERATOR_HEADER, operator);
         connection.setConnectTimeout((int) Math.min(CONNECT_TIMEOUT.toMillis(), timeout.toMillis()));
         connection.setReadTimeout((int) timeout.toMillis());
         connection.setRequestMethod(method);

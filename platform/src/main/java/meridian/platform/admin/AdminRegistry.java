@@ -108,6 +108,17 @@ public final class AdminRegistry implements Admin {
         return actionsByPath.get(path);
     }
 
+    /** Records who asked for an action. Asking for a hash changes nothing, and would crowd out the timeline. */
+    void audit(String operator, String path, Map<String, String> parameters) {
+        Metric sequence = metrics.get("sequence");
+        if (!path.equals("/admin/hash")) {
+            event(
+                    "action",
+                    sequence == null ? 0 : sequence.value().getAsLong(),
+                    operator + " asked for " + path + " " + parameters);
+        }
+    }
+
     Collection<Metric> metrics() {
         return metrics.values();
     }

@@ -3,6 +3,10 @@ package meridian.platform.admin;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -11,19 +15,30 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import meridian.platform.Admin;
+import meridian.platform.Keys;
+import meridian.platform.NodeConfig;
+import meridian.platform.net.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves an {@link AdminRegistry} over HTTP, on threads that no order ever waits for. */
 public final class AdminServer implements AutoCloseable {
+    static final String OPERATOR_HEADER = "Meridian-Operator";
+
     private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
     private static final int THREADS = 8;
     private static final String JSON_TYPE = "application/json";
 
     static {
+        // A caller that stalls in mid-request must not keep one of the few threads.
+        System.setProperty("sun.net.httpserver.maxReqTime", "5");
         // Otherwise every reply waits 40 ms for a delayed ACK between its header and its body.
         System.setProperty("sun.net.httpserver.nodelay", "true");
     }
@@ -36,16 +51,32 @@ public final class AdminServer implements AutoCloseable {
         return thread;
     });
 
-    public AdminServer(InetSocketAddress address, AdminRegistry registry) {
+    public AdminServer(NodeConfig node, Optional<Keys> keys, AdminRegistry registry) {
+        InetSocketAddress address = node.adminAddress();
         this.registry = registry;
         try {
-            server = HttpServer.create(address, 0);
+            server = keys.isPresent()
+                    ? secureServer(address, Tls.forAdminServer(keys.get(), node.name()))
+                    : HttpServer.create(address, 0);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         server.setExecutor(threads);
         server.createContext("/", this::serve);
         server.start();
+    }
+
+    private static HttpsServer secureServer(InetSocketAddress address, SSLContext context) throws IOException {
+        HttpsServer server = HttpsServer.create(address, 0);
+        server.setHttpsConfigurator(new HttpsConfigurator(context) {
+            @Override
+            public void configure(HttpsParameters connection) {
+                SSLParameters parameters = context.getDefaultSSLParameters();
+                parameters.setWantClientAuth(true); // Anybody may read; only actions need a certificate.
+                connection.setSSLParameters(parameters);
+            }
+        });
+        return server;
     }
 
     private void serve(HttpExchange exchange) throws IOException {
@@ -85,8 +116,27 @@ public final class AdminServer implements AutoCloseable {
         if (!exchange.getRequestMethod().equals("POST")) {
             return Reply.error(405, path + " needs POST");
         }
-        return Reply.json(
-                200, action.perform(parameters(exchange.getRequestURI().getRawQuery())));
+        Optional<String> operator = operator(exchange);
+        if (operator.isEmpty()) {
+            return Reply.error(
+                    403, path + " needs the " + OPERATOR_HEADER + " header and, with TLS, an operator's certificate");
+        }
+        Map<String, String> parameters = parameters(exchange.getRequestURI().getRawQuery());
+        registry.audit(operator.get(), path, parameters);
+        return Reply.json(200, action.perform(parameters));
+    }
+
+    /** The header is required even with a certificate, because a web page cannot make a browser add it. */
+    private static Optional<String> operator(HttpExchange exchange) {
+        String claimed = exchange.getRequestHeaders().getFirst(OPERATOR_HEADER);
+        if (claimed != null && exchange instanceof HttpsExchange secure) {
+            try {
+                return Optional.of(secure.getSSLSession().getPeerPrincipal().getName());
+            } catch (SSLPeerUnverifiedException e) {
+                return Optional.empty();
+            }
+        }
+        return Optional.ofNullable(claimed);
     }
 
     private static Map<String, String> parameters(String query) {

@@ -14,7 +14,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -29,16 +31,21 @@ public final class ClusterFile {
     /** @throws ConfigException if the file is missing or wrong */
     public static ClusterConfig read(Path file) {
         TomlTable top = new TomlTable(file.toString(), parse(file));
-        top.allowOnly(List.of("name", "operator_credential", "settings", "node"));
+        top.allowOnly(List.of("name", "operator_credential", "keys", "settings", "node"));
         String credential = top.text("operator_credential", "<hex>");
         if (!credential.matches("(\\p{XDigit}{2})*")) {
             throw top.refusal("operator_credential", "is not hex; 'meridian credential' makes one");
         }
+        Path base = file.toAbsolutePath().getParent();
         return new ClusterConfig(
                 top.text("name", "production"),
                 credential,
-                readNodes(top, file.toAbsolutePath().getParent()),
-                readSettings(new TomlTable(file + ", [settings]", top.content().path("settings"))));
+                readNodes(top, base),
+                readSettings(new TomlTable(file + ", [settings]", top.content().path("settings"))),
+                top.has("keys")
+                        ? Optional.of(
+                                new Keys(base.resolve(top.text("keys", "keys")).normalize()))
+                        : Optional.empty());
     }
 
     private static JsonNode parse(Path file) {
@@ -130,6 +137,9 @@ public final class ClusterFile {
         toml.append("operator_credential = ")
                 .append(quote(cluster.operatorCredential()))
                 .append('\n');
+        cluster.keys()
+                .ifPresent(
+                        keys -> toml.append("keys = " + quote(keys.directory().toString()) + "\n"));
         toml.append("\n[settings]\n");
         for (Setting setting : Setting.values()) {
             toml.append(cluster.settings().containsKey(setting) ? "" : "# ");

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -19,6 +21,7 @@ public final class ClusterLayout {
     private final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     private String operatorCredential = "";
     private int basePort;
+    private Optional<Keys> keys = Optional.empty();
 
     /** Each node gets a directory of its own name inside this one. */
     public ClusterLayout(Path directory) {
@@ -50,6 +53,12 @@ public final class ClusterLayout {
         return this;
     }
 
+    /** Turns TLS on, with keys in the cluster's directory. */
+    public ClusterLayout withKeys() {
+        keys = Optional.of(new Keys(directory.resolve("keys")));
+        return this;
+    }
+
     public ClusterConfig build() {
         List<NodeConfig> nodes = new ArrayList<>();
         counts.forEach((role, count) -> {
@@ -59,6 +68,6 @@ public final class ClusterLayout {
                 nodes.add(new NodeConfig(nodes.size() + 1, name, role, LOOPBACK, port, directory.resolve(name)));
             }
         });
-        return new ClusterConfig("local", operatorCredential, List.copyOf(nodes), Map.copyOf(settings));
+        return new ClusterConfig("local", operatorCredential, List.copyOf(nodes), Map.copyOf(settings), keys);
     }
 }

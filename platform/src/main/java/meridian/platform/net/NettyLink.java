@@ -6,6 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -23,6 +25,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private final Wire wire;
     private final LinkHandler handler;
     private final InetSocketAddress remoteAddress;
+    private final boolean accepted;
     private final long createdNanos = System.nanoTime();
 
     private Channel channel;
@@ -38,7 +41,8 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private String endReason;
     private Object attachment;
 
-    NettyLink(NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress) {
+    NettyLink(NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+        this.accepted = accepted;
         this.network = network;
         this.wire = wire;
         this.handler = handler;
@@ -178,7 +182,10 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         if (endReason != null && !closeReported && unread == null) {
             closeReported = true;
             network.forget(this);
-            handler.onClose(this, endReason);
+            // A listener never hears of a stranger whose handshake failed.
+            if (openReported || !accepted) {
+                handler.onClose(this, endReason);
+            }
         }
     }
 
@@ -234,6 +241,23 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        if (context.pipeline().get(SslHandler.class) == null) {
+            onConnected();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake) {
+            if (handshake.isSuccess()) {
+                onConnected();
+            } else {
+                end("TLS failed: " + handshake.cause().getMessage());
+            }
+        }
+    }
+
+    private void onConnected() {
         connected = true;
         network.reportSoon(this);
     }

@@ -35,6 +35,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * and is the one to close it. An exception from a handler comes out of {@code poll}.
  */
 public final class NettyNetwork implements Network {
+    private static final PooledByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -51,6 +52,7 @@ public final class NettyNetwork implements Network {
     }
 
     private final Transport transport;
+    private final Tls tls;
     private final BooleanSupplier isolated;
     private final ManualIoEventLoop loop;
     private final RecvByteBufAllocator readSizes =
@@ -73,15 +75,20 @@ public final class NettyNetwork implements Network {
 
     /** For a client. A node's networks come from {@link meridian.platform.Node#newNetwork}. */
     public NettyNetwork() {
-        this(() -> false);
+        this(Tls.NONE);
+    }
+
+    public NettyNetwork(Tls tls) {
+        this(tls, () -> false);
     }
 
     /** While {@code isolated} is true no socket is touched; afterwards everything that waited goes through. */
-    public NettyNetwork(BooleanSupplier isolated) {
-        this(Transport.best(), isolated);
+    public NettyNetwork(Tls tls, BooleanSupplier isolated) {
+        this(Transport.best(), tls, isolated);
     }
 
-    NettyNetwork(Transport transport, BooleanSupplier isolated) {
+    NettyNetwork(Transport transport, Tls tls, BooleanSupplier isolated) {
+        this.tls = tls;
         this.transport = transport;
         this.isolated = isolated;
         this.loop = new ManualIoEventLoop(null, transport.ioHandlers());
@@ -103,7 +110,10 @@ public final class NettyNetwork implements Network {
         listeners.add(listener);
         EventLoopGroup group = loop;
         listener.pipeline().addLast(new Acceptor(accepted -> {
-            equip(accepted, newLink(wire, handler, (InetSocketAddress) accepted.remoteAddress()));
+            if (tls.isOn()) {
+                accepted.pipeline().addLast(tls.accepting(wire, ALLOCATOR));
+            }
+            equip(accepted, newLink(wire, handler, (InetSocketAddress) accepted.remoteAddress(), true));
             group.register(accepted);
         }));
         group.register(listener);
@@ -116,7 +126,7 @@ public final class NettyNetwork implements Network {
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        NettyLink link = newLink(wire, handler, address);
+        NettyLink link = newLink(wire, handler, address, false);
         toConnect.add(link);
         return link;
     }
@@ -230,8 +240,8 @@ public final class NettyNetwork implements Network {
         }
     }
 
-    private NettyLink newLink(Wire wire, LinkHandler handler, InetSocketAddress remoteAddress) {
-        NettyLink link = new NettyLink(this, wire, handler, remoteAddress);
+    private NettyLink newLink(Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+        NettyLink link = new NettyLink(this, wire, handler, remoteAddress, accepted);
         links.add(link);
         return link;
     }
@@ -247,6 +257,9 @@ public final class NettyNetwork implements Network {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (tls.isOn()) {
+                            channel.pipeline().addLast(tls.connectingTo(link.remoteAddress(), ALLOCATOR));
+                        }
                         equip(channel, link);
                     }
                 })
@@ -260,7 +273,7 @@ public final class NettyNetwork implements Network {
 
     private void equip(Channel channel, NettyLink link) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel.config().setAllocator(PooledByteBufAllocator.DEFAULT).setRecvByteBufAllocator(readSizes);
+        channel.config().setAllocator(ALLOCATOR).setRecvByteBufAllocator(readSizes);
         channel.pipeline().addLast(link);
     }
 

@@ -23,6 +23,7 @@ import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
+import meridian.platform.net.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final NodeConfig config;
     private final boolean ownsProcess;
     private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
+    private final Tls tls;
     private final AdminRegistry admin;
     private final AdminServer adminServer;
     private final ExecutorService background;
@@ -64,6 +66,7 @@ public final class LiveNode implements Node, AutoCloseable {
         this.cluster = cluster;
         this.config = config;
         this.ownsProcess = ownsProcess;
+        this.tls = Tls.forNode(cluster, config.name());
         try {
             Files.createDirectories(config.directory());
         } catch (IOException e) {
@@ -81,7 +84,7 @@ public final class LiveNode implements Node, AutoCloseable {
         admin = new AdminRegistry(config, clock(), faultInjection);
         describeItself();
         // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
-        adminServer = new AdminServer(config.adminAddress(), admin);
+        adminServer = new AdminServer(config, cluster.keys(), admin);
     }
 
     private void describeItself() {
@@ -142,7 +145,7 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public Network newNetwork() {
-        return new NettyNetwork(this::isolated);
+        return new NettyNetwork(tls, this::isolated);
     }
 
     @Override

@@ -38,8 +38,8 @@ class NettyNetworkTest {
 
     @BeforeEach
     void createNetworks() {
-        serverSide = new NettyNetwork(transport, () -> false);
-        clientSide = new NettyNetwork(transport, () -> clientIsolated);
+        serverSide = new NettyNetwork(transport, Tls.NONE, () -> false);
+        clientSide = new NettyNetwork(transport, Tls.NONE, () -> clientIsolated);
     }
 
     @AfterEach

@@ -1,0 +1,41 @@
+package meridian.operator.keys;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import meridian.operator.OperatorException;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Keys;
+import meridian.platform.NodeConfig;
+
+public final class KeyMaker {
+    private KeyMaker() {}
+
+    /** Gives a key to each node and named operator that has none, and returns how many that was. */
+    public static int makeMissing(ClusterConfig cluster, List<String> operators) {
+        Keys keys = cluster.keys()
+                .orElseThrow(() -> new OperatorException(
+                        "the cluster file names no keys; add the line keys = \"keys\" at its top"));
+        int made = 0;
+        try {
+            Authority forNodes = Authority.loadOrCreate(keys.nodeAuthority(), cluster.name() + " nodes");
+            for (NodeConfig node : cluster.nodes()) {
+                if (!Files.exists(keys.node(node.name()).certificate())) {
+                    forNodes.issue(keys.node(node.name()), node.name(), node.host());
+                    made++;
+                }
+            }
+            Authority forOperators = Authority.loadOrCreate(keys.operatorAuthority(), cluster.name() + " operators");
+            for (String operator : operators) {
+                if (!Files.exists(keys.operator(operator).certificate())) {
+                    forOperators.issue(keys.operator(operator), operator);
+                    made++;
+                }
+            }
+        } catch (IOException | GeneralSecurityException e) {
+            throw new OperatorException("cannot make keys in " + keys.directory() + ": " + e, e);
+        }
+        return made;
+    }
+}

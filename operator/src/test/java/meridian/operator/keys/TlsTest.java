@@ -1,0 +1,182 @@
+package meridian.operator.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Keys;
+import meridian.platform.NodeRole;
+import meridian.platform.admin.AdminClient;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.platform.net.Tls;
+import meridian.platform.net.Wire;
+import meridian.platform.node.LiveNode;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TlsTest {
+    private static final int FRAME_BYTES = 60_000;
+    private static final int FRAMES = 50;
+
+    @TempDir
+    Path directory;
+
+    private final List<String> serverHeard = new CopyOnWriteArrayList<>();
+    private ClusterConfig cluster;
+    private Keys keys;
+    private LiveNode server;
+
+    @BeforeEach
+    void startAnEchoingNode() {
+        cluster = clusterWithKeys("ours");
+        keys = cluster.keys().orElseThrow();
+        server = LiveNode.embedded(cluster, "relay-1");
+        Network network = server.newNetwork();
+        network.listen(server.config().peerAddress(), Wire.PEER, new Echo());
+        network.listen(server.config().serviceAddress(), Wire.SOUP, new Echo());
+        server.run("echo", network, nowNanos -> 0);
+        server.admin().action("drain", parameters -> "drained");
+    }
+
+    @AfterEach
+    void stop() {
+        assertThat(server.haltReason()).isNotDone();
+        server.close();
+    }
+
+    @Test
+    void nodesTalkToEachOtherAndClientsToTheirPort() {
+        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isTrue();
+        assertThat(isEchoed(Tls.forClient(cluster), Wire.SOUP)).isTrue();
+    }
+
+    @Test
+    void aPeerPortAdmitsOnlyThisClustersNodes() throws IOException {
+        assertThat(isEchoed(Tls.NONE, Wire.PEER)).isFalse();
+        assertThat(isEchoed(Tls.forClient(cluster), Wire.PEER)).isFalse();
+        copy(keys.operator(AdminClient.operatorName()), keys.node("relay-2"));
+        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isFalse();
+        copy(clusterWithKeys("theirs").keys().orElseThrow().node("relay-2"), keys.node("relay-2"));
+        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isFalse();
+
+        assertThat(serverHeard).isEmpty();
+    }
+
+    @Test
+    void aClientRefusesAnotherVenue() {
+        assertThat(isEchoed(Tls.forClient(clusterWithKeys("theirs")), Wire.SOUP))
+                .isFalse();
+    }
+
+    @Test
+    void anActionNeedsAnOperatorsKeyAndIsRecordedUnderItsName() throws IOException {
+        AdminClient operator = new AdminClient(cluster.keys());
+        assertThat(operator.action(server.config(), "drain", Map.of()).asText()).isEqualTo("drained");
+        assertThat(operator.status(server.config())
+                        .orElseThrow()
+                        .at("/events/0/detail")
+                        .asText())
+                .startsWith("CN=" + AdminClient.operatorName() + " asked for /admin/drain");
+
+        copy(keys.node("relay-2"), keys.operator(AdminClient.operatorName()));
+        assertThatThrownBy(() -> new AdminClient(cluster.keys()).action(server.config(), "drain", Map.of()))
+                .isInstanceOf(IOException.class);
+
+        Files.delete(keys.operator(AdminClient.operatorName()).privateKey());
+        AdminClient reader = new AdminClient(cluster.keys());
+        assertThatThrownBy(() -> reader.action(server.config(), "drain", Map.of()))
+                .hasMessageContaining("operator's certificate");
+        assertThat(reader.status(server.config()).orElseThrow().get("events")).hasSize(1);
+    }
+
+    private ClusterConfig clusterWithKeys(String name) {
+        ClusterConfig made = new ClusterLayout(directory.resolve(name))
+                .nodes(NodeRole.RELAY, 2)
+                .withKeys()
+                .build();
+        KeyMaker.makeMissing(made, List.of(AdminClient.operatorName()));
+        return made;
+    }
+
+    private static void copy(Keys.Identity from, Keys.Identity to) throws IOException {
+        Files.copy(from.certificate(), to.certificate(), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(from.privateKey(), to.privateKey(), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private boolean isEchoed(Tls tls, Wire wire) {
+        Caller caller = new Caller();
+        try (Network network = new NettyNetwork(tls)) {
+            network.connect(
+                    wire == Wire.PEER
+                            ? server.config().peerAddress()
+                            : server.config().serviceAddress(),
+                    wire,
+                    caller);
+            while (!caller.closed
+                    && caller.echoes.size() < FRAMES
+                    && !Thread.currentThread().isInterrupted()) {
+                network.poll(1_000_000);
+            }
+        }
+        return caller.echoes.size() == FRAMES && caller.echoes.stream().allMatch(length -> length == FRAME_BYTES);
+    }
+
+    private static final class Caller implements LinkHandler {
+        final List<Integer> echoes = new ArrayList<>();
+        boolean closed;
+
+        @Override
+        public void onOpen(Link link) {
+            for (int i = 0; i < FRAMES; i++) {
+                link.send(new UnsafeBuffer(new byte[FRAME_BYTES]), 0, FRAME_BYTES);
+            }
+            link.flush();
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+            echoes.add(length);
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {
+            closed = true;
+        }
+    }
+
+    private final class Echo implements LinkHandler {
+        @Override
+        public void onOpen(Link link) {
+            serverHeard.add("open");
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+            link.send(frame, offset, length);
+            link.flush();
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {
+            serverHeard.add("close");
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package meridian.platform.net;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ForkJoinPool;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Keys;
+
+/** Whom a network trusts, and who it claims to be. */
+public final class Tls {
+    /** Plain TCP. */
+    public static final Tls NONE = new Tls(null, null, null);
+
+    private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 100;
+
+    private final SslContext connecting;
+    private final SslContext acceptingPeers;
+    private final SslContext acceptingClients;
+
+    private Tls(SslContext connecting, SslContext acceptingPeers, SslContext acceptingClients) {
+        this.connecting = connecting;
+        this.acceptingPeers = acceptingPeers;
+        this.acceptingClients = acceptingClients;
+    }
+
+    /** For a client, which checks the venue's certificate and proves itself with a password. */
+    public static Tls trusting(Path nodeAuthorityCertificate) {
+        return new Tls(build(client(nodeAuthorityCertificate)), null, null);
+    }
+
+    public static Tls forClient(ClusterConfig cluster) {
+        return cluster.keys()
+                .map(keys -> trusting(keys.nodeAuthority().certificate()))
+                .orElse(NONE);
+    }
+
+    public static Tls forNode(ClusterConfig cluster, String name) {
+        return cluster.keys()
+                .map(keys -> forNode(keys.node(name), keys.nodeAuthority().certificate()))
+                .orElse(NONE);
+    }
+
+    private static Tls forNode(Keys.Identity node, Path authority) {
+        return new Tls(
+                build(client(authority).keyManager(readable(node.certificate()), readable(node.privateKey()))),
+                build(server(node).trustManager(readable(authority)).clientAuth(ClientAuth.REQUIRE)),
+                build(server(node)));
+    }
+
+    /** For a node's admin port, which knows operators by their certificates. */
+    public static SSLContext forAdminServer(Keys keys, String nodeName) {
+        return jdkContext(server(keys.node(nodeName))
+                .trustManager(readable(keys.operatorAuthority().certificate())));
+    }
+
+    /** An operator without a key on this machine can still read. */
+    public static SSLContext forAdminClient(Keys keys, String operatorName) {
+        SslContextBuilder builder = client(keys.nodeAuthority().certificate());
+        Keys.Identity operator = keys.operator(operatorName);
+        if (Files.exists(operator.privateKey())) {
+            builder.keyManager(readable(operator.certificate()), readable(operator.privateKey()));
+        }
+        return jdkContext(builder);
+    }
+
+    boolean isOn() {
+        return connecting != null;
+    }
+
+    /** Handshakes do their arithmetic on other threads, so that a wave of logins does not hold up orders. */
+    SslHandler connectingTo(InetSocketAddress address, ByteBufAllocator allocator) {
+        return closingPromptly(connecting.newHandler(
+                allocator, address.getHostString(), address.getPort(), ForkJoinPool.commonPool()));
+    }
+
+    SslHandler accepting(Wire wire, ByteBufAllocator allocator) {
+        SslContext context = wire == Wire.PEER ? acceptingPeers : acceptingClients;
+        return closingPromptly(context.newHandler(allocator, ForkJoinPool.commonPool()));
+    }
+
+    private static SslHandler closingPromptly(SslHandler handler) {
+        handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
+        return handler;
+    }
+
+    private static SslContextBuilder client(Path authority) {
+        return SslContextBuilder.forClient().trustManager(readable(authority)).endpointIdentificationAlgorithm("HTTPS");
+    }
+
+    private static SslContextBuilder server(Keys.Identity identity) {
+        return SslContextBuilder.forServer(readable(identity.certificate()), readable(identity.privateKey()));
+    }
+
+    private static SSLContext jdkContext(SslContextBuilder builder) {
+        return ((JdkSslContext) build(builder)).context();
+    }
+
+    private static SslContext build(SslContextBuilder builder) {
+        try {
+            return builder.sslProvider(SslProvider.JDK).protocols("TLSv1.3").build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException("cannot use the keys: " + e.getMessage(), e);
+        }
+    }
+
+    private static File readable(Path file) {
+        if (!Files.isReadable(file)) {
+            String problem = "cannot read " + file + "; make it with 'meridian keys' and copy it to this machine";
+            throw new UncheckedIOException(problem, new IOException(problem));
+        }
+        return file.toFile();
+    }
+}
