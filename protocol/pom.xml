@@ -40,6 +40,7 @@
                 <argument>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argument>
                 <argument>-Dsbe.output.dir=${project.build.directory}/generated-sources/sbe</argument>
                 <argument>-Dsbe.decode.unknown.enum.values=true</argument>
+                <argument>-Dsbe.java.generate.interfaces=true</argument>
                 <argument>-Dsbe.validation.stop.on.error=true</argument>
                 <argument>-classpath</argument>
                 <classpath/>

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.client.SessionConfig;
+import meridian.client.connection.ServerRota;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.net.Network;
@@ -37,7 +38,7 @@ public final class Session implements Duty {
     private final Clock clock;
     private final SessionConfig config;
     private final SessionListener listener;
-    private final GatewayRota rota;
+    private final ServerRota rota;
     private final VenueTime venueTime = new VenueTime();
     private final Queue<Request> unanswered = new ArrayDeque<>();
 
@@ -58,7 +59,7 @@ public final class Session implements Duty {
         this.clock = clock;
         this.config = config;
         this.listener = listener;
-        rota = new GatewayRota(config.gateways(), config.sessionId());
+        rota = new ServerRota(config.gateways(), config.sessionId());
         nextResponse = config.firstResponse();
         connectNanos = cycleNanos = clock.nanoTime();
         replacedNanos = cycleNanos - RIVALRY_NANOS;

@@ -1,0 +1,164 @@
+package meridian.client.connection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import meridian.platform.Clock;
+import meridian.platform.Duty;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.DirectBuffer;
+
+/** Keeps a connection to one of a role's replicas, and moves to the next when it closes or falls silent. */
+public abstract class ReplicaConnection implements Duty {
+    private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(900);
+    private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
+
+    protected final Clock clock;
+
+    private final Network network;
+    private final Wire wire;
+    private final ServerRota rota;
+    private final long patienceNanos;
+    private final ConnectionListener listener;
+    private final LinkHandler handler = new Handler();
+    private InetSocketAddress replica;
+    private Link link;
+    private boolean loggedIn;
+    private boolean closed;
+    private long connectAtNanos;
+    private long cycleAtNanos;
+    private long heardAtNanos;
+    private long sentAtNanos;
+
+    protected ReplicaConnection(
+            Network network,
+            Clock clock,
+            Wire wire,
+            List<InetSocketAddress> replicas,
+            int sessionId,
+            long patienceNanos,
+            ConnectionListener listener) {
+        this.network = network;
+        this.clock = clock;
+        this.wire = wire;
+        this.rota = new ServerRota(replicas, sessionId);
+        this.patienceNanos = patienceNanos;
+        this.listener = listener;
+        connectAtNanos = clock.nanoTime();
+        cycleAtNanos = connectAtNanos;
+    }
+
+    protected abstract void sendLogin();
+
+    protected abstract void sendHeartbeat();
+
+    protected abstract void onFrame(DirectBuffer frame, int offset, int length);
+
+    /** Whether it is logged in just now. */
+    public final boolean connected() {
+        return loggedIn;
+    }
+
+    /** The replica that is being used or tried. */
+    public final InetSocketAddress replica() {
+        return replica;
+    }
+
+    @Override
+    public final int doWork(long nowNanos) {
+        // If this process has not been listening, the silence says nothing about the replica.
+        if (nowNanos - cycleAtNanos > patienceNanos / 2) {
+            heardAtNanos = nowNanos;
+        }
+        cycleAtNanos = nowNanos;
+        if (link == null) {
+            return closed || nowNanos - connectAtNanos < 0 ? 0 : connect(nowNanos);
+        }
+        if (nowNanos - heardAtNanos > patienceNanos) {
+            moveOn("the replica is silent");
+            return 1;
+        }
+        if (loggedIn && nowNanos - sentAtNanos > HEARTBEAT_NANOS) {
+            sendHeartbeat();
+        }
+        link.flush();
+        return 0;
+    }
+
+    @Override
+    public final long idleNanos() {
+        return IDLE_NANOS;
+    }
+
+    @Override
+    public final void close() {
+        closed = true;
+        disconnect();
+    }
+
+    /** Gives up on the present replica and goes to the next. */
+    public final void moveOn(String reason) {
+        if (link != null) {
+            disconnect();
+            connectAtNanos = cycleAtNanos + rota.failed();
+            listener.onDisconnected(replica, reason);
+        }
+    }
+
+    protected final void onLoggedIn() {
+        loggedIn = true;
+        rota.succeeded();
+        listener.onConnected(replica);
+    }
+
+    protected final void sendFrame(DirectBuffer frame, int offset, int length) {
+        if (link != null) {
+            link.send(frame, offset, length);
+            sentAtNanos = cycleAtNanos;
+        }
+    }
+
+    private int connect(long nowNanos) {
+        heardAtNanos = nowNanos;
+        replica = rota.next();
+        link = network.connect(replica, wire, handler);
+        return 1;
+    }
+
+    private void disconnect() {
+        loggedIn = false;
+        if (link != null) {
+            link.close();
+            link = null;
+        }
+    }
+
+    private final class Handler implements LinkHandler {
+        @Override
+        public void onOpen(Link opened) {
+            if (opened == link) {
+                sendLogin();
+                opened.flush();
+            }
+        }
+
+        @Override
+        public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
+            if (from == link) {
+                heardAtNanos = cycleAtNanos;
+                ReplicaConnection.this.onFrame(frame, offset, length);
+            }
+        }
+
+        @Override
+        public void onClose(Link ended, String reason) {
+            if (ended == link) {
+                moveOn(reason);
+            }
+        }
+    }
+}

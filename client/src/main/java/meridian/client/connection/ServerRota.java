@@ -1,0 +1,40 @@
+package meridian.client.connection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/** Which server to try next, and when. Each session has its own order, so a dead server's sessions scatter evenly. */
+public final class ServerRota {
+    private static final long REST_NANOS = MILLISECONDS.toNanos(100);
+
+    private final List<InetSocketAddress> servers;
+    private int next;
+    private int failuresInARow;
+
+    public ServerRota(List<InetSocketAddress> servers, int sessionId) {
+        this.servers = new ArrayList<>(servers);
+        // Random's first draws from neighbouring seeds are alike.
+        Collections.shuffle(this.servers, new Random(new SplittableRandom(sessionId).nextLong()));
+    }
+
+    public InetSocketAddress next() {
+        InetSocketAddress server = servers.get(next);
+        next = (next + 1) % servers.size();
+        return server;
+    }
+
+    public void succeeded() {
+        failuresInARow = 0;
+    }
+
+    /** Returns how long to wait: not at all until every server has been tried. */
+    public long failed() {
+        return ++failuresInARow % (servers.size() + 1) == 0 ? REST_NANOS : 0;
+    }
+}

@@ -1,0 +1,98 @@
+package meridian.client.connection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import meridian.platform.Clock;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** SBE messages over SoupBinTCP, as market data and risk replicas speak them. */
+public abstract class SoupReplicaConnection extends ReplicaConnection {
+    /** Five heartbeats, and longer than a login is held up after a wrong password. */
+    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1250);
+
+    private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
+
+    private final DirectBuffer login;
+    private final UnsafeBuffer request = new UnsafeBuffer(new byte[64]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    protected SoupReplicaConnection(
+            Network network,
+            Clock clock,
+            List<InetSocketAddress> replicas,
+            int sessionId,
+            String password,
+            ConnectionListener listener) {
+        super(network, clock, Wire.SOUP, replicas, sessionId, PATIENCE_NANOS, listener);
+        login = new LoginRequest(Integer.toString(sessionId), password, "", 0).encode();
+        request.putByte(0, Soup.UNSEQUENCED_DATA);
+    }
+
+    /** The time to send whatever the last replica had not finished with. */
+    protected abstract void resume();
+
+    protected abstract void onMessage(int templateId, DirectBuffer message, int offset, int length);
+
+    /** Not final by itself: a replica that is a moment behind may not have seen the session opened. */
+    protected void onNotAuthorized() {}
+
+    /** Points the encoder at an empty request, to be filled in and given to {@link #send}. */
+    protected final <E extends MessageEncoderFlyweight> E request(E encoder) {
+        header.wrap(request, 1)
+                .blockLength(encoder.sbeBlockLength())
+                .templateId(encoder.sbeTemplateId())
+                .schemaId(encoder.sbeSchemaId())
+                .version(encoder.sbeSchemaVersion());
+        encoder.wrap(request, 1 + Envelope.HEADER_BYTES);
+        return encoder;
+    }
+
+    protected final void send(MessageEncoderFlyweight filled) {
+        sendFrame(request, 0, 1 + Envelope.HEADER_BYTES + filled.encodedLength());
+    }
+
+    @Override
+    protected final void sendLogin() {
+        sendFrame(login, 0, login.capacity());
+    }
+
+    @Override
+    protected final void sendHeartbeat() {
+        sendFrame(HEARTBEAT, 0, HEARTBEAT.capacity());
+    }
+
+    @Override
+    protected final void onFrame(DirectBuffer packet, int offset, int length) {
+        byte type = length == 0 ? 0 : packet.getByte(offset);
+        if (type == Soup.SEQUENCED_DATA && length > Envelope.HEADER_BYTES) {
+            onMessage(Envelope.templateId(packet, offset + 1), packet, offset + 1, length - 1);
+        } else if (type == Soup.LOGIN_ACCEPTED) {
+            resume();
+            onLoggedIn();
+        } else if (type == Soup.DEBUG) {
+            onNotice(Notice.decode(packet, offset, length));
+        } else if (type != Soup.SERVER_HEARTBEAT) {
+            moveOn("a packet has an unexpected type");
+        }
+    }
+
+    private void onNotice(Notice notice) {
+        if (notice.code() == Notice.Code.NOT_AUTHORIZED) {
+            onNotAuthorized();
+        }
+        if (notice.code().closes()) {
+            moveOn(notice.text());
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package meridian.client.dropcopy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import meridian.client.connection.ReplicaConnection;
+import meridian.platform.Clock;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.fix.ExecutionReport;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixFormatException;
+import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.FixReader;
+import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.ClearingFillEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A small FIX initiator for firms without an engine of their own. It moves between replicas and asks for what it missed.
+ * It has no thread: poll its network and call {@link #doWork} in turn.
+ */
+public final class DropCopyClient extends ReplicaConnection {
+    private static final int HEARTBEAT_SECONDS = 1;
+    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(2000);
+
+    private final int sessionId;
+    private final String password;
+    private final DropCopyListener listener;
+    private final FixWriter writer;
+    private final UnsafeBuffer fillBytes =
+            new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ClearingFillEncoder.BLOCK_LENGTH]);
+    private final ClearingFillEncoder fill =
+            new ClearingFillEncoder().wrapAndApplyHeader(fillBytes, 0, new MessageHeaderEncoder());
+    private FixReader reader;
+    private long lastSent;
+    private long next;
+
+    /** @param nextNumber 1 for a new clearing session */
+    public DropCopyClient(
+            Network network,
+            Clock clock,
+            List<InetSocketAddress> replicas,
+            int clearingSessionId,
+            String password,
+            long nextNumber,
+            DropCopyListener listener) {
+        super(network, clock, Wire.RAW, replicas, clearingSessionId, PATIENCE_NANOS, listener);
+        this.sessionId = clearingSessionId;
+        this.password = password;
+        this.listener = listener;
+        this.writer = new FixWriter(Integer.toString(clearingSessionId), Fix.VENUE);
+        this.next = nextNumber;
+    }
+
+    /** Everything before this number has been received. */
+    public long nextNumber() {
+        return next;
+    }
+
+    @Override
+    protected void sendLogin() {
+        reader = new FixReader(this::onMessage);
+        send(begin(Fix.LOGON)
+                .integer(Tag.ENCRYPT_METHOD, 0)
+                .integer(Tag.HEART_BT_INT, HEARTBEAT_SECONDS)
+                .integer(Tag.USERNAME, sessionId)
+                .text(Tag.PASSWORD, password));
+    }
+
+    @Override
+    protected void sendHeartbeat() {
+        send(begin(Fix.HEARTBEAT));
+    }
+
+    @Override
+    protected void onFrame(DirectBuffer bytes, int offset, int length) {
+        try {
+            reader.read(bytes, offset, length);
+        } catch (FixFormatException e) {
+            moveOn(e.getMessage());
+        }
+    }
+
+    /** Nothing beyond a gap is kept: a ResendRequest without an end brings it again. */
+    private void onMessage(FixMessage message) {
+        long number = message.integer(Tag.MSG_SEQ_NUM);
+        boolean expected = number == next;
+        switch (message.type()) {
+            case Fix.EXECUTION_REPORT -> onReport(message, number);
+            case Fix.LOGON -> onLogon(number);
+            case Fix.TEST_REQUEST -> send(begin(Fix.HEARTBEAT).text(Tag.TEST_REQ_ID, message.text(Tag.TEST_REQ_ID)));
+            case Fix.LOGOUT -> moveOn(message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "logged out");
+            default -> {}
+        }
+        if (expected) {
+            next = message.type() == Fix.SEQUENCE_RESET ? message.integer(Tag.NEW_SEQ_NO) : number + 1;
+        }
+    }
+
+    private void onReport(FixMessage report, long number) {
+        ExecutionReport.read(report, fill);
+        listener.onReceived(replica(), number, report.flag(Tag.POSS_DUP_FLAG), fillBytes, 0, fillBytes.capacity());
+        if (number == next) {
+            listener.onFill(number, fillBytes, 0, fillBytes.capacity());
+        }
+    }
+
+    private void onLogon(long number) {
+        if (number < next) {
+            throw new FixFormatException("the session has reached only number " + number + ", not " + next);
+        }
+        if (number > next) {
+            send(begin(Fix.RESEND_REQUEST).integer(Tag.BEGIN_SEQ_NO, next).integer(Tag.END_SEQ_NO, 0));
+        }
+        onLoggedIn();
+    }
+
+    private FixWriter begin(char type) {
+        return writer.begin(type, ++lastSent, clock.epochNanos());
+    }
+
+    private void send(FixWriter message) {
+        sendFrame(message.finish(), message.offset(), message.length());
+    }
+}

@@ -1,0 +1,24 @@
+package meridian.client.dropcopy;
+
+import java.net.InetSocketAddress;
+import meridian.client.connection.ConnectionListener;
+import org.agrona.DirectBuffer;
+
+/**
+ * Called on the thread that polls the network. Each ExecutionReport comes as an SBE {@code ClearingFill} with its header,
+ * valid only during the call, and with its time cut to whole milliseconds.
+ */
+@FunctionalInterface
+public interface DropCopyListener extends ConnectionListener {
+    /** In order and once. Keep {@code number + 1} with the fill, to start from after a restart. */
+    void onFill(long number, DirectBuffer fill, int offset, int length);
+
+    /** Every report as it came off the wire, even a repeat or one beyond a gap: for audit. */
+    default void onReceived(
+            InetSocketAddress replica,
+            long number,
+            boolean possibleDuplicate,
+            DirectBuffer fill,
+            int offset,
+            int length) {}
+}

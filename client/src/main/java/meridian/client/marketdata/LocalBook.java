@@ -1,0 +1,176 @@
+package meridian.client.marketdata;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.BookOrderAddedDecoder;
+import meridian.protocol.sbe.BookOrderReducedDecoder;
+import meridian.protocol.sbe.BookTradeDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.InstrumentUpdateDecoder;
+import meridian.protocol.sbe.LevelUpdateDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.SnapshotEndDecoder;
+import meridian.protocol.sbe.SnapshotEntryDecoder;
+import meridian.protocol.sbe.SnapshotStartDecoder;
+import org.agrona.DirectBuffer;
+
+/**
+ * One instrument's book, built from either view, from a snapshot or from message 1. It throws {@link
+ * IllegalStateException} if a message does not fit what it has, rather than show a wrong book.
+ */
+public final class LocalBook {
+    public record Level(long price, long quantity) {}
+
+    public record RestingOrder(long orderId, long price, long quantity) {}
+
+    private static final class Queue {
+        final Map<Long, Long> quantityByOrder = new LinkedHashMap<>();
+        long quantity;
+    }
+
+    private final TreeMap<Long, Queue> bids = new TreeMap<>(Comparator.reverseOrder());
+    private final TreeMap<Long, Queue> asks = new TreeMap<>();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+    // These two also read the messages that begin with the same fields.
+    private final BookOrderAddedDecoder change = new BookOrderAddedDecoder();
+    private final InstrumentUpdateDecoder state = new InstrumentUpdateDecoder();
+
+    private final SnapshotEntryDecoder entry = new SnapshotEntryDecoder();
+    private final LevelUpdateDecoder level = new LevelUpdateDecoder();
+    private boolean complete;
+    private long number;
+    private long sequence;
+    private InstrumentStatus status;
+    private long indexPrice;
+    private long markPrice;
+
+    public void apply(DirectBuffer message, int offset, int length) {
+        int templateId = header.wrap(message, offset).templateId();
+        int body = offset + Envelope.HEADER_BYTES;
+        change.wrap(message, body, header.blockLength(), header.version());
+        state.wrap(message, body, header.blockLength(), header.version());
+        switch (templateId) {
+            case SnapshotStartDecoder.TEMPLATE_ID -> startSnapshot();
+            case SnapshotEntryDecoder.TEMPLATE_ID -> {
+                entry.wrapAndApplyHeader(message, offset, header);
+                add(entry.side(), entry.price(), entry.orderId(), entry.quantity());
+            }
+            case SnapshotEndDecoder.TEMPLATE_ID -> complete = true;
+            default -> applyNumbered(templateId, message, offset);
+        }
+    }
+
+    /** False until a snapshot has ended or message 1 has come. */
+    public boolean complete() {
+        return complete;
+    }
+
+    /** The instrument's last message that the book reflects. */
+    public long number() {
+        return number;
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    public InstrumentStatus status() {
+        return status;
+    }
+
+    public long indexPrice() {
+        return indexPrice;
+    }
+
+    public long markPrice() {
+        return markPrice;
+    }
+
+    /** Best first. */
+    public List<Level> levels(Side side, int maxLevels) {
+        return queues(side).entrySet().stream()
+                .limit(maxLevels)
+                .map(queue -> new Level(queue.getKey(), queue.getValue().quantity))
+                .toList();
+    }
+
+    /** In priority. Empty in the price-level view. */
+    public List<RestingOrder> orders(Side side) {
+        return queues(side).entrySet().stream()
+                .flatMap(queue -> queue.getValue().quantityByOrder.entrySet().stream()
+                        .map(order -> new RestingOrder(order.getKey(), queue.getKey(), order.getValue())))
+                .toList();
+    }
+
+    private void startSnapshot() {
+        bids.clear();
+        asks.clear();
+        complete = false;
+        number = state.number();
+        sequence = state.sequence();
+        takeState();
+    }
+
+    private void applyNumbered(int templateId, DirectBuffer message, int offset) {
+        require(change.number() == number + 1, "is out of order");
+        number++;
+        sequence = change.sequence();
+        complete = true;
+        switch (templateId) {
+            case InstrumentUpdateDecoder.TEMPLATE_ID -> takeState();
+            case BookOrderAddedDecoder.TEMPLATE_ID -> changeOrder(change.quantity());
+            case BookOrderReducedDecoder.TEMPLATE_ID, BookTradeDecoder.TEMPLATE_ID -> changeOrder(-change.quantity());
+            case LevelUpdateDecoder.TEMPLATE_ID -> {
+                level.wrapAndApplyHeader(message, offset, header);
+                queues(level.side()).remove(level.price());
+                add(level.side(), level.price(), 0, level.levelQuantity());
+            }
+            default -> {}
+        }
+    }
+
+    private void takeState() {
+        status = state.status();
+        indexPrice = state.indexPrice();
+        markPrice = state.markPrice();
+    }
+
+    private void changeOrder(long quantity) {
+        // Deleveraging trades outside the book.
+        if (change.orderId() != 0) {
+            long total = add(change.side(), change.price(), change.orderId(), quantity);
+            require(total == change.levelQuantity(), "gives another total for its level");
+        }
+    }
+
+    /** Returns the level's total. */
+    private long add(Side side, long price, long orderId, long quantity) {
+        Queue queue = queues(side).computeIfAbsent(price, absent -> new Queue());
+        if (orderId != 0) {
+            long left = queue.quantityByOrder.merge(orderId, quantity, Long::sum);
+            require(left >= 0, "takes more than its order has");
+            queue.quantityByOrder.remove(orderId, 0L);
+        }
+        queue.quantity += quantity;
+        if (queue.quantity == 0) {
+            queues(side).remove(price);
+        }
+        return queue.quantity;
+    }
+
+    private TreeMap<Long, Queue> queues(Side side) {
+        return side == Side.Buy ? bids : asks;
+    }
+
+    private void require(boolean condition, String complaint) {
+        if (!condition) {
+            throw new IllegalStateException("at number " + number + ", a message " + complaint);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package meridian.client.query;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
+import meridian.client.connection.ConnectionListener;
+import meridian.client.connection.SoupReplicaConnection;
+import meridian.platform.Clock;
+import meridian.platform.net.Network;
+import meridian.protocol.sbe.AccountQueryEncoder;
+import meridian.protocol.sbe.QueryAnsweredDecoder;
+import meridian.protocol.sbe.QueryRefusedDecoder;
+import meridian.protocol.sbe.ReferenceQueryEncoder;
+import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.VenueQueryEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * Asks the risk replicas, moving between them as needed. Each call polls the network until it has its answer, or throws
+ * {@link QueryException}. No answer is older than the one before it, whichever replica gives it.
+ */
+public final class QueryClient extends SoupReplicaConnection {
+    private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    private static final class LastFailure implements ConnectionListener {
+        private String reason = "no answer";
+
+        @Override
+        public void onDisconnected(InetSocketAddress replica, String why) {
+            reason = replica + ": " + why;
+        }
+    }
+
+    private final Network network;
+    private final int replicaCount;
+    private final LastFailure lastFailure;
+    private long minSequence;
+    private long queryId;
+    private Supplier<MessageEncoderFlyweight> query;
+    private Replies replies;
+    private RefusalReason refusal;
+    private int refusedLogins;
+
+    public QueryClient(Network network, Clock clock, List<InetSocketAddress> replicas, int sessionId, String password) {
+        this(network, clock, replicas, sessionId, password, new LastFailure());
+    }
+
+    private QueryClient(
+            Network network,
+            Clock clock,
+            List<InetSocketAddress> replicas,
+            int sessionId,
+            String password,
+            LastFailure lastFailure) {
+        super(network, clock, replicas, sessionId, password, lastFailure);
+        this.network = network;
+        this.replicaCount = replicas.size();
+        this.lastFailure = lastFailure;
+    }
+
+    /** Later answers will reflect this record. Give it an outcome's sequence number to see that request's effect. */
+    public QueryClient atLeast(long sequence) {
+        minSequence = Math.max(minSequence, sequence);
+        return this;
+    }
+
+    /** @param accountId 0 for the session's own */
+    public AccountStatement account(int accountId) {
+        return AccountStatement.of(ask(() -> request(new AccountQueryEncoder())
+                .queryId(queryId)
+                .minSequence(minSequence)
+                .accountId(accountId)));
+    }
+
+    public ReferenceData reference() {
+        return ReferenceData.of(
+                ask(() -> request(new ReferenceQueryEncoder()).queryId(queryId).minSequence(minSequence)));
+    }
+
+    /** For operators only. */
+    public VenueState venue() {
+        return VenueState.of(
+                ask(() -> request(new VenueQueryEncoder()).queryId(queryId).minSequence(minSequence)));
+    }
+
+    @Override
+    protected void resume() {
+        if (query != null) {
+            replies = new Replies();
+            send(query.get());
+        }
+    }
+
+    @Override
+    protected void onMessage(int templateId, DirectBuffer message, int offset, int length) {
+        replies.add(message, offset, length);
+        if (templateId == QueryAnsweredDecoder.TEMPLATE_ID) {
+            query = null;
+        } else if (templateId == QueryRefusedDecoder.TEMPLATE_ID) {
+            RefusalReason reason = replies.only(new QueryRefusedDecoder()).reason();
+            if (reason == RefusalReason.Behind) {
+                moveOn("it has not reached sequence number " + minSequence);
+            } else {
+                refusal = reason;
+                query = null;
+            }
+        }
+    }
+
+    @Override
+    protected void onNotAuthorized() {
+        refusedLogins++;
+    }
+
+    private Replies ask(Supplier<MessageEncoderFlyweight> question) {
+        queryId++;
+        query = question;
+        refusal = null;
+        refusedLogins = 0;
+        if (connected()) {
+            resume();
+        }
+        long startNanos = clock.nanoTime();
+        while (query != null) {
+            long nowNanos = clock.nanoTime();
+            if (nowNanos - startNanos > TIMEOUT_NANOS || refusedLogins >= replicaCount) {
+                String reason = lastFailure.reason;
+                query = null;
+                // Or a late answer would be taken for the next query's.
+                moveOn("no answer");
+                throw new QueryException("no risk replica answered; the last was " + reason);
+            }
+            doWork(nowNanos);
+            network.poll(idleNanos());
+        }
+        atLeast(replies.sequence());
+        if (refusal != null) {
+            throw new QueryException(refusal);
+        }
+        return replies;
+    }
+}

@@ -1,0 +1,107 @@
+package meridian.client.query;
+
+import java.util.List;
+import java.util.Optional;
+import meridian.protocol.sbe.AssetReportDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.InstrumentReportDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
+
+/** What is listed, in ascending ID, just after the record with this sequence number. */
+public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, List<Instrument> instruments) {
+    public record Asset(int id, String symbol, int decimals) {
+        static Asset of(AssetReportDecoder report) {
+            return new Asset(report.assetId(), report.symbol(), report.decimals());
+        }
+    }
+
+    /** The reference price is the present centre of the price band, not the listing's. */
+    public record Instrument(
+            int id,
+            InstrumentKind kind,
+            String symbol,
+            int baseAssetId,
+            int quoteAssetId,
+            int priceDecimals,
+            int quantityDecimals,
+            long tickSize,
+            long lotSize,
+            long maxPrice,
+            long maxQuantity,
+            long minNotional,
+            long maxNotional,
+            long referencePrice,
+            int bandBps,
+            int makerFeeBps,
+            int takerFeeBps,
+            int initialMarginBps,
+            int maintenanceMarginBps,
+            int liquidationFeeBps,
+            int fundingIntervalSeconds,
+            int indexTimeoutMillis,
+            InstrumentStatus status,
+            int rules,
+            long indexPrice,
+            long markPrice,
+            long fundingIndex,
+            boolean staleIndex) {
+        static Instrument of(InstrumentReportDecoder report) {
+            return new Instrument(
+                    report.instrumentId(),
+                    report.kind(),
+                    report.symbol(),
+                    report.baseAssetId(),
+                    report.quoteAssetId(),
+                    report.priceDecimals(),
+                    report.quantityDecimals(),
+                    report.tickSize(),
+                    report.lotSize(),
+                    report.maxPrice(),
+                    report.maxQuantity(),
+                    report.minNotional(),
+                    report.maxNotional(),
+                    report.referencePrice(),
+                    report.bandBps(),
+                    report.makerFeeBps(),
+                    report.takerFeeBps(),
+                    report.initialMarginBps(),
+                    report.maintenanceMarginBps(),
+                    report.liquidationFeeBps(),
+                    report.fundingIntervalSeconds(),
+                    report.indexTimeoutMillis(),
+                    report.status(),
+                    report.rules(),
+                    report.indexPrice(),
+                    report.markPrice(),
+                    report.fundingIndex(),
+                    report.staleIndex() == Flag.Yes);
+        }
+    }
+
+    static ReferenceData of(Replies replies) {
+        return new ReferenceData(
+                replies.sequence(),
+                replies.timeNanos(),
+                replies.all(new AssetReportDecoder(), Asset::of),
+                replies.all(new InstrumentReportDecoder(), Instrument::of));
+    }
+
+    public Optional<Asset> asset(int id) {
+        return assets.stream().filter(asset -> asset.id() == id).findFirst();
+    }
+
+    public Optional<Asset> asset(String symbol) {
+        return assets.stream().filter(asset -> asset.symbol().equals(symbol)).findFirst();
+    }
+
+    public Optional<Instrument> instrument(int id) {
+        return instruments.stream().filter(instrument -> instrument.id() == id).findFirst();
+    }
+
+    public Optional<Instrument> instrument(String symbol) {
+        return instruments.stream()
+                .filter(instrument -> instrument.symbol().equals(symbol))
+                .findFirst();
+    }
+}

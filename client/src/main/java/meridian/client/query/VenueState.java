@@ -1,0 +1,43 @@
+package meridian.client.query;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.NodeReportDecoder;
+import meridian.protocol.sbe.VenueReportDecoder;
+
+/** What only operators may ask, just after the record with this sequence number. */
+public record VenueState(
+        long sequence,
+        long timeNanos,
+        int rules,
+        List<Integer> witnesses,
+        long insuranceFund,
+        int highestAccountId,
+        int highestSessionId,
+        List<NodeState> nodes) {
+    public record NodeState(int id, boolean live, int oldestRules, int newestRules, long lastAliveNanos) {
+        static NodeState of(NodeReportDecoder node) {
+            return new NodeState(
+                    node.nodeId(), node.live() == Flag.Yes, node.oldestRules(), node.newestRules(), node.lastAlive());
+        }
+    }
+
+    static VenueState of(Replies replies) {
+        VenueReportDecoder venue = replies.only(new VenueReportDecoder());
+        List<Integer> witnesses = IntStream.range(0, VenueReportDecoder.witnessesLength())
+                .map(venue::witnesses)
+                .filter(nodeId -> nodeId != 0)
+                .boxed()
+                .toList();
+        return new VenueState(
+                replies.sequence(),
+                replies.timeNanos(),
+                venue.rules(),
+                witnesses,
+                venue.insuranceFund(),
+                venue.highestAccountId(),
+                venue.highestSessionId(),
+                replies.all(new NodeReportDecoder(), NodeState::of));
+    }
+}

@@ -1,0 +1,94 @@
+package meridian.protocol.fix;
+
+import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.ClearingFillEncoder;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.Side;
+
+/** Both directions of the mapping between a clearing fill and a FIX ExecutionReport; see docs/drop-copy.md. */
+public final class ExecutionReport {
+    private static final char TRADE = 'F';
+    private static final char PARTIALLY_FILLED = '1';
+    private static final char FILLED = '2';
+    private static final char EXCHANGE_SYMBOL = '8';
+    private static final char ABSOLUTE = '3';
+    private static final int ADDED_LIQUIDITY = 1;
+    private static final int REMOVED_LIQUIDITY = 2;
+    private static final int EXTRA_AVERAGE_DECIMALS = 4;
+    private static final long EXTRA_AVERAGE_SCALE = 10_000;
+
+    /** How an instrument's integers are written as decimals. */
+    public record Notation(String symbol, int priceDecimals, int quantityDecimals, int feeDecimals) {}
+
+    private ExecutionReport() {}
+
+    /** Adds the body to a message whose header has been written. */
+    public static void write(ClearingFillDecoder fill, Notation notation, FixWriter report) {
+        int priceDecimals = notation.priceDecimals();
+        int quantityDecimals = notation.quantityDecimals();
+        report.integer(Tag.ORDER_ID, fill.orderId())
+                .pair(Tag.EXEC_ID, fill.executionId(), fill.sideRaw())
+                .integer(Tag.SECONDARY_EXEC_ID, fill.sequence())
+                .integer(Tag.CL_ORD_ID, fill.orderRef())
+                .integer(Tag.SECONDARY_CL_ORD_ID, fill.sessionId())
+                .integer(Tag.ACCOUNT, fill.accountId())
+                .character(Tag.EXEC_TYPE, TRADE)
+                .character(Tag.ORD_STATUS, fill.openQuantity() == 0 ? FILLED : PARTIALLY_FILLED)
+                .text(Tag.SYMBOL, notation.symbol())
+                .integer(Tag.SECURITY_ID, fill.instrumentId())
+                .character(Tag.SECURITY_ID_SOURCE, EXCHANGE_SYMBOL)
+                .integer(Tag.SIDE, fill.sideRaw())
+                .decimal(Tag.LAST_PX, fill.price(), priceDecimals)
+                .decimal(Tag.LAST_QTY, fill.quantity(), quantityDecimals)
+                .decimal(Tag.LEAVES_QTY, fill.openQuantity(), quantityDecimals)
+                .decimal(Tag.CUM_QTY, fill.filledQuantity(), quantityDecimals)
+                .decimal(Tag.AVG_PX, averagePrice(fill), priceDecimals + EXTRA_AVERAGE_DECIMALS)
+                .decimal(Tag.GROSS_TRADE_AMT, fill.filledValue(), priceDecimals + quantityDecimals)
+                .decimal(Tag.COMMISSION, fill.fee(), notation.feeDecimals())
+                .character(Tag.COMM_TYPE, ABSOLUTE)
+                .time(Tag.TRANSACT_TIME, fill.time());
+        switch (fill.liquidity()) {
+            case Maker -> report.integer(Tag.LAST_LIQUIDITY_IND, ADDED_LIQUIDITY);
+            case Taker -> report.integer(Tag.LAST_LIQUIDITY_IND, REMOVED_LIQUIDITY);
+            default -> report.text(Tag.TEXT, fill.liquidity().name());
+        }
+    }
+
+    /** Recovers the fill exactly, except that its time is cut to whole milliseconds. */
+    public static void read(FixMessage report, ClearingFillEncoder fill) {
+        fill.sequence(report.integer(Tag.SECONDARY_EXEC_ID))
+                .time(report.time(Tag.TRANSACT_TIME))
+                .executionId(report.firstOfPair(Tag.EXEC_ID))
+                .accountId((int) report.integer(Tag.ACCOUNT))
+                .sessionId((int) report.integer(Tag.SECONDARY_CL_ORD_ID))
+                .orderId(report.integer(Tag.ORDER_ID))
+                .orderRef(report.integer(Tag.CL_ORD_ID))
+                .instrumentId((short) report.integer(Tag.SECURITY_ID))
+                .side(report.integer(Tag.SIDE) == Side.Buy.value() ? Side.Buy : Side.Sell)
+                .liquidity(liquidity(report))
+                .price(report.units(Tag.LAST_PX))
+                .quantity(report.units(Tag.LAST_QTY))
+                .openQuantity(report.units(Tag.LEAVES_QTY))
+                .filledQuantity(report.units(Tag.CUM_QTY))
+                .filledValue(report.units(Tag.GROSS_TRADE_AMT))
+                .fee(report.units(Tag.COMMISSION));
+    }
+
+    /** In two steps, because the value times the scale may not fit in 64 bits. */
+    private static long averagePrice(ClearingFillDecoder fill) {
+        long value = fill.filledValue();
+        long quantity = fill.filledQuantity();
+        return value / quantity * EXTRA_AVERAGE_SCALE + value % quantity * EXTRA_AVERAGE_SCALE / quantity;
+    }
+
+    private static Liquidity liquidity(FixMessage report) {
+        if (report.has(Tag.LAST_LIQUIDITY_IND)) {
+            return report.integer(Tag.LAST_LIQUIDITY_IND) == ADDED_LIQUIDITY ? Liquidity.Maker : Liquidity.Taker;
+        }
+        try {
+            return Liquidity.valueOf(report.text(Tag.TEXT));
+        } catch (IllegalArgumentException e) {
+            throw new FixFormatException("Text does not name a kind of fill");
+        }
+    }
+}

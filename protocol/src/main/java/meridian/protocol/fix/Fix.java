@@ -1,0 +1,33 @@
+package meridian.protocol.fix;
+
+import java.nio.charset.StandardCharsets;
+
+/** Message types and framing constants of FIX 4.4. */
+public final class Fix {
+    /** The CompID of every drop copy replica. */
+    public static final String VENUE = "MERIDIAN";
+
+    public static final char HEARTBEAT = '0';
+    public static final char TEST_REQUEST = '1';
+    public static final char RESEND_REQUEST = '2';
+    public static final char REJECT = '3';
+    public static final char SEQUENCE_RESET = '4';
+    public static final char LOGOUT = '5';
+    public static final char EXECUTION_REPORT = '8';
+    public static final char LOGON = 'A';
+
+    static final byte SEPARATOR = 1;
+    static final byte[] PREFIX = "8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII);
+    static final int TRAILER_BYTES = "10=000\u0001".length();
+    static final int MAX_BODY_BYTES = 4096;
+
+    private Fix() {}
+
+    static int checksum(byte[] bytes, int from, int to) {
+        int sum = 0;
+        for (int index = from; index < to; index++) {
+            sum += bytes[index];
+        }
+        return sum & 0xFF;
+    }
+}

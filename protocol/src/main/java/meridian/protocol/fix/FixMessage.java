@@ -1,0 +1,142 @@
+package meridian.protocol.fix;
+
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.Arrays;
+
+/**
+ * A received message, valid until the reader's next one. Asking for a field that is missing or malformed throws {@link
+ * FixFormatException}. Tags above 1,023 are ignored, and of a repeated tag the last counts.
+ */
+public final class FixMessage {
+    private static final int TAGS = 1024;
+    private static final int SECOND_BYTES = "20270104-15:00:00".length();
+
+    private final byte[] bytes;
+    private final int[] starts = new int[TAGS];
+    private final int[] ends = new int[TAGS];
+    private final long[] seenIn = new long[TAGS];
+    private final byte[] parsedSecond = new byte[SECOND_BYTES];
+    private long parsedSecondNanos = -1;
+    private long generation;
+
+    FixMessage(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /** Finds the fields of a body that is known to end with a separator. */
+    void index(int from, int to) {
+        generation++;
+        int at = from;
+        while (at < to) {
+            int tag = 0;
+            int tagStart = at;
+            while (isDigit(bytes[at]) && at - tagStart < 9) {
+                tag = tag * 10 + bytes[at++] - '0';
+            }
+            if (at == tagStart || bytes[at] != '=' || bytes[at + 1] == Fix.SEPARATOR) {
+                throw new FixFormatException("a field is not of the form tag=value");
+            }
+            int start = ++at;
+            while (bytes[at] != Fix.SEPARATOR) {
+                at++;
+            }
+            if (tag < TAGS) {
+                starts[tag] = start;
+                ends[tag] = at;
+                seenIn[tag] = generation;
+            }
+            at++;
+        }
+    }
+
+    /** The message type, or 0 for one of several characters. */
+    public char type() {
+        int start = startOf(Tag.MSG_TYPE);
+        return ends[Tag.MSG_TYPE] - start == 1 ? (char) bytes[start] : 0;
+    }
+
+    public boolean has(int tag) {
+        return seenIn[tag] == generation;
+    }
+
+    public boolean flag(int tag) {
+        return has(tag) && bytes[starts[tag]] == 'Y';
+    }
+
+    public String text(int tag) {
+        int start = startOf(tag);
+        return new String(bytes, start, ends[tag] - start, StandardCharsets.US_ASCII);
+    }
+
+    /** A whole number, not negative. */
+    public long integer(int tag) {
+        return digits(tag, startOf(tag), ends[tag], false);
+    }
+
+    /** A decimal number in units of its last digit: 12.50 is 1250. */
+    public long units(int tag) {
+        int start = startOf(tag);
+        return bytes[start] == '-' ? -digits(tag, start + 1, ends[tag], true) : digits(tag, start, ends[tag], true);
+    }
+
+    /** The first of two numbers joined by a hyphen. */
+    public long firstOfPair(int tag) {
+        int start = startOf(tag);
+        int end = start;
+        while (isDigit(bytes[end])) {
+            end++;
+        }
+        return digits(tag, start, end, false);
+    }
+
+    /** A UTC timestamp with milliseconds, in nanoseconds since the epoch. */
+    public long time(int tag) {
+        int start = startOf(tag);
+        int point = start + SECOND_BYTES;
+        if (ends[tag] != point + 4) {
+            throw malformed(tag);
+        }
+        if (parsedSecondNanos < 0 || !Arrays.equals(bytes, start, point, parsedSecond, 0, SECOND_BYTES)) {
+            try {
+                Instant second = Instant.from(FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES)));
+                parsedSecondNanos = second.getEpochSecond() * 1_000_000_000;
+            } catch (DateTimeException e) {
+                throw malformed(tag);
+            }
+            System.arraycopy(bytes, start, parsedSecond, 0, SECOND_BYTES);
+        }
+        return parsedSecondNanos + digits(tag, point + 1, ends[tag], false) * 1_000_000;
+    }
+
+    private long digits(int tag, int from, int to, boolean skipPoint) {
+        if (from == to) {
+            throw malformed(tag);
+        }
+        long value = 0;
+        for (int at = from; at < to; at++) {
+            if (isDigit(bytes[at]) && value < Long.MAX_VALUE / 10) {
+                value = value * 10 + bytes[at] - '0';
+            } else if (!skipPoint || bytes[at] != '.') {
+                throw malformed(tag);
+            }
+        }
+        return value;
+    }
+
+    private int startOf(int tag) {
+        if (!has(tag)) {
+            throw new FixFormatException("tag " + tag + " is missing");
+        }
+        return starts[tag];
+    }
+
+    private static FixFormatException malformed(int tag) {
+        return new FixFormatException("tag " + tag + " is malformed");
+    }
+
+    static boolean isDigit(byte character) {
+        return character >= '0' && character <= '9';
+    }
+}
