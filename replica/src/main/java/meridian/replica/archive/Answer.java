@@ -1,0 +1,49 @@
+package meridian.replica.archive;
+
+import java.nio.ByteOrder;
+import meridian.platform.net.Link;
+import org.agrona.ExpandableArrayBuffer;
+
+/** A frame from the server: its kind (1), a number (8), and for {@link #MESSAGES} each one's length (2) and bytes. */
+final class Answer {
+    static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+    static final int HEADER_BYTES = 9;
+
+    /** Answers no question. */
+    static final byte HEARTBEAT = 0;
+    /** Consecutive, from the number asked for. */
+    static final byte MESSAGES = 1;
+    /** This server will never have it. The number is the next that it has, or {@code Long.MAX_VALUE}. */
+    static final byte GONE = 2;
+    /** This server cannot say yet. */
+    static final byte LATER = 3;
+
+    private static final int FULL_BYTES = 256 << 10;
+
+    private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+    private int length = HEADER_BYTES;
+
+    Answer(byte kind, long number) {
+        frame.putByte(0, kind);
+        frame.putLong(1, number, ORDER);
+    }
+
+    byte kind() {
+        return frame.getByte(0);
+    }
+
+    void add(byte[] message, int offset, int messageLength) {
+        frame.putChar(length, (char) messageLength, ORDER);
+        frame.putBytes(length + Character.BYTES, message, offset, messageLength);
+        length += Character.BYTES + messageLength;
+    }
+
+    boolean isFull() {
+        return length >= FULL_BYTES;
+    }
+
+    void sendTo(Link link) {
+        link.send(frame, 0, length);
+        link.flush();
+    }
+}

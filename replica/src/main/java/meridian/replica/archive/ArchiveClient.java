@@ -1,0 +1,197 @@
+package meridian.replica.archive;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.protocol.Channel;
+import meridian.replica.History;
+import meridian.stream.net.Connection;
+import org.agrona.DirectBuffer;
+
+/**
+ * Reads output that has left a replica's memory, asking the snapshotters in turn. It is gone only when each of them has
+ * said so, or has been out of reach for a minute.
+ */
+public final class ArchiveClient implements AutoCloseable {
+    static final int MAX_IN_FLIGHT = 32;
+
+    private static final int MAX_WAITING = 1 << 17;
+    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long WRITTEN_OFF_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final Snapshotter[] snapshotters;
+    /** Reads that need a snapshotter. Readers are called from {@link #poll} and the network, never from a read. */
+    private final Queue<Read> waiting = new ArrayDeque<>();
+
+    private int preferred;
+    private boolean closed;
+
+    public ArchiveClient(Node node, Network network) {
+        snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+                .map(config -> new Snapshotter(node, network, config))
+                .toArray(Snapshotter[]::new);
+        preferred = node.config().id();
+    }
+
+    /**
+     * As {@link History#read}.
+     *
+     * @param producedBy whatever the caller does not have in memory came from this record or an earlier one
+     * @param oldestInMemory where the caller's own memory of the stream begins
+     */
+    public void read(
+            Channel channel, int key, long from, int limit, long producedBy, long oldestInMemory, History.Reader reader) {
+        if (limit < 1 || waiting.size() >= MAX_WAITING) {
+            reader.onEnd();
+            return;
+        }
+        Question question = new Question(StreamId.of(channel, key), from, limit, producedBy);
+        waiting.add(new Read(channel, key, question, reader, oldestInMemory));
+    }
+
+    /** Call it in every duty cycle. Returns the work done. */
+    public int poll(long nowNanos) {
+        for (int i = 0; i < snapshotters.length && !closed; i++) {
+            snapshotters[i].upkeep(nowNanos);
+        }
+        int work = 0;
+        for (int left = Math.min(waiting.size(), MAX_IN_FLIGHT); left > 0 && !closed && dispatch(nowNanos); left--) {
+            work++;
+        }
+        return work;
+    }
+
+    /** Sends on or ends the first waiting read. False if it must wait for answers to others. */
+    private boolean dispatch(long nowNanos) {
+        Read read = waiting.element();
+        if (read.asked == 0) {
+            read.first = preferred;
+        }
+        for (; read.asked < snapshotters.length; read.asked++) {
+            Snapshotter snapshotter = snapshotters[(read.first + read.asked) % snapshotters.length];
+            if (!snapshotter.answering) {
+                read.uncertain |= nowNanos - snapshotter.answeringNanos < WRITTEN_OFF_NANOS;
+            } else if (snapshotter.inFlight.size() == MAX_IN_FLIGHT) {
+                return false;
+            } else {
+                snapshotter.ask(waiting.remove(), nowNanos);
+                return true;
+            }
+        }
+        waiting.remove();
+        if (read.uncertain) {
+            read.reader.onEnd();
+        } else {
+            read.reader.onGone(read.oldest);
+        }
+        return true;
+    }
+
+    /** Reads under way are never ended. */
+    @Override
+    public void close() {
+        closed = true;
+        for (Snapshotter snapshotter : snapshotters) {
+            snapshotter.close();
+        }
+        waiting.clear();
+    }
+
+    private static final class Read {
+        final Channel channel;
+        final int key;
+        final Question question;
+        final History.Reader reader;
+        long oldest;
+        int first;
+        int asked;
+        boolean uncertain;
+
+        Read(Channel channel, int key, Question question, History.Reader reader, long oldest) {
+            this.channel = channel;
+            this.key = key;
+            this.question = question;
+            this.reader = reader;
+            this.oldest = oldest;
+        }
+    }
+
+    private final class Snapshotter extends Connection {
+        private final Queue<Read> inFlight = new ArrayDeque<>();
+        /** A frozen process still accepts connections, so only a frame shows that it is there. */
+        private boolean answering;
+
+        private long answeringNanos;
+        private long owingSinceNanos;
+
+        Snapshotter(Node node, Network network, NodeConfig config) {
+            super(node.clock(), network, config.extraAddress());
+            answeringNanos = node.clock().nanoTime();
+        }
+
+        void upkeep(long nowNanos) {
+            keepOpen(nowNanos);
+            if (!inFlight.isEmpty() && nowNanos - owingSinceNanos > ANSWER_NANOS) {
+                close();
+            }
+        }
+
+        void ask(Read read, long nowNanos) {
+            if (inFlight.isEmpty()) {
+                owingSinceNanos = nowNanos;
+            }
+            read.asked++;
+            inFlight.add(read);
+            read.question.sendTo(link());
+        }
+
+        @Override
+        protected void opened(long nowNanos) {}
+
+        @Override
+        protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
+            answering = true;
+            answeringNanos = nowNanos;
+            byte kind = frame.getByte(offset);
+            if (kind == Answer.HEARTBEAT) {
+                return;
+            }
+            owingSinceNanos = nowNanos;
+            Read read = inFlight.remove();
+            if (kind == Answer.MESSAGES) {
+                preferred = (read.first + read.asked - 1) % snapshotters.length;
+                deliver(read, frame, offset + Answer.HEADER_BYTES, offset + length);
+                return;
+            }
+            if (kind == Answer.GONE) {
+                read.oldest = Math.min(read.oldest, frame.getLong(offset + 1, Answer.ORDER));
+            } else {
+                read.uncertain = true;
+            }
+            waiting.add(read);
+        }
+
+        private void deliver(Read read, DirectBuffer frame, int start, int end) {
+            long number = read.question.fromNumber();
+            for (int at = start; at < end; ) {
+                int length = frame.getChar(at, Answer.ORDER);
+                read.reader.onOutput(read.channel, read.key, number++, frame, at + Character.BYTES, length);
+                at += Character.BYTES + length;
+            }
+            read.reader.onEnd();
+        }
+
+        @Override
+        protected void lost() {
+            answering = false;
+            for (Read read = inFlight.poll(); read != null; read = inFlight.poll()) {
+                read.uncertain = true;
+                waiting.add(read);
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package meridian.replica.archive;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+
+/** Answers {@link ArchiveClient}s. Each link has one search running at most, so its answers keep their order. */
+final class ArchiveServer implements Duty, LinkHandler {
+    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+    private final Node node;
+    private final Network network;
+    private final ChunkStore store;
+    private final Runnable askForCut;
+    private final AutoCloseable listener;
+    private final List<Client> clients = new ArrayList<>();
+    private final Answer heartbeat = new Answer(Answer.HEARTBEAT, 0);
+    private final Set<Chunk> reported = new HashSet<>();
+    private long heartbeatNanos;
+
+    ArchiveServer(Node node, Network network, ChunkStore store, Runnable askForCut) {
+        this.node = node;
+        this.network = network;
+        this.store = store;
+        this.askForCut = askForCut;
+        this.heartbeatNanos = node.clock().nanoTime();
+        this.listener = network.listen(node.config().extraAddress(), Wire.PEER, this);
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        boolean beat = nowNanos - heartbeatNanos >= HEARTBEAT_NANOS;
+        if (beat) {
+            heartbeatNanos = nowNanos;
+        }
+        int work = 0;
+        for (Client client : clients) {
+            if (client.link.queuedBytes() < MAX_QUEUED_BYTES) {
+                work += client.serve();
+                if (beat) {
+                    heartbeat.sendTo(client.link);
+                }
+            }
+        }
+        return work;
+    }
+
+    @Override
+    public long idleNanos() {
+        return HEARTBEAT_NANOS;
+    }
+
+    private Answer search(Question question) {
+        try {
+            Answer answer = new ArchiveSearch(store, question, this::report).answer();
+            if (answer.kind() == Answer.LATER) {
+                askForCut.run();
+            }
+            return answer;
+        } catch (IOException e) {
+            node.admin().event("archive_unreadable", store.throughSequence(), e.toString());
+            return new Answer(Answer.LATER, 0);
+        }
+    }
+
+    private synchronized void report(Chunk chunk, String damage) {
+        if (reported.add(chunk)) {
+            reported.retainAll(store.chunks());
+            node.admin().event("archive_damaged", chunk.throughSequence(), chunk.path(store.directory()) + ": " + damage);
+        }
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        Client client = new Client(link);
+        link.attach(client);
+        clients.add(client);
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        Client client = (Client) link.attachment();
+        if (length < Question.BYTES || client.questions.size() >= ArchiveClient.MAX_IN_FLIGHT) {
+            link.close();
+        } else {
+            client.questions.add(Question.decode(frame, offset));
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        clients.remove(link.attachment());
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.quietClose(listener);
+        clients.forEach(client -> client.link.close());
+    }
+
+    private final class Client {
+        private final Link link;
+        private final Queue<Question> questions = new ArrayDeque<>();
+        private boolean searching;
+        private volatile Answer answer;
+
+        Client(Link link) {
+            this.link = link;
+        }
+
+        int serve() {
+            int work = 0;
+            if (answer != null) {
+                answer.sendTo(link);
+                answer = null;
+                searching = false;
+                work++;
+            }
+            if (!searching && !questions.isEmpty()) {
+                Question question = questions.remove();
+                searching = true;
+                node.background().execute(() -> {
+                    answer = search(question);
+                    network.wakeUp();
+                });
+                work++;
+            }
+            return work;
+        }
+    }
+}

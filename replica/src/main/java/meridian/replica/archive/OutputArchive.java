@@ -1,0 +1,68 @@
+package meridian.replica.archive;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.Setting;
+import meridian.platform.net.Network;
+
+/**
+ * All certified output, on a snapshotter's disk. It is served by a thread of its own, and so also while the replica is
+ * writing a snapshot, catching up or fenced.
+ */
+public final class OutputArchive {
+    private static final long MAX_BATCH_BYTES = 32 << 20;
+    private static final int LEAST_CHUNKS = 16;
+    private static final long EARLY_CUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Node node;
+    private final ChunkStore store;
+    private volatile boolean cutWanted;
+    private long earlyCutNanos;
+
+    private OutputArchive(Node node) throws IOException {
+        this.node = node;
+        this.store = new ChunkStore(
+                node.config().directory().resolve("output"), node.cluster().get(Setting.OUTPUT_ARCHIVE_MB) << 20);
+        this.earlyCutNanos = node.clock().nanoTime() - EARLY_CUT_NANOS;
+    }
+
+    public static OutputArchive start(Node node) {
+        OutputArchive archive;
+        try {
+            archive = new OutputArchive(node);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the output archive", e);
+        }
+        node.admin().gauge("archived", "The last record whose output is archived", archive.store::throughSequence);
+        node.admin().gauge("archive_bytes", "The size of the output archive", archive.store::bytes);
+        Network network = node.newNetwork();
+        node.run("archive", network, new ArchiveServer(node, network, archive.store, () -> archive.cutWanted = true));
+        return archive;
+    }
+
+    /** A core that starts at or before this number leaves no gap. An empty archive may start anywhere. */
+    public long resumeAfter() {
+        return store.chunks().isEmpty() ? Long.MAX_VALUE : store.throughSequence();
+    }
+
+    /** For the output of a core that has applied this much. The writer before it must have been closed. */
+    public ArchiveWriter writerAfter(long sequence) {
+        if (sequence > resumeAfter()) {
+            node.admin().event("archive_gap", sequence, "only other snapshotters have the output since " + resumeAfter());
+        }
+        int batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
+        return new ArchiveWriter(store, sequence, batchBytes, node.background(), this::takeCutWanted);
+    }
+
+    /** Whether somebody has asked for output that may still be in memory. */
+    private boolean takeCutWanted() {
+        if (!cutWanted || node.clock().nanoTime() - earlyCutNanos < EARLY_CUT_NANOS) {
+            return false;
+        }
+        cutWanted = false;
+        earlyCutNanos = node.clock().nanoTime();
+        return true;
+    }
+}
