@@ -1,0 +1,155 @@
+package meridian.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Network;
+import meridian.platform.node.LiveNode;
+import meridian.stream.log.StreamLog;
+import meridian.stream.net.Standing;
+import meridian.stream.net.StreamServer;
+import meridian.stream.relay.Relay;
+
+/** Real relays and stream servers on loopback, and one replica. The test plays Raft; sequencer-1 leads. */
+public final class StreamCluster implements AutoCloseable {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private final ClusterConfig config;
+    private final Map<String, LiveNode> nodes = new LinkedHashMap<>();
+    private final Map<String, StreamLog> logs = new HashMap<>();
+    private final Network network;
+    private final StreamTail tail;
+    private History.Checker checker = new History.Checker(1);
+    private long committed;
+    private long retainFrom;
+
+    public StreamCluster(Path directory, int sequencers, int relays) {
+        config = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, sequencers)
+                .nodes(NodeRole.RELAY, relays)
+                .nodes(NodeRole.MATCHING, 1)
+                .set(Setting.SEGMENT_MB, 1)
+                .build();
+        config.nodes().forEach(node -> start(node.name()));
+        network = node("matching-1").newNetwork();
+        tail = new RelayTail(node("matching-1"), network);
+    }
+
+    public void start(String name) {
+        LiveNode node = LiveNode.embedded(config, name);
+        nodes.put(name, node);
+        if (node.config().role() == NodeRole.RELAY) {
+            Relay.start(node);
+        } else if (node.config().role() == NodeRole.SEQUENCER) {
+            StreamLog log = StreamLog.open(node);
+            node.onStop(log);
+            logs.put(name, log);
+            Network serving = node.newNetwork();
+            Standing standing = new Member(config.nodes(NodeRole.SEQUENCER).size(), name.equals("sequencer-1"));
+            node.run("stream", serving, new StreamServer(node, serving, log, standing));
+        }
+    }
+
+    private record Member(int members, boolean leads) implements Standing {}
+
+    public void stop(String... names) {
+        for (String name : names) {
+            logs.remove(name);
+            nodes.remove(name).close();
+        }
+    }
+
+    /** Every running sequencer applies this many more records. */
+    public void commit(long records) {
+        committed += records;
+        logs.values().forEach(log -> History.extend(log, committed, retainFrom));
+    }
+
+    /** The sequencer gets its next block wrong, and so every digest after it. */
+    public void corrupt(String sequencer) {
+        StreamLog log = logs.get(sequencer);
+        log.append(History.block(log.lastSequence() + 1, log.lastDigest(), retainFrom, sequencer.hashCode()));
+    }
+
+    public void releaseHistoryBefore(long sequence) {
+        retainFrom = sequence;
+    }
+
+    public void seek(long sequence) {
+        tail.seek(sequence);
+        checker = new History.Checker(sequence);
+    }
+
+    public void awaitReplica() {
+        await("the replica reads up to " + committed, () -> checker.last() == committed);
+    }
+
+    public void awaitRelay(String name) {
+        await(name + " stores up to " + committed, () -> number(name, "sequence") == committed);
+    }
+
+    public void awaitEvent(String name, String kind) {
+        await(name + " reports " + kind, () -> events(name).contains(kind));
+    }
+
+    public void expectReplicaStaysAt(long sequence) {
+        long start = System.nanoTime();
+        await("time passes", () -> System.nanoTime() - start > QUIET_NANOS);
+        assertThat(checker.last()).isEqualTo(sequence);
+    }
+
+    /** The replica reads meanwhile, and checks every record. */
+    public void await(String what, BooleanSupplier condition) {
+        long start = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - start).as("the wait until %s", what).isLessThan(TIMEOUT_NANOS);
+            network.poll(tail.poll(checker, 10_000) > 0 ? 0 : TimeUnit.MILLISECONDS.toNanos(1));
+        }
+    }
+
+    public long number(String name, String key) {
+        return (Long) node(name).admin().status().get(key);
+    }
+
+    public String events(String name) {
+        return node(name).admin().status().get("events").toString();
+    }
+
+    public LiveNode node(String name) {
+        return nodes.get(name);
+    }
+
+    public StreamLog log(String sequencer) {
+        return logs.get(sequencer);
+    }
+
+    public NodeConfig config(String name) {
+        return config.node(name).orElseThrow();
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    public StreamTail tail() {
+        return tail;
+    }
+
+    @Override
+    public void close() {
+        tail.close();
+        network.close();
+        nodes.values().forEach(LiveNode::close);
+    }
+}

@@ -1,0 +1,195 @@
+package meridian.stream.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import meridian.platform.node.LiveNode;
+import meridian.stream.Disks;
+import meridian.stream.History;
+import meridian.stream.StreamCluster;
+import meridian.stream.block.Block;
+import meridian.stream.log.SegmentReader;
+import meridian.stream.log.StreamLog;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whatever happens to relays and their disks, a replica reads the true sequence, each record once. */
+class RelayFaultTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aReplicaReadsOnThroughRandomRelayFaults() throws IOException {
+        Random random = new Random(1);
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            for (int round = 0; round < 16; round++) {
+                String relay = "relay-" + (1 + random.nextInt(2));
+                Path disk = cluster.config(relay).directory();
+                Path oldDisk = directory.resolve("copy-of-" + relay);
+                cluster.commit(100 * random.nextInt(400));
+                cluster.node(relay).isolate(true);
+                cluster.commit(100 * random.nextInt(400));
+                cluster.awaitReplica();
+
+                cluster.stop(relay);
+                if (!Files.exists(oldDisk)) {
+                    Disks.copy(disk, oldDisk);
+                }
+                int fault = random.nextInt(3);
+                if (fault > 0) {
+                    IoUtil.delete(disk.toFile(), false);
+                }
+                if (fault > 1) {
+                    Disks.copy(oldDisk, disk);
+                }
+                cluster.start(relay);
+                cluster.seek(1 + random.nextInt(1_000));
+            }
+            cluster.awaitRelay("relay-1");
+            cluster.awaitRelay("relay-2");
+            cluster.awaitReplica();
+        }
+    }
+
+    @Test
+    void aRelayCatchesUpFromAnotherWithNoSequencerUp() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.stop("relay-2");
+            cluster.commit(400_000);
+            cluster.awaitRelay("relay-1");
+            cluster.stop("sequencer-1", "sequencer-2", "sequencer-3");
+
+            cluster.start("relay-2");
+
+            cluster.awaitRelay("relay-2");
+        }
+    }
+
+    @Test
+    void aChildFallsBackOnOtherRootsAndThenOnTheSequencers() {
+        try (var cluster = new StreamCluster(directory, 3, 5)) {
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-5");
+
+            cluster.node("relay-1").isolate(true);
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-5");
+
+            cluster.stop("relay-1", "relay-2", "relay-3", "relay-4");
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-5");
+        }
+    }
+
+    @Test
+    void damagedAndMissingSegmentsAreReportedAndFetchedAgain() throws IOException {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.commit(300_000);
+            cluster.awaitReplica();
+            Path files = StreamLog.directoryIn(cluster.config("relay-1").directory());
+            List<Path> segments = Disks.segmentsIn(files);
+            Disks.flipBit(segments.get(0), 500_000);
+            Disks.cutTo(segments.get(1), 7);
+            Files.delete(segments.get(3));
+
+            cluster.seek(1);
+
+            cluster.awaitReplica();
+            assertThat(cluster.events("relay-1")).contains("stream_damaged", "stream_repaired");
+            assertThat(SegmentReader.replay(files, 1, 200_000, new History.Checker(1)))
+                    .isEqualTo(200_000);
+        }
+    }
+
+    @Test
+    void aSequencerRepairsTheSegmentThatARelayNeeds() throws IOException {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.stop("relay-1", "sequencer-3");
+            cluster.commit(150_000);
+            cluster.log("sequencer-2").force();
+            Disks.flipBit(Disks.segmentsIn(cluster.log("sequencer-2").directory()).get(1), 500_000);
+
+            cluster.start("relay-1");
+
+            cluster.awaitReplica();
+            cluster.awaitEvent("sequencer-2", "stream_repaired");
+        }
+    }
+
+    @Test
+    void aRelayBehindRetentionStartsAtWhatIsLeftAndItsReplicaIsTold() {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+            cluster.stop("relay-1");
+            cluster.releaseHistoryBefore(100_000);
+            cluster.commit(200_000);
+            for (String sequencer : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+                cluster.await("retention", () -> cluster.log(sequencer).oldestSequence() > 1);
+            }
+
+            cluster.start("relay-1");
+            cluster.awaitRelay("relay-1");
+            cluster.expectReplicaStaysAt(1_000);
+
+            assertThat(cluster.tail().oldest()).isBetween(1_002L, 100_000L);
+            cluster.seek(100_000);
+            cluster.awaitReplica();
+        }
+    }
+
+    @Test
+    void aRelayWithAnotherClustersDiskHalts() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+            cluster.stop("relay-2");
+            IoUtil.delete(cluster.config("relay-2").directory().toFile(), false);
+            try (var node = LiveNode.embedded(cluster.node("relay-1").cluster(), "relay-2");
+                    StreamLog foreign = StreamLog.open(node)) {
+                foreign.append(History.block(1, Block.INITIAL_DIGEST, 0, 1));
+                History.extend(foreign, 2_000, 0);
+            }
+
+            cluster.start("relay-2");
+            cluster.expectReplicaStaysAt(1_000);
+            cluster.commit(2_000);
+
+            cluster.await("relay-2 halts", cluster.node("relay-2").haltReason()::isDone);
+            cluster.awaitReplica();
+            assertThat(cluster.events("matching-1")).contains("stream_forked");
+        }
+    }
+
+    @Test
+    void attestationsArriveThroughAnyRelayButNotWhileCutOff() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            List<String> heard = new ArrayList<>();
+            int witness = cluster.config("matching-1").id();
+            cluster.stop("relay-1");
+            long[] attested = {0};
+            cluster.await("an attestation comes back", () -> {
+                cluster.tail().attest(++attested[0], 99);
+                cluster.tail().pollAttestations((id, sequence, chain) -> heard.add(id + ":" + chain));
+                return !heard.isEmpty();
+            });
+            assertThat(heard).containsOnly(witness + ":99");
+
+            cluster.node("matching-1").isolate(true);
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-2");
+            cluster.expectReplicaStaysAt(0);
+            assertThat(cluster.tail().head()).isZero();
+
+            cluster.node("matching-1").isolate(false);
+            cluster.awaitReplica();
+            assertThat(cluster.tail().head()).isEqualTo(1_000);
+        }
+    }
+}
