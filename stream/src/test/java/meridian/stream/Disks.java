@@ -13,7 +13,9 @@ public final class Disks {
 
     public static List<Path> segmentsIn(Path directory) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file -> file.toString().endsWith(".stream")).sorted().toList();
+            return files.filter(file -> file.toString().endsWith(".stream"))
+                    .sorted()
+                    .toList();
         }
     }
 

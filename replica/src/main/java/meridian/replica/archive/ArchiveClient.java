@@ -44,7 +44,13 @@ public final class ArchiveClient implements AutoCloseable {
      * @param oldestInMemory where the caller's own memory of the stream begins
      */
     public void read(
-            Channel channel, int key, long from, int limit, long producedBy, long oldestInMemory, History.Reader reader) {
+            Channel channel,
+            int key,
+            long from,
+            int limit,
+            long producedBy,
+            long oldestInMemory,
+            History.Reader reader) {
         if (limit < 1 || waiting.size() >= MAX_WAITING) {
             reader.onEnd();
             return;

@@ -80,7 +80,8 @@ final class ArchiveServer implements Duty, LinkHandler {
     private synchronized void report(Chunk chunk, String damage) {
         if (reported.add(chunk)) {
             reported.retainAll(store.chunks());
-            node.admin().event("archive_damaged", chunk.throughSequence(), chunk.path(store.directory()) + ": " + damage);
+            node.admin()
+                    .event("archive_damaged", chunk.throughSequence(), chunk.path(store.directory()) + ": " + damage);
         }
     }
 

@@ -38,7 +38,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private volatile Chunk unwritten;
     private boolean closed;
 
-    ArchiveWriter(ChunkStore store, long afterSequence, int batchBytes, Executor background, BooleanSupplier cutWanted) {
+    ArchiveWriter(
+            ChunkStore store, long afterSequence, int batchBytes, Executor background, BooleanSupplier cutWanted) {
         this.store = store;
         this.background = background;
         this.cutWanted = cutWanted;

@@ -50,7 +50,8 @@ public final class OutputArchive {
     /** For the output of a core that has applied this much. The writer before it must have been closed. */
     public ArchiveWriter writerAfter(long sequence) {
         if (sequence > resumeAfter()) {
-            node.admin().event("archive_gap", sequence, "only other snapshotters have the output since " + resumeAfter());
+            node.admin()
+                    .event("archive_gap", sequence, "only other snapshotters have the output since " + resumeAfter());
         }
         int batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
         return new ArchiveWriter(store, sequence, batchBytes, node.background(), this::takeCutWanted);

@@ -186,7 +186,9 @@ class OutputArchiveTest {
         long[] next = {from};
         await(() -> {
             Reading reading = ask(key, next[0], (int) Math.min(2_000, through - next[0] + 1));
-            assertThat(reading.oldest).as("%d of stream %d is not gone", next[0], key).isZero();
+            assertThat(reading.oldest)
+                    .as("%d of stream %d is not gone", next[0], key)
+                    .isZero();
             next[0] = reading.next;
             return next[0] > through;
         });
@@ -221,7 +223,8 @@ class OutputArchiveTest {
     }
 
     private List<Path> files(int number) throws IOException {
-        try (Stream<Path> files = Files.list(snapshotters.get(number).node.config().directory().resolve("output"))) {
+        try (Stream<Path> files =
+                Files.list(snapshotters.get(number).node.config().directory().resolve("output"))) {
             return files.sorted().toList();
         }
     }

@@ -54,7 +54,9 @@ class StreamReaderTest {
     }
 
     private static List<InetSocketAddress> relays(StreamCluster cluster) {
-        return List.of(cluster.config("relay-1").peerAddress(), cluster.config("relay-2").peerAddress());
+        return List.of(
+                cluster.config("relay-1").peerAddress(),
+                cluster.config("relay-2").peerAddress());
     }
 
     private static void read(StreamCluster cluster, StreamReader reader, BooleanSupplier until) {

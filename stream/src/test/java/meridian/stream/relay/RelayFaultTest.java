@@ -113,7 +113,8 @@ class RelayFaultTest {
             cluster.stop("relay-1", "sequencer-3");
             cluster.commit(150_000);
             cluster.log("sequencer-2").force();
-            Disks.flipBit(Disks.segmentsIn(cluster.log("sequencer-2").directory()).get(1), 500_000);
+            Disks.flipBit(
+                    Disks.segmentsIn(cluster.log("sequencer-2").directory()).get(1), 500_000);
 
             cluster.start("relay-1");
 

@@ -1,0 +1,22 @@
+package meridian.replica;
+
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+
+/** Certified output that has already gone by: recent output from memory, and older output from the archive. */
+public interface History {
+    /**
+     * Reads consecutive messages of one stream, starting at {@code from}: at most {@code limit}, and perhaps fewer than
+     * exist. The reader is called on the replica's thread, either before this returns or later, and always ends with
+     * {@code onEnd} or {@code onGone}.
+     */
+    void read(Channel channel, int key, long from, int limit, Reader reader);
+
+    interface Reader extends OutputHandler {
+        /** This read is over. If it brought nothing, the output cannot be had just now; ask again shortly. */
+        void onEnd();
+
+        /** The first message asked for is no longer retained anywhere. */
+        void onGone(long oldestRetained);
+    }
+}
