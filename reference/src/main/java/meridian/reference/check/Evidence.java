@@ -1,6 +1,7 @@
 package meridian.reference.check;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -21,6 +22,12 @@ public record Evidence(
         Set<Integer> unrecordedSessions,
         List<HashReport> hashes,
         List<Outage> outages) {
+
+    public Evidence {
+        outages = outages.stream()
+                .sorted(Comparator.comparingLong(Outage::fromNanos))
+                .toList();
+    }
 
     public record HashReport(String replica, long sequence, String hash) {}
 

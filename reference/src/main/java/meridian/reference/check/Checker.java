@@ -1,0 +1,166 @@
+package meridian.reference.check;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import meridian.reference.check.Expected.Stream;
+import meridian.reference.check.Violations.Kind;
+import meridian.reference.model.Exchange;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Judges a run (docs/checker.md). Feed it the sequence from record 1, during the run or after it, at least as far as
+ * anything that a client received; then call {@link #judge}. It is for one thread at a time.
+ */
+public final class Checker implements RecordHandler, AutoCloseable {
+    private static final int MAX_SHARES = 8;
+
+    private final Violations violations = new Violations();
+    private final UnsafeBuffer request = new UnsafeBuffer(0, 0);
+    private final Spill spill;
+    private final Expected expected;
+    private final Exchange model;
+    private long lastSequence;
+    private long lastTimeNanos;
+
+    /** Keeps a scratch file in the directory, of about 45 bytes a record, until it is closed. */
+    public Checker(Path scratchDirectory) throws IOException {
+        spill = new Spill(Files.createDirectories(scratchDirectory).resolve("checker-" + UUID.randomUUID()));
+        expected = new Expected(spill);
+        model = new Exchange(expected);
+    }
+
+    /** The last record fed. */
+    public long sequence() {
+        return lastSequence;
+    }
+
+    @Override
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        if (sequence != lastSequence + 1) {
+            violations.add(Kind.SEQUENCE, "record %d follows record %d", sequence, lastSequence);
+        }
+        if (timeNanos < lastTimeNanos) {
+            violations.add(Kind.SEQUENCE, "time goes back at record %d", sequence);
+        }
+        lastSequence = sequence;
+        lastTimeNanos = timeNanos;
+        if (kind == RecordKind.REQUEST) {
+            onRequest(writerId, payload, offset, length);
+        }
+        model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+    }
+
+    /** Call it once. It reads the recordings on all cores. */
+    public Verdict judge(Evidence evidence) {
+        spill.flush();
+        if (lastSequence < evidence.drainedThrough()) {
+            violations.add(Kind.SEQUENCE, "it ends at record %d, short of %d", lastSequence, evidence.drainedThrough());
+        }
+        Trial trial = new Trial(evidence, expected, model, violations);
+        expected.executions.beginJoin();
+        hearings(trial).parallelStream().forEach(Hearing::run);
+        trial.findOmissions();
+        long fills = expected.executions.finishJoin(trial::wasListening, violations);
+
+        checkModel();
+        checkHashes(evidence.hashes());
+        List<Verdict.Switch> switches = checkSwitches(trial);
+        return new Verdict(
+                violations.inWords(),
+                trial.sent.sum(),
+                trial.unanswered.sum(),
+                trial.shed.sum(),
+                trial.rejected.sum(),
+                fills,
+                trial.liquidations.sum(),
+                switches);
+    }
+
+    @Override
+    public void close() throws IOException {
+        spill.close();
+    }
+
+    private void onRequest(int sessionId, DirectBuffer payload, int offset, int length) {
+        request.wrap(payload, offset, length);
+        long id = expected.onRequest(lastSequence, sessionId, request);
+        if (Messages.clientOrderId(request) != id) {
+            violations.add(
+                    Kind.SEQUENCE,
+                    "record %d should be request %d of session %d, and is %s",
+                    lastSequence,
+                    id,
+                    sessionId,
+                    request);
+        }
+    }
+
+    private static List<Hearing> hearings(Trial trial) {
+        int shares = Math.min(MAX_SHARES, Runtime.getRuntime().availableProcessors());
+        List<Hearing> hearings = new ArrayList<>();
+        for (Path recording : trial.evidence.recordings()) {
+            for (int share = 0; share < shares; share++) {
+                hearings.add(new Hearing(trial, recording, share, shares));
+            }
+        }
+        return hearings;
+    }
+
+    /** Clients' bytes equal the model's, so what holds for the model's money and books holds for what they were told. */
+    private void checkModel() {
+        model.missingMoney()
+                .forEach((assetId, atoms) ->
+                        violations.add(Kind.MONEY, "%d atoms of asset %d are missing", atoms, assetId));
+        for (int instrumentId : expected.keys(Stream.BOOKS)) {
+            Spill.Cursor fingerprints = expected.cursor(Stream.BOOKS, instrumentId);
+            if (fingerprints.get(fingerprints.size())
+                    != RebuiltBook.fingerprint(side -> model.book(instrumentId, side))) {
+                violations.add(Kind.BOOK, "the model's feed %d does not describe the model's book", instrumentId);
+            }
+        }
+    }
+
+    private void checkHashes(List<Evidence.HashReport> reports) {
+        Collection<List<Evidence.HashReport>> bySequence = reports.stream()
+                .collect(Collectors.groupingBy(Evidence.HashReport::sequence))
+                .values();
+        if (bySequence.stream().noneMatch(group -> group.size() > 1)) {
+            violations.add(Kind.HASH, "no two replicas reported a hash at the same number");
+        }
+        for (List<Evidence.HashReport> group : bySequence) {
+            if (group.stream().map(Evidence.HashReport::hash).distinct().count() > 1) {
+                violations.add(Kind.HASH, "replicas disagree: %s", group);
+            }
+        }
+    }
+
+    private List<Verdict.Switch> checkSwitches(Trial trial) {
+        Predicate<Verdict.Switch> inRun = boundary -> boundary.sequence() > trial.evidence.recordedAfter()
+                && boundary.sequence() <= trial.evidence.drainedThrough();
+        List<Verdict.Switch> seen =
+                trial.rules.switches(violations).stream().filter(inRun).toList();
+        List<Verdict.Switch> sequenced =
+                expected.rules.switches(violations).stream().filter(inRun).toList();
+        if (!seen.equals(sequenced)) {
+            violations.add(Kind.SWITCH, "clients saw %s, but the sequence has %s", seen, sequenced);
+        }
+        return seen;
+    }
+}

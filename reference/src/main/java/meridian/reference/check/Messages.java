@@ -1,0 +1,132 @@
+package meridian.reference.check;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Supplier;
+import meridian.protocol.sbe.BookOrderAddedDecoder;
+import meridian.protocol.sbe.BookOrderReducedDecoder;
+import meridian.protocol.sbe.BookTradeDecoder;
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.InstrumentUpdateDecoder;
+import meridian.protocol.sbe.LiquidatedDecoder;
+import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.LoggedOutDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MassCancelledDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.OrderAcceptedDecoder;
+import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.OrderReplacedDecoder;
+import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.SnapshotEndDecoder;
+import meridian.protocol.sbe.SnapshotEntryDecoder;
+import meridian.protocol.sbe.SnapshotStartDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/** Reads the fields that whole families of messages share. Each buffer holds exactly one message with its header. */
+public final class Messages {
+    private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
+    static final int TIME = BODY + DoneDecoder.timeEncodingOffset();
+    static final int DEADLINE = BODY + NewOrderDecoder.deadlineEncodingOffset();
+
+    private static final List<Supplier<MessageDecoderFlyweight>> DECODERS = List.of(
+            NewOrderDecoder::new,
+            CancelOrderDecoder::new,
+            ReplaceOrderDecoder::new,
+            MassCancelDecoder::new,
+            LoggedInDecoder::new,
+            LoggedOutDecoder::new,
+            RejectedDecoder::new,
+            OrderAcceptedDecoder::new,
+            OrderFilledDecoder::new,
+            OrderCancelledDecoder::new,
+            OrderReplacedDecoder::new,
+            MassCancelledDecoder::new,
+            DoneDecoder::new,
+            LiquidatedDecoder::new,
+            InstrumentUpdateDecoder::new,
+            BookOrderAddedDecoder::new,
+            BookOrderReducedDecoder::new,
+            BookTradeDecoder::new,
+            ClearingFillDecoder::new);
+
+    private Messages() {}
+
+    /** For people: the fields of a trading message, or the bytes of any other. */
+    public static String describe(DirectBuffer message) {
+        for (Supplier<MessageDecoderFlyweight> supplier : DECODERS) {
+            MessageDecoderFlyweight decoder = supplier.get();
+            if (decoder.sbeTemplateId() == template(message) && message.capacity() >= BODY + decoder.sbeBlockLength()) {
+                return read(decoder, message).toString().replaceFirst("\\(.*?\\):", " ");
+            }
+        }
+        byte[] bytes = new byte[message.capacity()];
+        message.getBytes(0, bytes);
+        return "template " + template(message) + " " + HexFormat.of().formatHex(bytes);
+    }
+
+    /** -1 if there is no header. */
+    public static int template(DirectBuffer message) {
+        return message.capacity() < BODY
+                ? -1
+                : message.getShort(MessageHeaderDecoder.templateIdEncodingOffset()) & 0xFFFF;
+    }
+
+    public static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer message) {
+        decoder.wrap(message, BODY, decoder.sbeBlockLength(), MessageHeaderDecoder.SCHEMA_VERSION);
+        return decoder;
+    }
+
+    static long sequence(DirectBuffer output) {
+        return field(output, DoneDecoder.sequenceEncodingOffset());
+    }
+
+    /** The request that a response is the outcome of, or 0. */
+    static long outcomeOf(DirectBuffer response) {
+        return field(response, DoneDecoder.clientOrderIdEncodingOffset());
+    }
+
+    static long clientOrderId(DirectBuffer request) {
+        return field(request, NewOrderDecoder.clientOrderIdEncodingOffset());
+    }
+
+    static boolean hasDeadline(DirectBuffer request) {
+        int template = template(request);
+        return (template == NewOrderDecoder.TEMPLATE_ID || template == ReplaceOrderDecoder.TEMPLATE_ID)
+                && request.capacity() >= DEADLINE + Long.BYTES;
+    }
+
+    static long deadline(DirectBuffer request) {
+        return hasDeadline(request) ? request.getLong(DEADLINE) : 0;
+    }
+
+    static long feedNumber(DirectBuffer message) {
+        return field(message, BookTradeDecoder.numberEncodingOffset());
+    }
+
+    /** 0 for a message that is neither of a feed nor of a snapshot. */
+    static int instrumentId(DirectBuffer message) {
+        return switch (template(message)) {
+            case InstrumentUpdateDecoder.TEMPLATE_ID,
+                    BookOrderAddedDecoder.TEMPLATE_ID,
+                    BookOrderReducedDecoder.TEMPLATE_ID,
+                    BookTradeDecoder.TEMPLATE_ID,
+                    SnapshotStartDecoder.TEMPLATE_ID,
+                    SnapshotEndDecoder.TEMPLATE_ID ->
+                message.getShort(BODY + BookTradeDecoder.instrumentIdEncodingOffset());
+            case SnapshotEntryDecoder.TEMPLATE_ID ->
+                message.getShort(BODY + SnapshotEntryDecoder.instrumentIdEncodingOffset());
+            default -> 0;
+        };
+    }
+
+    private static long field(DirectBuffer message, int offset) {
+        return message.capacity() < BODY + offset + Long.BYTES ? 0 : message.getLong(BODY + offset);
+    }
+}

@@ -1,0 +1,76 @@
+package meridian.reference.check;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What the checker keeps of a message, in one long: its record's number and a 27-bit digest of its bytes. */
+final class Stamp {
+    /** Stands for a clearing number that no ExecutionReport uses. No message has this digest. */
+    static final int NO_REPORT = 0;
+
+    private static final int DETAIL_BITS = 28;
+    private static final int DETAIL_MASK = (1 << DETAIL_BITS) - 1;
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+    private final byte[] bytes = new byte[4096];
+    private final UnsafeBuffer copy = new UnsafeBuffer(bytes);
+
+    static long of(long sequence, int detail) {
+        return sequence << DETAIL_BITS | detail;
+    }
+
+    static long sequence(long stamp) {
+        return stamp >>> DETAIL_BITS;
+    }
+
+    static int detail(long stamp) {
+        return (int) stamp & DETAIL_MASK;
+    }
+
+    /** How many of a column's stamps come from records up to this one. */
+    static long countThrough(Spill.Cursor stamps, long sequence) {
+        long low = 0;
+        long high = stamps.size();
+        while (low < high) {
+            long middle = (low + high + 1) / 2;
+            if (sequence(stamps.get(middle)) <= sequence) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    static long mix(long first, long second, long third) {
+        return HASHER.hashLongLongLongToLong(first, second, third);
+    }
+
+    int digest(DirectBuffer message) {
+        message.getBytes(0, bytes, 0, message.capacity());
+        return digestOfCopy(message.capacity());
+    }
+
+    /** Leaves out the deadline, which a gateway may fill in. */
+    int digestOfRequest(DirectBuffer request) {
+        request.getBytes(0, bytes, 0, request.capacity());
+        if (Messages.hasDeadline(request)) {
+            copy.putLong(Messages.DEADLINE, 0);
+        }
+        return digestOfCopy(request.capacity());
+    }
+
+    /** FIX 4.4 carries time in whole milliseconds. */
+    int digestOfReport(DirectBuffer fill) {
+        fill.getBytes(0, bytes, 0, fill.capacity());
+        copy.putLong(Messages.TIME, TimeUnit.NANOSECONDS.toMillis(copy.getLong(Messages.TIME)));
+        return digestOfCopy(fill.capacity());
+    }
+
+    private int digestOfCopy(int length) {
+        return (int) HASHER.hashBytesToLong(bytes, 0, length) & DETAIL_MASK | 1;
+    }
+}

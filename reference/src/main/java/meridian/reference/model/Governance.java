@@ -1,0 +1,123 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Numbers.between;
+import static meridian.reference.model.Rejection.require;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import meridian.protocol.sbe.ActivateDecoder;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetWitnessDecoder;
+
+/** The venue's own nodes, its witnesses and its rule versions (sections 9 and 10). */
+final class Governance {
+    private static final int NEWEST_RULES = 2;
+    private static final int MAX_WITNESSES = 5;
+    private static final long LIVE_NANOS = 5 * Numbers.SECOND;
+
+    private final Venue venue;
+    private final Outputs outputs;
+    private final Matching matching;
+    private final TreeMap<Integer, Announcement> nodes = new TreeMap<>();
+
+    private record Announcement(int nodeId, long timeNanos, int oldestRules, int newestRules) {}
+
+    Governance(Venue venue, Outputs outputs, Matching matching) {
+        this.venue = venue;
+        this.outputs = outputs;
+        this.matching = matching;
+    }
+
+    void genesis(GenesisDecoder genesis) {
+        if (venue.rules != 0 || genesis.rules() == 0) {
+            return;
+        }
+        venue.rules = known(genesis.rules());
+        venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1));
+        for (int place = 0; place < GenesisDecoder.witnessesLength(); place++) {
+            if (between(genesis.witnesses(place), 1, Numbers.MAX_SMALL_ID)) {
+                venue.witnesses.add((int) genesis.witnesses(place));
+            }
+        }
+    }
+
+    void nodeAlive(int nodeId, NodeAliveDecoder alive) {
+        nodes.put(nodeId, new Announcement(nodeId, venue.nowNanos, alive.oldestRules(), alive.newestRules()));
+    }
+
+    void setWitness(SetWitnessDecoder request) {
+        int nodeId = request.nodeId();
+        require(
+                between(nodeId, 1, Numbers.MAX_SMALL_ID) && Numbers.isKnown(request.witness()),
+                RejectReason.InvalidField);
+        Set<Integer> after = new HashSet<>(venue.witnesses);
+        if (request.witness() == Flag.Yes) {
+            after.add(nodeId);
+        } else {
+            after.remove(nodeId);
+        }
+        require(between(after.size(), 1, MAX_WITNESSES), RejectReason.InvalidField);
+        venue.witnesses.clear();
+        venue.witnesses.addAll(after);
+    }
+
+    void activate(ActivateDecoder request) {
+        require(request.rules() >= 1, RejectReason.InvalidField);
+        byte[] bits = new byte[ActivateDecoder.booksLength()];
+        request.getBooks(bits, 0, bits.length);
+        List<Instrument> books =
+                BitSet.valueOf(bits).stream().mapToObj(venue::instrument).toList();
+        checkEveryLiveNodeHas(request.rules());
+
+        int version = known(request.rules());
+        if (books.isEmpty()) {
+            venue.rules = version;
+            books = List.copyOf(new TreeMap<>(venue.instruments).values());
+        }
+        for (Instrument book : books) {
+            if (book.rules != version) {
+                switchBook(book, version);
+            }
+        }
+    }
+
+    private void checkEveryLiveNodeHas(int version) {
+        List<Announcement> live = nodes.values().stream()
+                .filter(node -> venue.nowNanos - node.timeNanos <= LIVE_NANOS)
+                .toList();
+        require(!live.isEmpty(), RejectReason.ReplicaLacksRules);
+        for (Announcement node : live) {
+            if (!between(version, node.oldestRules, node.newestRules)) {
+                throw new Rejection(RejectReason.ReplicaLacksRules, node.nodeId);
+            }
+        }
+    }
+
+    private void switchBook(Instrument book, int version) {
+        book.rules = version;
+        if (version == 1) {
+            matching.cancelAll(
+                    venue.restingIcebergs.stream()
+                            .filter(order -> order.instrument == book)
+                            .toList(),
+                    CancelReason.RulesChanged);
+        }
+        outputs.instrumentUpdate(book);
+    }
+
+    private int known(int version) {
+        if (version > NEWEST_RULES) {
+            throw new IllegalStateException(
+                    "record " + venue.sequence + " needs rules " + version + ", which the model lacks");
+        }
+        return version;
+    }
+}

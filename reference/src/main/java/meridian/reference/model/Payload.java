@@ -1,0 +1,58 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.RejectReason;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/** A record's bytes, which may be anything at all (section 3). */
+final class Payload {
+    private static final int HEADER = MessageHeaderDecoder.ENCODED_LENGTH;
+
+    private final UnsafeBuffer bytes = new UnsafeBuffer(0, 0);
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final UnsafeBuffer fields = new UnsafeBuffer(new byte[256]);
+
+    void wrap(DirectBuffer buffer, int offset, int length) {
+        if (length >= HEADER) {
+            bytes.wrap(buffer, offset, length);
+            header.wrap(bytes, 0);
+        } else {
+            bytes.wrap(0, 0);
+        }
+    }
+
+    int template() {
+        boolean framed = bytes.capacity() >= HEADER
+                && header.schemaId() == MessageHeaderDecoder.SCHEMA_ID
+                && header.blockLength() == bytes.capacity() - HEADER;
+        require(framed, RejectReason.Malformed);
+        return header.templateId();
+    }
+
+    /** Decodes a copy in which a field that the block does not hold whole is 0. */
+    <T extends MessageDecoderFlyweight> T read(T decoder) {
+        int required = decoder instanceof NewOrderDecoder
+                ? NewOrderDecoder.displayQuantityEncodingOffset()
+                : decoder.sbeBlockLength();
+        require(header.blockLength() >= required, RejectReason.Malformed);
+        int present = header.blockLength() >= decoder.sbeBlockLength() ? decoder.sbeBlockLength() : required;
+        fields.putBytes(0, bytes, HEADER, present);
+        fields.putLong(present, 0);
+        decoder.wrap(fields, 0, decoder.sbeBlockLength(), MessageHeaderDecoder.SCHEMA_VERSION);
+        return decoder;
+    }
+
+    boolean isZeroBeyond(int blockLength) {
+        for (int index = HEADER + blockLength; index < bytes.capacity(); index++) {
+            if (bytes.getByte(index) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

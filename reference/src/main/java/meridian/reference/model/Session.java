@@ -1,0 +1,45 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+
+import java.util.HashMap;
+import java.util.Map;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
+
+final class Session {
+    final int id;
+    final SessionKind kind;
+    /** Null unless the session is a trader's. */
+    final Account account;
+
+    final boolean cancelOnDisconnect;
+    final Map<Long, Order> ordersByRef = new HashMap<>();
+    int epoch;
+    boolean loggedIn;
+    long requests;
+
+    private final long ordersPerSecond;
+    private final long burst;
+    private long dueNanos;
+
+    Session(int id, SessionKind kind, Account account, boolean cancelOnDisconnect, long ordersPerSecond, long burst) {
+        this.id = id;
+        this.kind = kind;
+        this.account = account;
+        this.cancelOnDisconnect = cancelOnDisconnect;
+        this.ordersPerSecond = ordersPerSecond;
+        this.burst = burst;
+    }
+
+    void admit(long deadlineNanos, long nowNanos) {
+        require(deadlineNanos == 0 || nowNanos <= deadlineNanos, RejectReason.DeadlinePassed);
+        if (ordersPerSecond != 0) {
+            long interval = Numbers.SECOND / ordersPerSecond;
+            long due = Math.max(dueNanos, nowNanos) + interval;
+            require(due - nowNanos <= burst * interval, RejectReason.RateLimit);
+            dueNanos = due;
+        }
+        require(!account.blocked, RejectReason.AccountBlocked);
+    }
+}
