@@ -1,0 +1,176 @@
+package meridian.core;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.function.Consumer;
+import meridian.core.admin.Administration;
+import meridian.core.rules.RuleVersions;
+import meridian.core.snapshot.Snapshot;
+import meridian.core.state.State;
+import meridian.core.store.Damage;
+import meridian.core.trading.Margin;
+import meridian.core.trading.Trading;
+import meridian.core.view.ExchangeView;
+import meridian.core.wire.Chain;
+import meridian.core.wire.Input;
+import meridian.core.wire.Output;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import org.agrona.DirectBuffer;
+
+/**
+ * The exchange: a function from the sequence to its outputs, as docs/rules.md defines it. It belongs to one thread.
+ *
+ * <p>No record can make it throw, except one that needs rules which this binary lacks. After a
+ * {@link DamagedStateException} it is good only for evidence.
+ */
+public final class Core extends ExchangeView implements RecordHandler {
+    private final State state;
+    private final Chain chain;
+    private final Input input = new Input();
+    private final Trading trading;
+    private final Administration admin;
+    private final Requests requests;
+    private final NodeRecords nodeRecords;
+    private MisplacedSwitch misplacedSwitch;
+
+    public Core(OutputHandler handler) {
+        this(new State(), 0, handler);
+    }
+
+    private Core(State state, long chainValue, OutputHandler handler) {
+        this(state, new Margin(state), new Chain(chainValue), handler);
+    }
+
+    private Core(State state, Margin margin, Chain chain, OutputHandler handler) {
+        super(state, margin);
+        Output output = new Output(state, chain, handler);
+        this.state = state;
+        this.chain = chain;
+        this.trading = Trading.of(state, margin, output);
+        this.admin = Administration.of(state, margin, trading.cancels(), output);
+        this.requests = new Requests(input, state, trading, admin, output.responses());
+        this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations(), output.clearing());
+    }
+
+    public static int newestRules() {
+        return RuleVersions.newest();
+    }
+
+    @Override
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        state.venue.beginRecord(sequence, timeNanos);
+        input.load(kind, writerId, payload, offset, length);
+        input.begin(chain);
+        switch (kind) {
+            case REQUEST -> requests.onRequest(writerId);
+            case LOGIN -> nodeRecords.onLogin(writerId);
+            case LOGOUT -> admin.members().onLogout(writerId);
+            case SERVICE -> nodeRecords.onService(writerId);
+            case TICK -> trading.delisting().onTick();
+        }
+        if (misplacedSwitch != null) {
+            misplacedSwitch.afterRecord();
+        }
+        state.venue.finishRecord();
+        chain.extend(stateHash());
+    }
+
+    /** The number of the last record applied, or 0. */
+    public long sequence() {
+        return state.venue.lastSequence();
+    }
+
+    public long timeNanos() {
+        return state.venue.lastTimeNanos();
+    }
+
+    /** Covers logical content only, so it is the same however the state was reached or laid out. */
+    public long stateHash() {
+        return state.store.hash();
+    }
+
+    /** Covers every record so far, with its outputs and the state hash after it. */
+    public long chain() {
+        return chain.value();
+    }
+
+    /** Checks the next few records for damage, and starts again after {@link #records()} of them. */
+    public void scrub(int records) {
+        state.store.scrub(records);
+    }
+
+    public long records() {
+        return state.store.rows();
+    }
+
+    /** Checks every record and recomputes the state hash. It takes as long as a snapshot. */
+    public void verify() {
+        state.store.verify();
+    }
+
+    /** Equal states give equal bytes. If this throws, what was written is no snapshot and will not load. */
+    public void writeSnapshot(OutputStream out) throws IOException {
+        Snapshot.write(state.store, chain(), out);
+    }
+
+    /**
+     * Reads exactly the bytes that were written.
+     *
+     * @throws IOException if they are cut short, damaged, of an unknown format or do not add up to their hash
+     */
+    public static Core readSnapshot(InputStream in, OutputHandler handler) throws IOException {
+        State state = new State();
+        return new Core(state, Snapshot.read(state.store, in), handler);
+    }
+
+    /** One line for each record, as {@code table key: field=value ...}, in an order that depends only on content. */
+    public void dump(Consumer<String> lines) {
+        state.store.dump(lines);
+    }
+
+    /** Switches every book now, unasked by the sequence. It is for rehearsing rules on a copy, which then diverges. */
+    public void forceRules(int version) {
+        admin.ruleSwitch().switchAllTo(RuleVersions.get(version));
+    }
+
+    /** Fault injection: changes some field behind the hash's back, and says which. */
+    public String corrupt(long seed) {
+        return Damage.anywhere(state.store, seed);
+    }
+
+    /** Fault injection in one table: balance, position, order, session, account, instrument and so on. */
+    public String corrupt(String table, long seed) {
+        return Damage.within(state.store, table, seed);
+    }
+
+    /** Fault injection in one field, named as in a {@link #dump}: for instance "balance 7/1" and "holds". */
+    public String corrupt(String record, String field) {
+        return Damage.at(state.store, record, field);
+    }
+
+    /** Fault injection: the next switch happens one record late (1) or early (-1). See {@link #needsForesight}. */
+    public void misplaceNextSwitch(int by) {
+        misplacedSwitch = new MisplacedSwitch(admin.ruleSwitch(), by);
+    }
+
+    /** While this holds, the caller must pass record N + 1 to {@link #foresee} before it applies record N. */
+    public boolean needsForesight() {
+        return misplacedSwitch != null && misplacedSwitch.needsForesight();
+    }
+
+    public void foresee(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+        if (needsForesight()) {
+            misplacedSwitch.foresee(kind, writerId, payload, offset, length);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package meridian.core;
+
+import meridian.core.admin.Administration;
+import meridian.core.state.Nodes;
+import meridian.core.state.State;
+import meridian.core.trading.Liquidations;
+import meridian.core.wire.ClearingReports;
+import meridian.core.wire.Input;
+import meridian.protocol.sbe.FenceDecoder;
+import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.LiquidateDecoder;
+import meridian.protocol.sbe.LoginDecoder;
+import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.SnapshotMarkerDecoder;
+
+/** Records that the venue's own nodes write. They have no outcome, and one that makes no sense is ignored. */
+final class NodeRecords {
+    private final Input input;
+    private final State state;
+    private final Administration admin;
+    private final Liquidations liquidations;
+    private final ClearingReports clearing;
+    private final LoginDecoder login;
+    private final GenesisDecoder genesis;
+    private final NodeAliveDecoder alive;
+    private final FenceDecoder fence;
+    private final SnapshotMarkerDecoder marker;
+    private final LiquidateDecoder liquidate;
+    private final ReserveClearingNumberDecoder reserve;
+
+    NodeRecords(Input input, State state, Administration admin, Liquidations liquidations, ClearingReports clearing) {
+        this.input = input;
+        this.state = state;
+        this.admin = admin;
+        this.liquidations = liquidations;
+        this.clearing = clearing;
+        login = input.bind(new LoginDecoder()::wrap);
+        genesis = input.bind(new GenesisDecoder()::wrap);
+        alive = input.bind(new NodeAliveDecoder()::wrap);
+        fence = input.bind(new FenceDecoder()::wrap);
+        marker = input.bind(new SnapshotMarkerDecoder()::wrap);
+        liquidate = input.bind(new LiquidateDecoder()::wrap);
+        reserve = input.bind(new ReserveClearingNumberDecoder()::wrap);
+    }
+
+    void onLogin(int session) {
+        if (input.isWhole(LoginDecoder.TEMPLATE_ID, LoginDecoder.BLOCK_LENGTH)) {
+            admin.members().onLogin(session, login);
+        }
+    }
+
+    void onService(int node) {
+        if (!Nodes.inRange(node)) {
+            return;
+        }
+        if (input.isWhole(NodeAliveDecoder.TEMPLATE_ID, NodeAliveDecoder.BLOCK_LENGTH)) {
+            state.nodes.announce(node, alive, state.venue.nowNanos());
+        } else if (input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.BLOCK_LENGTH)) {
+            liquidations.onLiquidate(liquidate);
+        } else if (input.isWhole(SnapshotMarkerDecoder.TEMPLATE_ID, SnapshotMarkerDecoder.BLOCK_LENGTH)) {
+            admin.control().onSnapshotMarker(marker);
+        } else if (input.isWhole(FenceDecoder.TEMPLATE_ID, FenceDecoder.BLOCK_LENGTH)) {
+            state.fences.record(node, fence.firstDivergentSequence(), state.venue);
+        } else if (input.isWhole(GenesisDecoder.TEMPLATE_ID, GenesisDecoder.BLOCK_LENGTH)) {
+            admin.control().onGenesis(genesis);
+        } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)
+                && state.sessions.isClearing(reserve.sessionId())) {
+            clearing.numberReserved(reserve.sessionId(), reserve.token());
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package meridian.core;
+
+import java.util.function.Function;
+import meridian.core.admin.Administration;
+import meridian.core.admin.Markets;
+import meridian.core.admin.Members;
+import meridian.core.admin.RuleSwitch;
+import meridian.core.admin.Treasury;
+import meridian.core.state.Sessions;
+import meridian.core.state.State;
+import meridian.core.trading.Cancels;
+import meridian.core.trading.OrderEntry;
+import meridian.core.trading.Trading;
+import meridian.core.wire.Input;
+import meridian.core.wire.Responses;
+import meridian.protocol.sbe.ActivateDecoder;
+import meridian.protocol.sbe.BlockAccountDecoder;
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.ChangeCredentialDecoder;
+import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.FundInsuranceDecoder;
+import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.ListAssetDecoder;
+import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.OpenAccountDecoder;
+import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetWitnessDecoder;
+import meridian.protocol.sbe.WithdrawDecoder;
+
+/** Checks a session's request in the ways common to all, hands it on, and sees that it gets its one outcome. */
+final class Requests {
+    /** Version 1 of the schema ended here. */
+    private static final int DISPLAY_OFFSET = NewOrderDecoder.displayQuantityEncodingOffset();
+
+    /** @param shortestBlock the length of its version-1 fields */
+    private record Template(int shortestBlock, int longestBlock, int senders, Handler handler) {}
+
+    /** Returns null once it has sent the outcome, and otherwise the reason to reject the request. */
+    @FunctionalInterface
+    private interface Handler {
+        RejectReason on(int session, long clientOrderId);
+    }
+
+    private final Template[] templates = new Template[IndexPriceDecoder.TEMPLATE_ID + 1];
+    private final Input input;
+    private final Sessions sessions;
+    private final Responses responses;
+    private final RuleSwitch ruleSwitch;
+    private final ActivateDecoder activate;
+
+    Requests(Input input, State state, Trading trading, Administration admin, Responses responses) {
+        this.input = input;
+        this.sessions = state.sessions;
+        this.responses = responses;
+        this.ruleSwitch = admin.ruleSwitch();
+        this.activate = input.bind(new ActivateDecoder()::wrap);
+        routeTraders(trading.entry(), trading.cancels());
+        routeOperators(admin);
+        route(
+                IndexPriceDecoder.TEMPLATE_ID,
+                IndexPriceDecoder.BLOCK_LENGTH,
+                bit(SessionKind.Operator) | bit(SessionKind.PriceFeed),
+                withDone(input.bind(new IndexPriceDecoder()::wrap), trading.indexPrices()::onIndexPrice));
+    }
+
+    void onRequest(int session) {
+        if (!sessions.exists(session)) {
+            return;
+        }
+        long clientOrderId = sessions.nextClientOrderId(session);
+        RejectReason refusal = dispatch(session, clientOrderId);
+        if (refusal != null) {
+            long detail = refusal == RejectReason.ReplicaLacksRules ? ruleSwitch.lackingNode(activate) : 0;
+            responses.rejected(session, clientOrderId, refusal, detail);
+        }
+        sessions.countRequest(session);
+    }
+
+    private RejectReason dispatch(int session, long clientOrderId) {
+        if (!input.isWellFramed()) {
+            return RejectReason.Malformed;
+        }
+        Template template = input.templateId() < templates.length ? templates[input.templateId()] : null;
+        if (template == null) {
+            return RejectReason.UnknownRequest;
+        }
+        if (!input.holds(template.shortestBlock())) {
+            return RejectReason.Malformed;
+        }
+        if ((template.senders() & bit(sessions.kind(session))) == 0) {
+            return RejectReason.NotPermitted;
+        }
+        if (!input.isZeroFrom(template.longestBlock())) {
+            return RejectReason.FeatureNotActive;
+        }
+        return template.handler().on(session, clientOrderId);
+    }
+
+    private void routeTraders(OrderEntry entry, Cancels cancels) {
+        int traders = bit(SessionKind.Trader);
+        NewOrderDecoder newOrder = input.bind(new NewOrderDecoder()::wrap);
+        CancelOrderDecoder cancel = input.bind(new CancelOrderDecoder()::wrap);
+        ReplaceOrderDecoder replace = input.bind(new ReplaceOrderDecoder()::wrap);
+        MassCancelDecoder massCancel = input.bind(new MassCancelDecoder()::wrap);
+
+        templates[NewOrderDecoder.TEMPLATE_ID] =
+                new Template(DISPLAY_OFFSET, NewOrderDecoder.BLOCK_LENGTH, traders, (session, id) -> {
+                    input.zeroIfAbsent(DISPLAY_OFFSET, NewOrderDecoder.displayQuantityEncodingLength());
+                    return entry.onNewOrder(session, id, newOrder);
+                });
+        route(
+                CancelOrderDecoder.TEMPLATE_ID,
+                CancelOrderDecoder.BLOCK_LENGTH,
+                traders,
+                (session, id) -> cancels.onCancel(session, id, cancel));
+        route(
+                ReplaceOrderDecoder.TEMPLATE_ID,
+                ReplaceOrderDecoder.BLOCK_LENGTH,
+                traders,
+                (session, id) -> entry.onReplace(session, id, replace));
+        route(
+                MassCancelDecoder.TEMPLATE_ID,
+                MassCancelDecoder.BLOCK_LENGTH,
+                traders,
+                (session, id) -> cancels.onMassCancel(session, id, massCancel));
+    }
+
+    private void routeOperators(Administration admin) {
+        Markets markets = admin.markets();
+        Members members = admin.members();
+        Treasury treasury = admin.treasury();
+        operator(
+                ListAssetDecoder.TEMPLATE_ID,
+                ListAssetDecoder.BLOCK_LENGTH,
+                new ListAssetDecoder()::wrap,
+                markets::onListAsset);
+        operator(
+                ListInstrumentDecoder.TEMPLATE_ID,
+                ListInstrumentDecoder.BLOCK_LENGTH,
+                new ListInstrumentDecoder()::wrap,
+                markets::onListInstrument);
+        operator(
+                SetInstrumentStatusDecoder.TEMPLATE_ID,
+                SetInstrumentStatusDecoder.BLOCK_LENGTH,
+                new SetInstrumentStatusDecoder()::wrap,
+                markets::onSetStatus);
+        operator(
+                OpenAccountDecoder.TEMPLATE_ID,
+                OpenAccountDecoder.BLOCK_LENGTH,
+                new OpenAccountDecoder()::wrap,
+                members::onOpenAccount);
+        operator(
+                OpenSessionDecoder.TEMPLATE_ID,
+                OpenSessionDecoder.BLOCK_LENGTH,
+                new OpenSessionDecoder()::wrap,
+                members::onOpenSession);
+        operator(
+                ChangeCredentialDecoder.TEMPLATE_ID,
+                ChangeCredentialDecoder.BLOCK_LENGTH,
+                new ChangeCredentialDecoder()::wrap,
+                members::onChangeCredential);
+        operator(
+                BlockAccountDecoder.TEMPLATE_ID,
+                BlockAccountDecoder.BLOCK_LENGTH,
+                new BlockAccountDecoder()::wrap,
+                members::onBlockAccount);
+        operator(
+                DepositDecoder.TEMPLATE_ID,
+                DepositDecoder.BLOCK_LENGTH,
+                new DepositDecoder()::wrap,
+                treasury::onDeposit);
+        operator(
+                WithdrawDecoder.TEMPLATE_ID,
+                WithdrawDecoder.BLOCK_LENGTH,
+                new WithdrawDecoder()::wrap,
+                treasury::onWithdraw);
+        operator(
+                FundInsuranceDecoder.TEMPLATE_ID,
+                FundInsuranceDecoder.BLOCK_LENGTH,
+                new FundInsuranceDecoder()::wrap,
+                treasury::onFundInsurance);
+        operator(
+                ActivateDecoder.TEMPLATE_ID,
+                ActivateDecoder.BLOCK_LENGTH,
+                new ActivateDecoder()::wrap,
+                ruleSwitch::onActivate);
+        operator(
+                SetWitnessDecoder.TEMPLATE_ID,
+                SetWitnessDecoder.BLOCK_LENGTH,
+                new SetWitnessDecoder()::wrap,
+                admin.control()::onSetWitness);
+    }
+
+    private <D> void operator(
+            int templateId, int blockLength, Input.Wrap<D> decoder, Function<D, RejectReason> handler) {
+        route(templateId, blockLength, bit(SessionKind.Operator), withDone(input.bind(decoder), handler));
+    }
+
+    private void route(int templateId, int blockLength, int senders, Handler handler) {
+        templates[templateId] = new Template(blockLength, blockLength, senders, handler);
+    }
+
+    private <D> Handler withDone(D decoder, Function<D, RejectReason> handler) {
+        return (session, clientOrderId) -> {
+            RejectReason refusal = handler.apply(decoder);
+            if (refusal == null) {
+                responses.done(session, clientOrderId);
+            }
+            return refusal;
+        };
+    }
+
+    private static int bit(SessionKind kind) {
+        return 1 << kind.ordinal();
+    }
+}

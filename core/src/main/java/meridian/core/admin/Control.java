@@ -1,0 +1,64 @@
+package meridian.core.admin;
+
+import meridian.core.rules.RuleVersions;
+import meridian.core.state.Nodes;
+import meridian.core.state.State;
+import meridian.core.state.Venue;
+import meridian.core.wire.Input;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetWitnessDecoder;
+import meridian.protocol.sbe.SnapshotMarkerDecoder;
+
+/** What the sequence says about the cluster itself. */
+public final class Control {
+    private static final int MAX_WITNESSES = GenesisDecoder.witnessesLength();
+
+    private final Venue venue;
+    private final Nodes nodes;
+    private final Members members;
+
+    public Control(State state, Members members) {
+        this.venue = state.venue;
+        this.nodes = state.nodes;
+        this.members = members;
+    }
+
+    public void onGenesis(GenesisDecoder genesis) {
+        if (venue.started() || genesis.rules() < 1) {
+            return;
+        }
+        venue.setRules(RuleVersions.get(genesis.rules()));
+        members.openFirstOperator(genesis);
+        for (int index = 0; index < MAX_WITNESSES; index++) {
+            if (Nodes.inRange(genesis.witnesses(index))) {
+                nodes.setWitness(genesis.witnesses(index), true);
+            }
+        }
+        venue.noteWitnessChange();
+    }
+
+    public RejectReason onSetWitness(SetWitnessDecoder request) {
+        int node = request.nodeId();
+        if (!Nodes.inRange(node) || !Input.isValid(request.witness(), Flag.SBE_UNKNOWN)) {
+            return RejectReason.InvalidField;
+        }
+        boolean witness = request.witness() == Flag.Yes;
+        int change = Boolean.compare(witness, nodes.isWitness(node));
+        if (!Markets.within(nodes.witnesses().length + change, 1, MAX_WITNESSES)) {
+            return RejectReason.InvalidField;
+        }
+        if (change != 0) {
+            nodes.setWitness(node, witness);
+            venue.noteWitnessChange();
+        }
+        return null;
+    }
+
+    public void onSnapshotMarker(SnapshotMarkerDecoder marker) {
+        if (marker.previousMarker() == venue.lastMarker()) {
+            venue.noteMarker();
+        }
+    }
+}

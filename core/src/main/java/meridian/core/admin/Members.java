@@ -1,0 +1,137 @@
+package meridian.core.admin;
+
+import static meridian.core.admin.Markets.within;
+
+import meridian.core.state.Accounts;
+import meridian.core.state.Logins;
+import meridian.core.state.Sessions;
+import meridian.core.state.State;
+import meridian.core.trading.Cancels;
+import meridian.core.wire.Input;
+import meridian.core.wire.Responses;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.BlockAccountDecoder;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ChangeCredentialDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.LoginDecoder;
+import meridian.protocol.sbe.OpenAccountDecoder;
+import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
+
+/** Accounts and their sessions. Each request returns null if it was carried out. */
+public final class Members {
+    private static final int FIRST_OPERATOR = 1;
+    private static final int MAX_OPEN_ORDERS = 1_000_000;
+
+    private final Accounts accounts;
+    private final Sessions sessions;
+    private final Logins logins;
+    private final Cancels cancels;
+    private final Responses responses;
+    private final byte[] credential = new byte[Credential.LENGTH];
+
+    public Members(State state, Cancels cancels, Responses responses) {
+        this.accounts = state.accounts;
+        this.sessions = state.sessions;
+        this.logins = state.logins;
+        this.cancels = cancels;
+        this.responses = responses;
+    }
+
+    public RejectReason onOpenAccount(OpenAccountDecoder request) {
+        if (!within(request.accountId(), 1, Accounts.MAX_ID) || !within(request.maxOpenOrders(), 1, MAX_OPEN_ORDERS)) {
+            return RejectReason.InvalidField;
+        }
+        if (accounts.exists(request.accountId())) {
+            return RejectReason.AlreadyExists;
+        }
+        if (request.clearingSessionId() != 0 && !sessions.isClearing(request.clearingSessionId())) {
+            return RejectReason.UnknownSession;
+        }
+        accounts.open(request.accountId(), request.clearingSessionId(), request.maxOpenOrders());
+        return null;
+    }
+
+    public RejectReason onOpenSession(OpenSessionDecoder request) {
+        int session = request.sessionId();
+        boolean valid = within(session, 1, Sessions.MAX_ID)
+                && Input.isValid(request.kind(), SessionKind.SBE_UNKNOWN)
+                && Input.isValid(request.cancelOnDisconnect(), Flag.SBE_UNKNOWN)
+                && within(request.ordersPerSecond(), 0, Sessions.MAX_ORDERS_PER_SECOND)
+                && request.burst() >= 1;
+        if (!valid) {
+            return RejectReason.InvalidField;
+        }
+        if (sessions.exists(session)) {
+            return RejectReason.AlreadyExists;
+        }
+        boolean trader = request.kind() == SessionKind.Trader;
+        int account = trader ? request.accountId() : 0;
+        if (trader && !accounts.exists(account)) {
+            return RejectReason.UnknownAccount;
+        }
+        if (trader && accounts.firstSession(account) == 0) {
+            accounts.setFirstSession(account, session);
+        }
+        sessions.open(
+                session,
+                request.kind(),
+                account,
+                request.cancelOnDisconnect() == Flag.Yes,
+                request.ordersPerSecond(),
+                request.burst());
+        request.getCredential(credential, 0, credential.length);
+        logins.setCredential(session, credential);
+        return null;
+    }
+
+    void openFirstOperator(GenesisDecoder genesis) {
+        sessions.open(FIRST_OPERATOR, SessionKind.Operator, 0, false, 0, 1);
+        genesis.getCredential(credential, 0, credential.length);
+        logins.setCredential(FIRST_OPERATOR, credential);
+    }
+
+    public RejectReason onChangeCredential(ChangeCredentialDecoder request) {
+        if (!sessions.exists(request.sessionId())) {
+            return RejectReason.UnknownSession;
+        }
+        request.getCredential(credential, 0, credential.length);
+        logins.setCredential(request.sessionId(), credential);
+        return null;
+    }
+
+    public RejectReason onBlockAccount(BlockAccountDecoder request) {
+        if (!accounts.exists(request.accountId())) {
+            return RejectReason.UnknownAccount;
+        }
+        if (!Input.isValid(request.blocked(), Flag.SBE_UNKNOWN)) {
+            return RejectReason.InvalidField;
+        }
+        accounts.setBlocked(request.accountId(), request.blocked() == Flag.Yes);
+        if (request.blocked() == Flag.Yes) {
+            cancels.ofAccount(request.accountId(), CancelReason.AccountBlocked);
+        }
+        return null;
+    }
+
+    public void onLogin(int session, LoginDecoder login) {
+        if (sessions.exists(session)) {
+            onLogout(session);
+            logins.logIn(session, login.gatewayId(), login.gatewayIncarnation());
+            responses.loggedIn(session, logins.epoch(session), login.token());
+        }
+    }
+
+    public void onLogout(int session) {
+        if (sessions.exists(session) && logins.isLoggedIn(logins.check(session))) {
+            if (sessions.cancelsOnDisconnect(session)) {
+                cancels.ofSession(session, CancelReason.Disconnected);
+            }
+            logins.logOut(session);
+            responses.loggedOut(session, logins.epoch(session));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package meridian.core.admin;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import meridian.core.rules.RuleVersions;
+import meridian.core.rules.Rules;
+import meridian.core.state.Instrument;
+import meridian.core.state.Instruments;
+import meridian.core.state.Nodes;
+import meridian.core.state.State;
+import meridian.core.state.Venue;
+import meridian.core.trading.Cancels;
+import meridian.core.wire.Feed;
+import meridian.protocol.sbe.ActivateDecoder;
+import meridian.protocol.sbe.RejectReason;
+
+/** Moves books from one version of the rules to another, at one record. */
+public final class RuleSwitch {
+    private static final int[] ALL_BOOKS = {};
+
+    private final Venue venue;
+    private final Nodes nodes;
+    private final Instruments instruments;
+    private final Cancels cancels;
+    private final Feed feed;
+
+    /** Carries out an accepted switch. Only fault injection ever replaces it. */
+    private Consumer<Runnable> timing = Runnable::run;
+
+    public RuleSwitch(State state, Cancels cancels, Feed feed) {
+        this.venue = state.venue;
+        this.nodes = state.nodes;
+        this.instruments = state.instruments;
+        this.cancels = cancels;
+        this.feed = feed;
+    }
+
+    public RejectReason onActivate(ActivateDecoder request) {
+        RejectReason refusal = check(request);
+        if (refusal == null) {
+            timing.accept(plan(request));
+        }
+        return refusal;
+    }
+
+    public RejectReason check(ActivateDecoder request) {
+        if (request.rules() < 1) {
+            return RejectReason.InvalidField;
+        }
+        if (!Arrays.stream(namedBooks(request)).allMatch(instruments::exists)) {
+            return RejectReason.UnknownInstrument;
+        }
+        return liveNodes().findAny().isEmpty() || lackingNode(request) != 0 ? RejectReason.ReplicaLacksRules : null;
+    }
+
+    /** The lowest live node that lacks the version, or 0. */
+    public int lackingNode(ActivateDecoder request) {
+        return liveNodes()
+                .filter(node -> !Markets.within(request.rules(), nodes.oldestRules(node), nodes.newestRules(node)))
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Throws before anything has changed if this binary lacks the version. */
+    public Runnable plan(ActivateDecoder request) {
+        Rules rules = RuleVersions.get(request.rules());
+        int[] books = namedBooks(request);
+        return () -> switchTo(rules, books);
+    }
+
+    public void setTiming(Consumer<Runnable> timing) {
+        this.timing = timing;
+    }
+
+    public void switchAllTo(Rules rules) {
+        switchTo(rules, ALL_BOOKS);
+    }
+
+    private void switchTo(Rules rules, int[] books) {
+        venue.noteSwitch(rules);
+        if (books.length == 0) {
+            venue.setRules(rules);
+            instruments.forEach(book -> switchBook(instruments.listed(book), rules));
+        }
+        for (int book : books) {
+            switchBook(instruments.listed(book), rules);
+        }
+    }
+
+    private void switchBook(Instrument instrument, Rules rules) {
+        if (instrument.rules() != rules) {
+            cancels.unfitFor(rules, instrument);
+            instrument.setRules(rules);
+            feed.updated(instrument);
+        }
+    }
+
+    private IntStream liveNodes() {
+        return IntStream.rangeClosed(1, nodes.highestRow()).filter(node -> nodes.isLive(node, venue.nowNanos()));
+    }
+
+    private static int[] namedBooks(ActivateDecoder request) {
+        return IntStream.range(0, ActivateDecoder.booksLength() * Byte.SIZE)
+                .filter(book -> (request.books(book / Byte.SIZE) >> book % Byte.SIZE & 1) != 0)
+                .toArray();
+    }
+}

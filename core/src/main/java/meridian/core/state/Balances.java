@@ -1,0 +1,37 @@
+package meridian.core.state;
+
+import static meridian.core.DamagedStateException.invariant;
+
+import meridian.core.store.AccountTable;
+import meridian.core.store.Column;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
+
+public final class Balances extends AccountTable {
+    private static final Layout LAYOUT = new Layout("balance");
+    private static final Column BALANCE = LAYOUT.number("balance");
+    private static final Column HOLDS = LAYOUT.number("holds");
+
+    Balances(Store store, Accounts accounts) {
+        super(store, LAYOUT, accounts);
+    }
+
+    public long balance(int account, int asset) {
+        int row = find(account, asset);
+        return row == NONE ? 0 : get(row, BALANCE);
+    }
+
+    /** The balance less holds. */
+    public long unheld(int account, int asset) {
+        int row = find(account, asset);
+        return row == NONE ? 0 : get(row, BALANCE) - get(row, HOLDS);
+    }
+
+    public void credit(int account, int asset, long amount) {
+        add(findOrAdd(account, asset), BALANCE, amount);
+    }
+
+    public void hold(int account, int asset, long change) {
+        invariant(add(findOrAdd(account, asset), HOLDS, change) >= 0, "we release only what we held");
+    }
+}

@@ -1,0 +1,128 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.DenseTable;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.ListInstrumentDecoder;
+
+/** The table of instruments. There are few enough for each to have an object that reads its row. */
+public final class Instruments extends DenseTable {
+    public static final int MAX_ID = 1023;
+
+    static final Layout LAYOUT = new Layout("instrument");
+
+    // The listing, which never changes.
+    static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
+    static final Column TICK_SIZE = LAYOUT.unsigned("tickSize", Layout.AMOUNT_BITS);
+    static final Column LOT_SIZE = LAYOUT.unsigned("lotSize", Layout.AMOUNT_BITS);
+    static final Column MAX_PRICE = LAYOUT.unsigned("maxPrice", Layout.AMOUNT_BITS);
+    static final Column MAX_QUANTITY = LAYOUT.unsigned("maxQuantity", Layout.AMOUNT_BITS);
+    static final Column LISTING_PRICE = LAYOUT.unsigned("listingPrice", Layout.AMOUNT_BITS);
+    static final Column MIN_NOTIONAL = LAYOUT.number("minNotional");
+    static final Column MAX_NOTIONAL = LAYOUT.number("maxNotional");
+    static final Column MULTIPLIER = LAYOUT.unsigned("multiplier", Layout.AMOUNT_BITS);
+    static final Column BASE_ATOMS = LAYOUT.unsigned("baseAtoms", 20);
+    static final Column BASE_ASSET = LAYOUT.signed("baseAssetId", Short.SIZE);
+    static final Column QUOTE_ASSET = LAYOUT.unsigned("quoteAssetId", Layout.SHORT_ID_BITS);
+    static final Column PRICE_DECIMALS = LAYOUT.unsigned("priceDecimals", Byte.SIZE);
+    static final Column QUANTITY_DECIMALS = LAYOUT.unsigned("quantityDecimals", Byte.SIZE);
+    static final Column BAND_BPS = LAYOUT.signed("bandBps", Short.SIZE);
+    static final Column MAKER_FEE_BPS = LAYOUT.signed("makerFeeBps", Short.SIZE);
+    static final Column TAKER_FEE_BPS = LAYOUT.signed("takerFeeBps", Short.SIZE);
+    static final Column INITIAL_MARGIN_BPS = LAYOUT.signed("initialMarginBps", Short.SIZE);
+    static final Column MAINTENANCE_MARGIN_BPS = LAYOUT.signed("maintenanceMarginBps", Short.SIZE);
+    static final Column LIQUIDATION_FEE_BPS = LAYOUT.signed("liquidationFeeBps", Short.SIZE);
+    static final Column FUNDING_INTERVAL = LAYOUT.signed("fundingIntervalSeconds", Integer.SIZE);
+    static final Column INDEX_TIMEOUT = LAYOUT.signed("indexTimeoutMillis", Integer.SIZE);
+    static final Column[] SYMBOL = LAYOUT.numbers("symbol", ListInstrumentDecoder.symbolLength() / Long.BYTES);
+
+    // The market.
+    static final Column STATUS = LAYOUT.unsigned("status", Layout.ENUM_BITS);
+    static final Column RULES = LAYOUT.unsigned("rules", Byte.SIZE);
+    static final Column FEED_MESSAGES = LAYOUT.number("feedMessages");
+    static final Column REFERENCE_PRICE = LAYOUT.unsigned("referencePrice", Layout.AMOUNT_BITS);
+    static final Column INDEX_PRICE = LAYOUT.unsigned("indexPrice", Layout.AMOUNT_BITS);
+    static final Column INDEX_TIME = LAYOUT.number("indexTimeNanos");
+    static final Column SETTLED_ACCOUNTS = LAYOUT.unsigned("settledAccounts", Layout.ID_BITS);
+    static final Column WOUND_UP = LAYOUT.unsigned("woundUp", Layout.FLAG_BITS);
+
+    // Funding.
+    static final Column PREMIUM = LAYOUT.signed("premium", Layout.AMOUNT_BITS);
+    static final Column SAMPLE_SUM = LAYOUT.number("sampleSum");
+    static final Column SAMPLE_COUNT = LAYOUT.number("sampleCount");
+    static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
+    static final Column FUNDING_INDEX = LAYOUT.number("fundingIndex");
+
+    static final Column LOWER_EDGE = LAYOUT.derived("lowerEdge", Layout.AMOUNT_BITS);
+    static final Column UPPER_EDGE = LAYOUT.derived("upperEdge", Layout.AMOUNT_BITS);
+    static final Column BEST_BID = LAYOUT.derived("bestBid", Layout.AMOUNT_BITS);
+    static final Column BEST_ASK = LAYOUT.derived("bestAsk", Layout.AMOUNT_BITS);
+    static final Column ANCHOR_PRICE = LAYOUT.derived("anchorPrice", Layout.AMOUNT_BITS);
+    static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);
+
+    private final Instrument[] byId = new Instrument[MAX_ID + 1];
+
+    Instruments(Store store) {
+        super(store, LAYOUT);
+    }
+
+    /** Returns the checked instrument, or null if that ID is not listed. */
+    public Instrument find(int id) {
+        return exists(id) ? byId[id] : null;
+    }
+
+    /** Returns the checked instrument that another record names. */
+    public Instrument listed(int id) {
+        return byId[check(id, id)];
+    }
+
+    public Instrument list(ListInstrumentDecoder listing, long multiplier, long baseAtoms, Venue venue) {
+        int id = insert(listing.instrumentId());
+        byte[] symbol = new byte[ListInstrumentDecoder.symbolLength()];
+        listing.getSymbol(symbol, 0);
+        setBytes(id, SYMBOL, symbol);
+        set(id, KIND, listing.kind().value());
+        set(id, TICK_SIZE, listing.tickSize());
+        set(id, LOT_SIZE, listing.lotSize());
+        set(id, MAX_PRICE, listing.maxPrice());
+        set(id, MAX_QUANTITY, listing.maxQuantity());
+        set(id, LISTING_PRICE, listing.referencePrice());
+        set(id, MIN_NOTIONAL, listing.minNotional());
+        set(id, MAX_NOTIONAL, listing.maxNotional());
+        set(id, MULTIPLIER, multiplier);
+        set(id, BASE_ATOMS, baseAtoms);
+        set(id, BASE_ASSET, listing.baseAssetId());
+        set(id, QUOTE_ASSET, listing.quoteAssetId());
+        set(id, PRICE_DECIMALS, listing.priceDecimals());
+        set(id, QUANTITY_DECIMALS, listing.quantityDecimals());
+        set(id, BAND_BPS, listing.bandBps());
+        set(id, MAKER_FEE_BPS, listing.makerFeeBps());
+        set(id, TAKER_FEE_BPS, listing.takerFeeBps());
+        set(id, INITIAL_MARGIN_BPS, listing.initialMarginBps());
+        set(id, MAINTENANCE_MARGIN_BPS, listing.maintenanceMarginBps());
+        set(id, LIQUIDATION_FEE_BPS, listing.liquidationFeeBps());
+        set(id, FUNDING_INTERVAL, listing.fundingIntervalSeconds());
+        set(id, INDEX_TIMEOUT, listing.indexTimeoutMillis());
+        set(id, STATUS, InstrumentStatus.Open.value());
+        set(id, RULES, venue.rules());
+        set(id, REFERENCE_PRICE, listing.referencePrice());
+        set(id, INDEX_PRICE, listing.referencePrice());
+        set(id, INDEX_TIME, venue.nowNanos());
+        derive(id);
+        if (byId[id].isPerpetual()) {
+            byId[id].funding().startInterval(venue.nowNanos());
+        }
+        return byId[id];
+    }
+
+    @Override
+    protected void derive(int id) {
+        Instrument instrument = new Instrument(this, id);
+        instrument.setRules(instrument.rules());
+        instrument.setReferencePrice(instrument.referencePrice());
+        instrument.anchor();
+        byId[id] = instrument;
+    }
+}

@@ -1,0 +1,67 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.DenseTable;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
+import meridian.protocol.Credential;
+
+/** The seldom used half of each session. */
+public final class Logins extends DenseTable {
+    private static final Layout LAYOUT = new Layout("login");
+    private static final Column OPENED = LAYOUT.unsigned("opened", Layout.FLAG_BITS);
+    private static final Column LOGGED_IN = LAYOUT.unsigned("loggedIn", Layout.FLAG_BITS);
+    private static final Column EPOCH = LAYOUT.signed("epoch", Integer.SIZE);
+    private static final Column GATEWAY = LAYOUT.signed("gatewayId", Short.SIZE);
+    private static final Column GATEWAY_INCARNATION = LAYOUT.signed("gatewayIncarnation", Integer.SIZE);
+    private static final Column REPORTS = LAYOUT.number("clearingReports");
+    private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
+
+    Logins(Store store) {
+        super(store, LAYOUT);
+    }
+
+    public void setCredential(int session, byte[] credential) {
+        set(insert(session), OPENED, true);
+        setBytes(session, CREDENTIAL, credential);
+    }
+
+    public byte[] credential(int session) {
+        return getBytes(session, CREDENTIAL);
+    }
+
+    public void logIn(int session, int gatewayId, int gatewayIncarnation) {
+        set(session, LOGGED_IN, true);
+        set(session, EPOCH, epoch(session) + 1);
+        set(session, GATEWAY, gatewayId);
+        set(session, GATEWAY_INCARNATION, gatewayIncarnation);
+    }
+
+    public void logOut(int session) {
+        set(session, LOGGED_IN, false);
+    }
+
+    public boolean isLoggedIn(int session) {
+        return is(session, LOGGED_IN);
+    }
+
+    public int epoch(int session) {
+        return getInt(session, EPOCH);
+    }
+
+    public int gatewayId(int session) {
+        return getInt(session, GATEWAY);
+    }
+
+    public int gatewayIncarnation(int session) {
+        return getInt(session, GATEWAY_INCARNATION);
+    }
+
+    public long lastReportNumber(int session) {
+        return get(session, REPORTS);
+    }
+
+    public long nextReportNumber(int session) {
+        return add(check(session), REPORTS, 1);
+    }
+}

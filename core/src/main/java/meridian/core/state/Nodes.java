@@ -1,0 +1,75 @@
+package meridian.core.state;
+
+import java.util.stream.IntStream;
+import meridian.core.store.Column;
+import meridian.core.store.DenseTable;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
+import meridian.protocol.sbe.NodeAliveDecoder;
+
+/** What the sequence knows of the venue's own processes. */
+public final class Nodes extends DenseTable {
+    public static final int MAX_ID = 1023;
+
+    private static final long LIVE_NANOS = 5_000_000_000L;
+    private static final Layout LAYOUT = new Layout("node");
+    private static final Column WITNESS = LAYOUT.unsigned("witness", Layout.FLAG_BITS);
+    private static final Column ANNOUNCED = LAYOUT.unsigned("announced", Layout.FLAG_BITS);
+    private static final Column INCARNATION = LAYOUT.signed("incarnation", Integer.SIZE);
+    private static final Column OLDEST_RULES = LAYOUT.unsigned("oldestRules", Byte.SIZE);
+    private static final Column NEWEST_RULES = LAYOUT.unsigned("newestRules", Byte.SIZE);
+    private static final Column LAST_ALIVE = LAYOUT.number("lastAliveNanos");
+
+    Nodes(Store store) {
+        super(store, LAYOUT);
+    }
+
+    public static boolean inRange(int node) {
+        return node >= 1 && node <= MAX_ID;
+    }
+
+    public void announce(int node, NodeAliveDecoder alive, long nowNanos) {
+        insert(node);
+        set(node, ANNOUNCED, true);
+        set(node, INCARNATION, alive.incarnation());
+        set(node, OLDEST_RULES, alive.oldestRules());
+        set(node, NEWEST_RULES, alive.newestRules());
+        set(node, LAST_ALIVE, nowNanos);
+    }
+
+    public boolean hasAnnounced(int node) {
+        return exists(node) && is(node, ANNOUNCED);
+    }
+
+    public boolean isLive(int node, long nowNanos) {
+        return hasAnnounced(node) && nowNanos - lastAliveNanos(node) <= LIVE_NANOS;
+    }
+
+    public int incarnation(int node) {
+        return getInt(node, INCARNATION);
+    }
+
+    public int oldestRules(int node) {
+        return getInt(node, OLDEST_RULES);
+    }
+
+    public int newestRules(int node) {
+        return getInt(node, NEWEST_RULES);
+    }
+
+    public long lastAliveNanos(int node) {
+        return get(node, LAST_ALIVE);
+    }
+
+    public boolean isWitness(int node) {
+        return exists(node) && is(node, WITNESS);
+    }
+
+    public void setWitness(int node, boolean witness) {
+        set(insert(node), WITNESS, witness);
+    }
+
+    public int[] witnesses() {
+        return IntStream.rangeClosed(1, highestRow()).filter(this::isWitness).toArray();
+    }
+}

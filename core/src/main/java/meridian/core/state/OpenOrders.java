@@ -1,0 +1,111 @@
+package meridian.core.state;
+
+import static meridian.core.DamagedStateException.invariant;
+import static meridian.core.store.Table.NONE;
+
+import meridian.core.store.Directory;
+import meridian.core.store.Index;
+import meridian.core.store.Layout;
+
+/**
+ * Finds open orders by their owner. One list for each account and instrument serves every kind of mass cancel, so a
+ * market maker that pulls its quotes from one book does not pay for those in the other 399.
+ */
+public final class OpenOrders {
+    private final Orders orders;
+    private final Accounts accounts;
+    private final Instruments instruments;
+    private final Index byReference = new Index();
+    private final Directory firstOwned = new Directory();
+    private int icebergs;
+
+    OpenOrders(State state) {
+        this.orders = state.orders;
+        this.accounts = state.accounts;
+        this.instruments = state.instruments;
+    }
+
+    /** Returns the checked order, or {@code NONE}. */
+    public int find(int session, long orderRef) {
+        int order = (int) byReference.get(key(session, orderRef));
+        if (order == NONE) {
+            return NONE;
+        }
+        invariant(orders.session(orders.check(order)) == session, "a reference leads to its own session's order");
+        return orders.orderRef(order) == orderRef ? order : NONE;
+    }
+
+    public int icebergs() {
+        return icebergs;
+    }
+
+    public void add(int order) {
+        int account = orders.account(order);
+        int instrument = orders.instrument(order);
+        orders.setEnrolled(order);
+        byReference.put(key(orders.session(order), orders.orderRef(order)), order);
+        orders.link(Orders.OWNED, order, firstOwned.get(account, instrument));
+        firstOwned.put(account, instrument, order);
+        accounts.addOpenOrders(account, 1);
+        if (orders.display(order) != 0) {
+            addIceberg(instruments.listed(instrument), order);
+        }
+    }
+
+    void remove(int order) {
+        int account = orders.account(order);
+        int ahead = orders.previous(Orders.OWNED, order);
+        int behind = orders.next(Orders.OWNED, order);
+        byReference.put(key(orders.session(order), orders.orderRef(order)), NONE);
+        orders.link(Orders.OWNED, ahead, behind);
+        if (ahead == NONE) {
+            firstOwned.put(account, orders.instrument(order), behind);
+        }
+        accounts.addOpenOrders(account, -1);
+        if (orders.display(order) != 0) {
+            removeIceberg(instruments.listed(orders.instrument(order)), order);
+        }
+    }
+
+    /** Adds the account's orders on that instrument, or on all if it is 0. */
+    public void selectOwned(int account, int instrument, Selection selection) {
+        if (instrument != 0) {
+            select(Orders.OWNED, firstOwned.get(account, instrument), selection);
+            return;
+        }
+        for (int id = firstOwned.nextId(account, 0); id != 0; id = firstOwned.nextId(account, id)) {
+            select(Orders.OWNED, firstOwned.get(account, id), selection);
+        }
+    }
+
+    public void selectIcebergs(Instrument instrument, Selection selection) {
+        select(Orders.ICEBERGS, instrument.firstIceberg(), selection);
+    }
+
+    private void select(Orders.Links list, int first, Selection selection) {
+        for (int order = first; order != NONE; order = orders.next(list, order)) {
+            selection.offer(orders.id(orders.check(order)), order);
+        }
+    }
+
+    private void addIceberg(Instrument instrument, int order) {
+        orders.link(Orders.ICEBERGS, order, instrument.firstIceberg());
+        instrument.setFirstIceberg(order);
+        icebergs++;
+    }
+
+    private void removeIceberg(Instrument instrument, int order) {
+        int ahead = orders.previous(Orders.ICEBERGS, order);
+        int behind = orders.next(Orders.ICEBERGS, order);
+        orders.link(Orders.ICEBERGS, ahead, behind);
+        if (ahead == NONE) {
+            instrument.setFirstIceberg(behind);
+        }
+        icebergs--;
+    }
+
+    /** Two open orders of a session share a key only if 2^44 of its requests lie between them. */
+    private static long key(int session, long orderRef) {
+        return orderRef << Layout.ID_BITS | session;
+    }
+}

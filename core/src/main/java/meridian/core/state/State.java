@@ -1,0 +1,22 @@
+package meridian.core.state;
+
+import meridian.core.store.Store;
+
+/** Everything that can affect the future. */
+public final class State {
+    public final Store store = new Store();
+    public final Venue venue = store.add(new Venue(store));
+    public final Nodes nodes = store.add(new Nodes(store));
+    public final Fences fences = store.add(new Fences(store));
+    public final Assets assets = store.add(new Assets(store));
+    public final Instruments instruments = store.add(new Instruments(store));
+    public final Accounts accounts = store.add(new Accounts(store));
+    public final Sessions sessions = store.add(new Sessions(store));
+    public final Logins logins = store.add(new Logins(store));
+    public final Balances balances = store.add(new Balances(store, accounts));
+    public final Positions positions = store.add(new Positions(store, accounts));
+    final Levels levels = store.add(new Levels(store));
+    public final Orders orders = store.add(new Orders(this));
+    public final Books books = new Books(this);
+    public final OpenOrders openOrders = new OpenOrders(this);
+}

@@ -1,0 +1,144 @@
+package meridian.core.state;
+
+import meridian.core.rules.RuleVersions;
+import meridian.core.rules.Rules;
+import meridian.core.store.Column;
+import meridian.core.store.DenseTable;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
+
+/** The one record of venue-wide state, and the number and time of the record being applied. */
+public final class Venue extends DenseTable {
+    private static final int ROW = 1;
+    private static final Layout LAYOUT = new Layout("venue");
+    private static final Column SEQUENCE = LAYOUT.number("sequence");
+    private static final Column TIME = LAYOUT.number("timeNanos");
+    private static final Column RULES = LAYOUT.unsigned("rules", Byte.SIZE);
+    private static final Column EXECUTIONS = LAYOUT.number("executions");
+    private static final Column INSURANCE_FUND = LAYOUT.number("insuranceFund");
+    private static final Column WITNESSES_CHANGED_AT = LAYOUT.number("witnessesChangedAt");
+    private static final Column LAST_MARKER = LAYOUT.number("lastMarker");
+    private static final Column LAST_MARKER_TIME = LAYOUT.number("lastMarkerTimeNanos");
+    private static final Column LAST_SWITCH = LAYOUT.number("lastSwitchSequence");
+    private static final Column LAST_SWITCH_RULES = LAYOUT.unsigned("lastSwitchRules", Byte.SIZE);
+    private static final Column FENCES = LAYOUT.unsigned("fences", 48);
+
+    private long sequence;
+    private long nowNanos;
+
+    Venue(Store store) {
+        super(store, LAYOUT);
+        insert(ROW);
+    }
+
+    @Override
+    protected void derive(int row) {
+        sequence = get(ROW, SEQUENCE);
+        nowNanos = get(ROW, TIME);
+        if (started()) {
+            RuleVersions.get(rules());
+        }
+    }
+
+    /** The stored number and time move only in {@link #finishRecord}, so a refused record leaves no trace. */
+    public void beginRecord(long next, long timeNanos) {
+        long last = checked().lastSequence();
+        if (next != last + 1) {
+            throw new IllegalArgumentException("record " + next + " cannot follow " + last);
+        }
+        sequence = next;
+        nowNanos = timeNanos;
+    }
+
+    public void finishRecord() {
+        set(ROW, SEQUENCE, sequence);
+        set(ROW, TIME, nowNanos);
+    }
+
+    public Venue checked() {
+        check(ROW);
+        return this;
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    public long nowNanos() {
+        return nowNanos;
+    }
+
+    public long lastSequence() {
+        return get(ROW, SEQUENCE);
+    }
+
+    public long lastTimeNanos() {
+        return get(ROW, TIME);
+    }
+
+    public boolean started() {
+        return is(ROW, RULES);
+    }
+
+    public int rules() {
+        return getInt(ROW, RULES);
+    }
+
+    public void setRules(Rules rules) {
+        set(ROW, RULES, rules.version());
+    }
+
+    public long nextExecutionId() {
+        return add(ROW, EXECUTIONS, 1);
+    }
+
+    public long insuranceFund() {
+        return get(ROW, INSURANCE_FUND);
+    }
+
+    public void addInsurance(long amount) {
+        add(ROW, INSURANCE_FUND, amount);
+    }
+
+    public long witnessesChangedAt() {
+        return get(ROW, WITNESSES_CHANGED_AT);
+    }
+
+    public void noteWitnessChange() {
+        set(ROW, WITNESSES_CHANGED_AT, sequence);
+    }
+
+    public long lastMarker() {
+        return get(ROW, LAST_MARKER);
+    }
+
+    public long lastMarkerTimeNanos() {
+        return get(ROW, LAST_MARKER_TIME);
+    }
+
+    public void noteMarker() {
+        set(ROW, LAST_MARKER, sequence);
+        set(ROW, LAST_MARKER_TIME, nowNanos);
+    }
+
+    public long lastSwitchSequence() {
+        return get(ROW, LAST_SWITCH);
+    }
+
+    public int lastSwitchRules() {
+        return getInt(ROW, LAST_SWITCH_RULES);
+    }
+
+    public void noteSwitch(Rules rules) {
+        set(ROW, LAST_SWITCH, sequence);
+        set(ROW, LAST_SWITCH_RULES, rules.version());
+    }
+
+    public long fenceCount() {
+        return get(ROW, FENCES);
+    }
+
+    public long nextFenceNumber() {
+        return add(ROW, FENCES, 1);
+    }
+}

@@ -1,0 +1,32 @@
+package meridian.core.store;
+
+import java.util.function.IntConsumer;
+
+/** Records that are never removed and whose small IDs are their row numbers, so finding one needs no index. */
+public abstract class DenseTable extends Table {
+    protected DenseTable(Store store, Layout layout) {
+        super(store, layout);
+    }
+
+    /** Takes any ID at all, and checks the record. */
+    public final boolean exists(int id) {
+        return isAllocated(id) && key(check(id)) != 0;
+    }
+
+    @Override
+    protected final int insert(long key) {
+        int id = Math.toIntExact(key);
+        allocate(id);
+        setWord(check(id), KEY, id);
+        return id;
+    }
+
+    @Override
+    public final void forEach(IntConsumer visitor) {
+        for (int id = 1; id <= highestRow(); id++) {
+            if (exists(id)) {
+                visitor.accept(id);
+            }
+        }
+    }
+}

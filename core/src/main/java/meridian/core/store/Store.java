@@ -1,0 +1,77 @@
+package meridian.core.store;
+
+import static meridian.core.DamagedStateException.invariant;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** All the tables, and the hash of their logical content. */
+public final class Store {
+    long hash;
+
+    private final List<Table> tables = new ArrayList<>();
+    private int scrubbedTable;
+    private int scrubbedRow;
+
+    /** A table comes after those that its {@link Table#derive} reads. */
+    public <T extends Table> T add(T table) {
+        tables.add(table);
+        return table;
+    }
+
+    public long hash() {
+        return hash;
+    }
+
+    /** The tables that have logical content. */
+    public List<Table> savedTables() {
+        return tables.stream().filter(table -> !table.columns().isEmpty()).toList();
+    }
+
+    /** The number of steps in which {@link #scrub} comes round again. */
+    public long rows() {
+        long rows = 0;
+        for (int index = 0; index < tables.size(); index++) {
+            rows += tables.get(index).highestRow() + 1;
+        }
+        return rows;
+    }
+
+    /** Checks the next rows in memory order, which is several times cheaper than following links. */
+    public void scrub(int rows) {
+        for (int step = 0; step < rows; step++) {
+            Table table = tables.get(scrubbedTable);
+            if (++scrubbedRow > table.highestRow()) {
+                scrubbedTable = (scrubbedTable + 1) % tables.size();
+                scrubbedRow = 0;
+            } else if (table.isAllocated(scrubbedRow)) {
+                table.check(scrubbedRow);
+            }
+        }
+    }
+
+    /** Checks every seal, and that the records which the indexes lead to add up to the hash. */
+    public void verify() {
+        scrub(Math.toIntExact(rows()));
+        long[] sum = {0};
+        for (Table table : savedTables()) {
+            table.forEach(row -> sum[0] += table.hash(row));
+        }
+        invariant(sum[0] == hash, "the records add up to the state hash");
+    }
+
+    public void dump(Consumer<String> lines) {
+        for (Table table : savedTables()) {
+            List<Column> columns = table.columns();
+            table.forEach(row -> {
+                if (!table.isBlank(row)) {
+                    StringBuilder line = new StringBuilder(table.label(row)).append(':');
+                    columns.forEach(column ->
+                            line.append(' ').append(column.name()).append('=').append(table.get(row, column)));
+                    lines.accept(line.toString());
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package meridian.core.trading;
+
+import static meridian.core.store.Table.NONE;
+
+import meridian.core.state.Execution;
+import meridian.core.state.Instrument;
+import meridian.core.state.Sides;
+import meridian.core.state.State;
+import meridian.core.wire.Responses;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.Side;
+
+/** Winds a delisted instrument up a step at each tick, so that no one record holds up the other books. */
+public final class Delisting {
+    private static final int ORDERS_PER_TICK = 1_000;
+    private static final int ACCOUNTS_PER_TICK = 1_000;
+
+    private final State state;
+    private final Cancels cancels;
+    private final Settlement settlement;
+    private final Execution execution;
+
+    Delisting(State state, Cancels cancels, Settlement settlement) {
+        this.state = state;
+        this.cancels = cancels;
+        this.settlement = settlement;
+        this.execution = new Execution(state.venue);
+    }
+
+    public void onTick() {
+        for (int id = 1; id <= state.instruments.highestRow(); id++) {
+            Instrument instrument = state.instruments.find(id);
+            if (instrument != null && instrument.isWindingUp()) {
+                step(instrument);
+                return;
+            }
+        }
+    }
+
+    private void step(Instrument instrument) {
+        if (firstOrder(instrument) != NONE) {
+            cancelSomeOrders(instrument);
+        } else if (instrument.isPerpetual()) {
+            settleSomeAccounts(instrument);
+        } else {
+            instrument.finishWindingUp();
+        }
+    }
+
+    private void cancelSomeOrders(Instrument instrument) {
+        int order = firstOrder(instrument);
+        for (int count = 0; count < ORDERS_PER_TICK && order != NONE; count++) {
+            cancels.cancel(instrument, order, Responses.UNSOLICITED, CancelReason.Delisted);
+            order = firstOrder(instrument);
+        }
+    }
+
+    private int firstOrder(Instrument instrument) {
+        int bid = state.books.first(instrument, Side.Buy);
+        return bid != NONE ? bid : state.books.first(instrument, Side.Sell);
+    }
+
+    private void settleSomeAccounts(Instrument perpetual) {
+        int last = perpetual.settledAccounts() + ACCOUNTS_PER_TICK;
+        for (int account = perpetual.settledAccounts() + 1; account <= last; account++) {
+            long size = state.positions.size(state.positions.find(account, perpetual.id()));
+            if (size != 0) {
+                execution.begin(perpetual.referencePrice(), Math.abs(size));
+                settlement.impose(perpetual, account, Sides.closing(size), execution, Liquidity.Settlement);
+            }
+        }
+        perpetual.setSettledAccounts(last);
+        if (last >= state.accounts.highestRow()) {
+            perpetual.finishWindingUp();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package meridian.core.trading;
+
+import meridian.core.state.Instrument;
+import meridian.core.state.Instruments;
+import meridian.core.state.State;
+import meridian.core.state.Venue;
+import meridian.core.wire.Feed;
+import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RejectReason;
+
+/** Takes the outside world's prices. */
+public final class IndexPrices {
+    private final Venue venue;
+    private final Instruments instruments;
+    private final Margin margin;
+    private final Feed feed;
+
+    IndexPrices(State state, Margin margin, Feed feed) {
+        this.venue = state.venue;
+        this.instruments = state.instruments;
+        this.margin = margin;
+        this.feed = feed;
+    }
+
+    public RejectReason onIndexPrice(IndexPriceDecoder request) {
+        Instrument instrument = instruments.find(request.instrumentId());
+        if (instrument == null) {
+            return RejectReason.UnknownInstrument;
+        }
+        if (instrument.status() == InstrumentStatus.Delisted) {
+            return RejectReason.InstrumentNotOpen;
+        }
+        long price = request.price();
+        if (instrument.clampPrice(price) != price) {
+            return RejectReason.InvalidPrice;
+        }
+        instrument.setIndexPrice(price, venue.nowNanos());
+        if (instrument.isPerpetual()) {
+            margin.onNewMark(instrument, instrument.funding().onIndexPrice(instrument, venue.nowNanos()));
+        } else {
+            instrument.setReferencePrice(price);
+        }
+        feed.updated(instrument);
+        return null;
+    }
+}

@@ -1,0 +1,177 @@
+package meridian.core.trading;
+
+import meridian.core.state.Accounts;
+import meridian.core.state.Assets;
+import meridian.core.state.Balances;
+import meridian.core.state.Instrument;
+import meridian.core.state.Instruments;
+import meridian.core.state.Positions;
+import meridian.core.state.State;
+import meridian.protocol.sbe.Side;
+
+/**
+ * Cross margin over all of an account's perpetuals.
+ *
+ * <p>The exact figures visit every position, which is too slow for each order of an account that quotes 200 books. So
+ * each account also carries a <i>worst case</i>: initial margin less unrealised profit, with every mark at the harmful
+ * end of a corridor around its anchor. Orders and fills adjust it in constant time, and cash that covers it surely covers
+ * the exact figure. It can only ever say yes early, so it never shows in an output. A mark that leaves its corridor, or
+ * a funding, starts a new <i>era</i>, and each account works its worst case out again when next asked.
+ */
+public final class Margin {
+    private static final long CORRIDOR_DIVISOR = 100;
+
+    private final Accounts accounts;
+    private final Balances balances;
+    private final Positions positions;
+    private final Instruments instruments;
+    private final Totals totals = new Totals();
+    private long era = 1;
+
+    /** An account's exact figures. Valid until the next call to {@link Margin}. */
+    public static final class Totals {
+        private long cash;
+        private long unrealised;
+        private long initial;
+        private long maintenance;
+        private long gross;
+
+        public long equity() {
+            return cash + unrealised;
+        }
+
+        public long initial() {
+            return initial;
+        }
+
+        public long maintenance() {
+            return maintenance;
+        }
+
+        public long gross() {
+            return gross;
+        }
+
+        public long free() {
+            return Math.min(cash, equity() - initial);
+        }
+    }
+
+    public Margin(State state) {
+        this.accounts = state.accounts;
+        this.balances = state.balances;
+        this.positions = state.positions;
+        this.instruments = state.instruments;
+    }
+
+    public Totals exact(int account) {
+        totals.cash = cash(account);
+        totals.unrealised = 0;
+        totals.initial = 0;
+        totals.maintenance = 0;
+        totals.gross = 0;
+        for (int id = positions.nextId(account, 0); id != 0; id = positions.nextId(account, id)) {
+            Instrument perpetual = instruments.listed(id);
+            int position = positions.find(account, id);
+            long mark = perpetual.referencePrice();
+            long value = perpetual.notional(mark, Math.abs(positions.size(position)));
+            totals.unrealised += positions.unrealised(position, perpetual, mark);
+            totals.initial += initial(perpetual, positions.exposure(position, 0, 0));
+            totals.maintenance += ceilBps(value, perpetual.maintenanceMarginBps());
+            totals.gross += value;
+        }
+        return totals;
+    }
+
+    public boolean isBelowMaintenance(int account) {
+        return !surelyCovers(account, cash(account)) && exact(account).equity() < totals.maintenance();
+    }
+
+    /** Whether at least this much of the asset is free. */
+    public boolean hasFree(int account, int asset, long amount) {
+        long unheld = balances.unheld(account, asset);
+        return amount <= unheld
+                && (asset != Assets.MARGIN_ASSET
+                        || surelyCovers(account, unheld - amount)
+                        || exact(account).free() >= amount);
+    }
+
+    /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
+    boolean affords(int account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
+        long moreMargin = (exposureAfter - exposureBefore) * worstUnitMargin(perpetual);
+        if (surelyCovers(account, cash(account) - loss - moreMargin)) {
+            return true;
+        }
+        long equity = exact(account).equity() - loss;
+        return exposureAfter > exposureBefore
+                ? equity >= totals.initial() - initial(perpetual, exposureBefore) + initial(perpetual, exposureAfter)
+                : equity >= 0;
+    }
+
+    void addOpen(int account, Instrument perpetual, Side side, long change, boolean reduceOnly) {
+        int position = positions.findOrAdd(account, perpetual.id());
+        long exposureBefore = positions.exposure(position, 0, 0);
+        positions.addOpen(position, side, change, reduceOnly);
+        accounts.addWorstCase(
+                account, (positions.exposure(position, 0, 0) - exposureBefore) * worstUnitMargin(perpetual));
+        positions.removeIfFlat(position);
+    }
+
+    void move(int account, Instrument perpetual, int position, long size, long cost) {
+        long before = worstCase(perpetual, position);
+        positions.move(position, size, cost, perpetual.fundingIndex());
+        accounts.addWorstCase(account, worstCase(perpetual, position) - before);
+    }
+
+    void onNewMark(Instrument perpetual, boolean funded) {
+        long anchor = perpetual.anchorPrice();
+        if (funded || Math.abs(perpetual.referencePrice() - anchor) > anchor / CORRIDOR_DIVISOR) {
+            era++;
+            // Markets move together: were only this one anchored anew, each of the others would soon end an era too.
+            for (int id = 1; id <= instruments.highestRow(); id++) {
+                if (instruments.exists(id)) {
+                    instruments.listed(id).anchor();
+                }
+            }
+        }
+    }
+
+    private long cash(int account) {
+        return balances.unheld(account, Assets.MARGIN_ASSET);
+    }
+
+    private boolean surelyCovers(int account, long cash) {
+        if (accounts.worstCaseEra(account) != era) {
+            renewWorstCase(account);
+        }
+        return cash >= accounts.worstCase(account);
+    }
+
+    private void renewWorstCase(int account) {
+        long sum = 0;
+        for (int id = positions.nextId(account, 0); id != 0; id = positions.nextId(account, id)) {
+            sum += worstCase(instruments.listed(id), positions.find(account, id));
+        }
+        accounts.setWorstCase(account, sum, era);
+    }
+
+    private long worstCase(Instrument perpetual, int position) {
+        long anchor = perpetual.anchorPrice();
+        long worstMark = anchor - Long.signum(positions.size(position)) * (anchor / CORRIDOR_DIVISOR);
+        return positions.exposure(position, 0, 0) * worstUnitMargin(perpetual)
+                - positions.unrealised(position, perpetual, worstMark);
+    }
+
+    private static long worstUnitMargin(Instrument perpetual) {
+        long anchor = perpetual.anchorPrice();
+        return ceilBps(perpetual.notional(anchor + anchor / CORRIDOR_DIVISOR, 1), perpetual.initialMarginBps());
+    }
+
+    private static long initial(Instrument perpetual, long exposure) {
+        return ceilBps(perpetual.notional(perpetual.referencePrice(), exposure), perpetual.initialMarginBps());
+    }
+
+    private static long ceilBps(long value, long bps) {
+        return (value * bps + Instrument.BPS - 1) / Instrument.BPS;
+    }
+}

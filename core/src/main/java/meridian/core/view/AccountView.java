@@ -1,0 +1,16 @@
+package meridian.core.view;
+
+import java.util.List;
+
+/** Balances and positions are in ascending ID. A position of size 0 is listed while it has open orders. */
+public record AccountView(
+        int id,
+        int clearingSessionId,
+        int firstSessionId,
+        boolean blocked,
+        int openOrders,
+        int maxOpenOrders,
+        long liquidationCount,
+        MarginView margin,
+        List<BalanceView> balances,
+        List<PositionView> positions) {}

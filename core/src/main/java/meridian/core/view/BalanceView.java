@@ -1,0 +1,3 @@
+package meridian.core.view;
+
+public record BalanceView(int assetId, long balance, long holds) {}

@@ -1,0 +1,86 @@
+package meridian.core.view;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.core.state.Fences;
+import meridian.core.state.Nodes;
+import meridian.core.state.State;
+import meridian.core.state.Venue;
+
+/** What the sequence has said about the cluster so far. It follows the state. */
+public final class ControlView {
+    private final Venue venue;
+    private final Nodes nodes;
+    private final Fences fences;
+
+    ControlView(State state) {
+        this.venue = state.venue;
+        this.nodes = state.nodes;
+        this.fences = state.fences;
+    }
+
+    /** Whether there has been a Genesis. */
+    public boolean started() {
+        return venue.checked().started();
+    }
+
+    /** The version that new listings take. */
+    public int rules() {
+        return venue.checked().rules();
+    }
+
+    /** Node IDs, ascending. */
+    public int[] witnesses() {
+        return nodes.witnesses();
+    }
+
+    public long witnessesChangedAt() {
+        return venue.checked().witnessesChangedAt();
+    }
+
+    public long lastMarker() {
+        return venue.checked().lastMarker();
+    }
+
+    public long lastMarkerTimeNanos() {
+        return venue.checked().lastMarkerTimeNanos();
+    }
+
+    /** The number of the last accepted Activate, or 0. */
+    public long lastSwitchSequence() {
+        return venue.checked().lastSwitchSequence();
+    }
+
+    public int lastSwitchRules() {
+        return venue.checked().lastSwitchRules();
+    }
+
+    /** Is null for a node that has never said that it is alive. */
+    public NodeView node(int id) {
+        if (!nodes.hasAnnounced(id)) {
+            return null;
+        }
+        return new NodeView(
+                id,
+                nodes.incarnation(id),
+                nodes.lastAliveNanos(id),
+                nodes.oldestRules(id),
+                nodes.newestRules(id),
+                nodes.isLive(id, venue.checked().lastTimeNanos()));
+    }
+
+    /** The latest few, oldest first. */
+    public List<FenceView> fences() {
+        long count = venue.checked().fenceCount();
+        List<FenceView> latest = new ArrayList<>();
+        for (long number = Math.max(1, count - Fences.KEPT + 1); number <= count; number++) {
+            int fence = fences.find(number);
+            latest.add(new FenceView(
+                    fences.node(fence),
+                    fences.firstDivergentSequence(fence),
+                    fences.sequence(fence),
+                    fences.timeNanos(fence)));
+        }
+        return latest;
+    }
+}

@@ -1,0 +1,85 @@
+package meridian.core.wire;
+
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A private copy of the record being applied, which is both what is hashed and what is decoded. */
+public final class Input {
+    public static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
+
+    private static final int KIND = 0;
+    private static final int WRITER = 4;
+    private static final int HEADER = 8;
+    private static final int BLOCK = HEADER + MessageHeaderDecoder.ENCODED_LENGTH;
+
+    private final byte[] bytes = new byte[HEADER + MAX_PAYLOAD_LENGTH];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, HEADER);
+    private int blockLength;
+
+    public void load(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+        buffer.putLong(KIND, kind.code() | (long) writerId << WRITER * Byte.SIZE);
+        if (length > 0) {
+            payload.getBytes(offset, bytes, HEADER, length);
+        }
+        blockLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
+    }
+
+    /** The record's number and time need no place here, since they are in the state hash. */
+    public void begin(Chain chain) {
+        chain.begin();
+        chain.cover(bytes, BLOCK + blockLength);
+    }
+
+    public boolean isWellFramed() {
+        return blockLength >= 0
+                && header.schemaId() == MessageHeaderDecoder.SCHEMA_ID
+                && header.blockLength() == blockLength;
+    }
+
+    public int templateId() {
+        return header.templateId();
+    }
+
+    /** Whether this is a message of that template whose block has at least that many bytes. */
+    public boolean isWhole(int templateId, int length) {
+        return isWellFramed() && templateId() == templateId && holds(length);
+    }
+
+    public boolean holds(int length) {
+        return blockLength >= length;
+    }
+
+    public boolean isZeroFrom(int blockOffset) {
+        for (int index = blockOffset; index < blockLength; index++) {
+            if (bytes[BLOCK + index] != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Makes a field of a later schema read as 0, unless the block holds all of it. */
+    public void zeroIfAbsent(int blockOffset, int length) {
+        if (!holds(blockOffset + length)) {
+            buffer.setMemory(BLOCK + blockOffset, length, (byte) 0);
+        }
+    }
+
+    /** Points a decoder at the block for good, since every record is copied to the same place. */
+    public <D> D bind(Wrap<D> decoder) {
+        return decoder.wrap(buffer, BLOCK, 0, MessageHeaderDecoder.SCHEMA_VERSION);
+    }
+
+    @FunctionalInterface
+    public interface Wrap<D> {
+        D wrap(DirectBuffer buffer, int offset, int blockLength, int version);
+    }
+
+    /** Generated enumerations list their valid values before {@code SBE_UNKNOWN}. */
+    public static <E extends Enum<E>> boolean isValid(E value, E unknown) {
+        return value.ordinal() < unknown.ordinal();
+    }
+}

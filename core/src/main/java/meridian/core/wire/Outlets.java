@@ -1,0 +1,11 @@
+package meridian.core.wire;
+
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+
+/** Opens the outlets of one channel. */
+record Outlets(Channel channel, Chain chain, OutputHandler handler) {
+    <E> Outlet<E> open(Outlet.Wrap<E> wrap, int blockLength) {
+        return new Outlet<>(channel, chain, handler, wrap, blockLength);
+    }
+}
