@@ -1,0 +1,90 @@
+package meridian.replica;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.core.Core;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.FenceEncoder;
+import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.SnapshotMarkerEncoder;
+import meridian.stream.ingress.Ingress;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What a replica says in its own name in the sequence. */
+final class Announcer {
+    private static final long ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long GENESIS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int FIRST_WITNESSES = 3;
+
+    private final Node node;
+    private final Ingress ingress;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[128]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private long nextAliveNanos;
+    private long nextGenesisNanos;
+
+    Announcer(Node node, Ingress ingress) {
+        this.node = node;
+        this.ingress = ingress;
+        nextAliveNanos = node.clock().nanoTime();
+        nextGenesisNanos = nextAliveNanos;
+    }
+
+    void stayAlive(long nowNanos) {
+        if (nowNanos - nextAliveNanos < 0 || !ingress.available()) {
+            return;
+        }
+        nextAliveNanos = nowNanos + ALIVE_INTERVAL_NANOS;
+        send(new NodeAliveEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .incarnation(node.incarnation())
+                .oldestRules((short) 1)
+                .newestRules((short) Core.newestRules())
+                .encodedLength());
+    }
+
+    /** Any matching replica that finds the venue unopened proposes this; the core takes the first. */
+    void proposeGenesis(long nowNanos) {
+        if (nowNanos - nextGenesisNanos < 0 || !ingress.available()) {
+            return;
+        }
+        nextGenesisNanos = nowNanos + GENESIS_INTERVAL_NANOS;
+        long rules = node.cluster().get(Setting.INITIAL_RULES);
+        GenesisEncoder genesis = new GenesisEncoder().wrapAndApplyHeader(buffer, 0, header);
+        genesis.rules((short) (rules == 0 ? Core.newestRules() : rules));
+        genesis.putCredential(HexFormat.of().parseHex(node.cluster().operatorCredential()), 0, Credential.LENGTH);
+        List<NodeConfig> matching = node.cluster().nodes(NodeRole.MATCHING);
+        for (int i = 0; i < GenesisEncoder.witnessesLength(); i++) {
+            genesis.witnesses(i, (short)
+                    (i < Math.min(FIRST_WITNESSES, matching.size())
+                            ? matching.get(i).id()
+                            : 0));
+        }
+        send(genesis.encodedLength());
+    }
+
+    void fence(long firstDivergentSequence) {
+        send(new FenceEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .firstDivergentSequence(firstDivergentSequence)
+                .encodedLength());
+    }
+
+    void markSnapshot(long previousMarker) {
+        send(new SnapshotMarkerEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .previousMarker(previousMarker)
+                .encodedLength());
+    }
+
+    private void send(int blockLength) {
+        ingress.service(buffer, 0, MessageHeaderEncoder.ENCODED_LENGTH + blockLength);
+    }
+}

@@ -1,0 +1,112 @@
+package meridian.replica;
+
+import java.util.concurrent.TimeUnit;
+import meridian.core.Core;
+import meridian.core.DamagedStateException;
+import meridian.core.UnknownRulesException;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import meridian.replica.certify.Certifier;
+import meridian.replica.certify.ChainHistory;
+import meridian.stream.StreamTail;
+import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of a replica's core, from the snapshot it started at until it is given up. */
+final class Follower implements RecordHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final int RECORDS_PER_CYCLE = 512;
+    private static final int SCRUBBED_PER_STEP = 600;
+    private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Core core;
+    private final StreamTail tail;
+    private final ChainHistory chains;
+    private final Certifier certifier;
+    private final boolean stopsAtMarkers;
+    private boolean atMarker;
+    private long requests;
+    private long scrubbedAtNanos;
+
+    Follower(Core core, StreamTail tail, ChainHistory chains, boolean stopsAtMarkers) {
+        this.core = core;
+        this.tail = tail;
+        this.chains = chains;
+        this.stopsAtMarkers = stopsAtMarkers;
+        chains.restart(core.sequence(), core.chain());
+        certifier = new Certifier(chains, core.control().witnesses());
+        tail.seek(core.sequence() + 1);
+    }
+
+    int apply() {
+        return atMarker ? 0 : tail.poll(this, RECORDS_PER_CYCLE);
+    }
+
+    @Override
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        if (atMarker) {
+            return;
+        }
+        try {
+            core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        } catch (UnknownRulesException | DamagedStateException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // The core is total, so this means that its memory is not what it wrote.
+            LOG.error("the core failed at {}", sequence, e);
+            throw new DamagedStateException("the core failed at " + sequence + ": " + e);
+        }
+        chains.add(sequence, core.chain());
+        requests += kind == RecordKind.REQUEST ? 1 : 0;
+        if (core.control().witnessesChangedAt() == sequence) {
+            certifier.witnessesChanged(sequence, core.control().witnesses());
+        }
+        atMarker = stopsAtMarkers && core.control().lastMarker() == sequence;
+    }
+
+    /** Finds damage in state that no message touches, a little at a time. */
+    void scrub(long nowNanos) {
+        if (!atMarker && Math.abs(nowNanos - scrubbedAtNanos) >= SCRUB_INTERVAL_NANOS) {
+            scrubbedAtNanos = nowNanos;
+            core.scrub(SCRUBBED_PER_STEP);
+        }
+    }
+
+    /** While this holds, the follower leaves the core alone, so another thread may save it. */
+    boolean atMarker() {
+        return atMarker;
+    }
+
+    void passMarker() {
+        atMarker = false;
+        tail.seek(core.sequence() + 1);
+    }
+
+    long applied() {
+        return chains.newest();
+    }
+
+    long behind() {
+        return Math.max(0, tail.head() - applied());
+    }
+
+    long requests() {
+        return requests;
+    }
+
+    Core core() {
+        return core;
+    }
+
+    Certifier certifier() {
+        return certifier;
+    }
+}

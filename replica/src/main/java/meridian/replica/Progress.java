@@ -1,0 +1,84 @@
+package meridian.replica;
+
+import java.util.concurrent.TimeUnit;
+
+/** How this replica is getting on: whether it is close to the head, being certified, and busy. */
+final class Progress {
+    /** About a tenth of a second at peak. */
+    private static final long CLOSE_BEHIND = 30_000;
+
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private boolean everCertified;
+    private boolean reachedHead;
+    private boolean closeBehind;
+    private long certified;
+    private long certifiedAtNanos;
+    private long settledAtNanos;
+    private long requests;
+    private long requestAtNanos;
+    private long windowStartNanos;
+    private long windowStartBehind;
+    private long secondsToCatchUp = -1;
+
+    Progress(long nowNanos, Follower follower) {
+        certified = follower.applied();
+        settledAtNanos = nowNanos;
+        requestAtNanos = nowNanos;
+        windowStartNanos = nowNanos;
+    }
+
+    void update(long nowNanos, Follower follower, long head) {
+        long newlyCertified = follower.certifier().certified();
+        if (newlyCertified > certified) {
+            certified = newlyCertified;
+            certifiedAtNanos = nowNanos;
+            settledAtNanos = nowNanos;
+            everCertified = true;
+        } else if (certified == follower.applied()) {
+            settledAtNanos = nowNanos;
+        }
+        if (follower.requests() != requests) {
+            requests = follower.requests();
+            requestAtNanos = nowNanos;
+        }
+        closeBehind = head > 0 && head - certified <= CLOSE_BEHIND;
+        reachedHead |= head > 0 && follower.behind() <= CLOSE_BEHIND;
+        estimate(nowNanos, follower.behind());
+    }
+
+    /** Once true, it stays true: a witness that fell silent whenever it was behind would halt the venue under load. */
+    boolean reachedHead() {
+        return reachedHead;
+    }
+
+    boolean current(long nowNanos) {
+        return everCertified && closeBehind && nowNanos - certifiedAtNanos < RECENT_NANOS;
+    }
+
+    /** How long something applied has waited with no word of agreement at all. */
+    long stalledNanos(long nowNanos) {
+        return nowNanos - settledAtNanos;
+    }
+
+    boolean trading(long nowNanos) {
+        return nowNanos - requestAtNanos < RECENT_NANOS;
+    }
+
+    /** -1 while the gap is not closing. */
+    long secondsToCatchUp() {
+        return secondsToCatchUp;
+    }
+
+    private void estimate(long nowNanos, long behind) {
+        if (nowNanos - windowStartNanos < RATE_WINDOW_NANOS) {
+            return;
+        }
+        double gainPerSecond = (windowStartBehind - behind) * 1e9 / (nowNanos - windowStartNanos);
+        secondsToCatchUp =
+                behind <= CLOSE_BEHIND ? 0 : gainPerSecond > 0 ? (long) Math.ceil(behind / gainPerSecond) : -1;
+        windowStartNanos = nowNanos;
+        windowStartBehind = behind;
+    }
+}

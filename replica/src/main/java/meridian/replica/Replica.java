@@ -1,0 +1,305 @@
+package meridian.replica;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import meridian.core.Core;
+import meridian.core.DamagedStateException;
+import meridian.core.UnknownRulesException;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.OutputHandler;
+import meridian.replica.certify.Attester;
+import meridian.replica.certify.Certifier;
+import meridian.replica.certify.ChainHistory;
+import meridian.replica.output.RecentOutput;
+import meridian.replica.peer.PeerServer;
+import meridian.replica.peer.Peers;
+import meridian.replica.snapshot.SnapshotLoader;
+import meridian.replica.snapshot.SnapshotSources;
+import meridian.replica.snapshot.SnapshotStore;
+import meridian.stream.RelayTail;
+import meridian.stream.StreamTail;
+import meridian.stream.ingress.Ingress;
+import meridian.stream.ingress.SequencerClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the core over the sequence and lets a role publish what the witnesses agree with. It loads a snapshot, catches
+ * up, serves, and, if it is ever found wrong, goes silent and starts over.
+ */
+public final class Replica implements Duty {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final int CHAINS_KEPT = 1 << 22;
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long ORDER_PATH_IDLE_NANOS = 50_000;
+    private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
+    private static final OutputHandler NOBODY = (channel, key, number, message, offset, length) -> {};
+
+    private final Node node;
+    private final Network network;
+    private final StreamTail tail;
+    private final Ingress ingress;
+    private final RoleFactory roles;
+    private final Mailbox mailbox;
+    private final Peers peers;
+    private final Announcer announcer;
+    private final ReplicaStatus status;
+    private final ChainHistory chains = new ChainHistory(CHAINS_KEPT);
+    private final RecentOutput recent;
+    private final SnapshotLoader loader;
+    private final Inquest inquest;
+    private final Snapshotting snapshotting; // Snapshotters only.
+
+    private Follower follower; // None while loading or fenced.
+    private Progress progress;
+    private Attester attester; // Matching replicas only.
+    private Serving serving; // Only while live.
+    private DamagedStateException damageFoundByRole;
+    private boolean wantsCore = true;
+    private long nextLoadNanos;
+    private long nextStatusNanos;
+    private long lastFailureAt = -1;
+    private boolean urgent;
+
+    public static void start(Node node, RoleFactory roles) {
+        Network network = node.newNetwork();
+        Replica replica =
+                new Replica(node, network, new RelayTail(node, network), new SequencerClient(node, network), roles);
+        node.run("replica", network, replica);
+    }
+
+    public Replica(Node node, Network network, StreamTail tail, Ingress ingress, RoleFactory roles) {
+        this.node = node;
+        this.network = network;
+        this.tail = tail;
+        this.ingress = ingress;
+        this.roles = roles;
+        mailbox = new Mailbox(network);
+        peers = new Peers(network, node.clock());
+        announcer = new Announcer(node, ingress);
+        status = new ReplicaStatus(node);
+        recent = new RecentOutput(roles.channels(), (int) (node.cluster().get(Setting.RECENT_OUTPUT_MB) << 20));
+        inquest = new Inquest(node, peers, chains);
+        SnapshotStore store = new SnapshotStore(node.config().directory().resolve("snapshots"));
+        store.deleteDrafts();
+        SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
+        loader = new SnapshotLoader(node, store, sources);
+        snapshotting = is(NodeRole.SNAPSHOTTER) ? new Snapshotting(node, store, sources, ingress, announcer) : null;
+        nextLoadNanos = node.clock().nanoTime();
+        nextStatusNanos = nextLoadNanos;
+        network.listen(
+                node.config().peerAddress(), Wire.PEER, new PeerServer(store, chains, node.background(), mailbox));
+        ReplicaActions.register(node.admin(), mailbox, this::runningFollower, chains, recent, announcer);
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        int work = mailbox.poll();
+        if (follower != null) {
+            work += followOrFence(nowNanos);
+        } else if (wantsCore && nowNanos - nextLoadNanos >= 0) {
+            load(nowNanos);
+        }
+        peers.expire(nowNanos);
+        if (follower != null || !is(NodeRole.GATEWAY)) {
+            // A gateway without a core has dropped its clients; its silence lets the others end their sessions.
+            announcer.stayAlive(nowNanos);
+        }
+        return work + ingress.poll(nowNanos);
+    }
+
+    @Override
+    public long idleNanos() {
+        return urgent ? ORDER_PATH_IDLE_NANOS : OFF_PATH_IDLE_NANOS;
+    }
+
+    @Override
+    public void close() {
+        stopServing();
+        ingress.close();
+        tail.close();
+    }
+
+    private int followOrFence(long nowNanos) {
+        try {
+            if (damageFoundByRole != null) {
+                throw damageFoundByRole;
+            }
+            return follow(nowNanos);
+        } catch (UnknownRulesException e) {
+            giveUpCore();
+            node.halt(e.getMessage());
+        } catch (DamagedStateException e) {
+            fence(e.getMessage(), List.of());
+        }
+        return 1;
+    }
+
+    private int follow(long nowNanos) {
+        Certifier certifier = follower.certifier();
+        boolean witness = attester != null && certifier.isWitness(node.config().id());
+        int work = serving != null && recent.halfFullOfHeldOutput() ? 0 : follower.apply();
+        if (attester != null && progress.reachedHead()) {
+            attester.poll(nowNanos, witness);
+        }
+        if (serving == null) {
+            certifier.adoptNewestWitnesses();
+        }
+        tail.pollAttestations(certifier);
+        certifier.advance();
+        progress.update(nowNanos, follower, tail.head());
+        work += serve(nowNanos);
+
+        urgent = (witness || roles.onOrderPath()) && progress.trading(nowNanos);
+        follower.scrub(nowNanos);
+        if (snapshotting != null) {
+            snapshotting.poll(nowNanos, follower);
+        }
+        if (nowNanos - nextStatusNanos >= 0) {
+            nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;
+            status.update(nowNanos, follower, progress, chains);
+            review(nowNanos, witness);
+        }
+        return work;
+    }
+
+    private int serve(long nowNanos) {
+        Certifier certifier = follower.certifier();
+        if (serving == null) {
+            recent.release(certifier.certified(), NOBODY);
+            if (progress.current(nowNanos) && certifier.certified() >= recent.lostThrough()) {
+                Network guarded = new GuardedNetwork(network, damage -> damageFoundByRole = damage);
+                serving = new Serving(node, guarded, ingress, follower, recent, roles);
+                status.enter(ReplicaState.LIVE);
+                node.admin().event("live", certifier.certified(), "caught up and agreeing");
+            }
+            return 0;
+        }
+        // Waiting is no use when the witnesses are beyond what we have room to hold, or are no longer the witnesses.
+        boolean stuck = (recent.halfFullOfHeldOutput() || certifier.changePending())
+                && progress.stalledNanos(nowNanos) > STALL_NANOS;
+        if (stuck || recent.lostThrough() > serving.certified()) {
+            node.admin().event("stopped_serving", follower.applied(), "output could not be certified in time");
+            stopServing();
+            status.enter(ReplicaState.CATCHING_UP);
+            return 1;
+        }
+        return serving.poll(nowNanos, progress.current(nowNanos));
+    }
+
+    /** The checks that can end this core's life. None is urgent: a wrong core's output is never certified anyway. */
+    private void review(long nowNanos, boolean witness) {
+        if (snapshotting != null && snapshotting.saving()) {
+            return;
+        }
+        List<Integer> accusers = follower.certifier().majorityAgainst();
+        if (!accusers.isEmpty()) {
+            fence("witnesses " + accusers + " agree on another hash", accusers);
+        } else if (witness && follower.certifier().disputed() && progress.stalledNanos(nowNanos) > STALL_NANOS) {
+            rebuild("the witnesses differ and none has a majority; replaying settles it");
+        } else if (tail.oldest() > follower.applied() + 1) {
+            rebuild("the stream now starts at " + tail.oldest() + "; a snapshot is needed");
+        } else if (attester != null
+                && progress.reachedHead()
+                && !follower.core().control().started()) {
+            announcer.proposeGenesis(nowNanos);
+        }
+    }
+
+    private void load(long nowNanos) {
+        wantsCore = false;
+        nextLoadNanos = nowNanos + RELOAD_PAUSE_NANOS;
+        status.enter(ReplicaState.LOADING);
+        CompletableFuture<Core> loading = snapshotting == null
+                ? loader.load(recent, tail.oldest(), Long.MAX_VALUE)
+                : loader.load(snapshotting, tail.oldest(), snapshotting.latestStart());
+        loading.whenComplete((core, failure) -> mailbox.execute(() -> {
+            if (failure != null) {
+                node.halt(failure.getCause().getMessage());
+                return;
+            }
+            LOG.info("following from {}", core.sequence());
+            recent.restartAfter(core.sequence());
+            if (snapshotting != null) {
+                snapshotting.begin(core);
+            }
+            follower = new Follower(core, tail, chains, snapshotting != null);
+            progress = new Progress(node.clock().nanoTime(), follower);
+            attester = is(NodeRole.MATCHING) ? new Attester(tail, chains) : null;
+            status.enter(ReplicaState.CATCHING_UP);
+        }));
+    }
+
+    private void fence(String reason, List<Integer> accusers) {
+        Follower fenced = giveUpCore();
+        status.enter(ReplicaState.FENCED);
+        long detectedMillis = TimeUnit.NANOSECONDS.toMillis(node.clock().epochNanos());
+        inquest.firstDivergence(fenced.certifier().certified(), accusers)
+                .thenApply(first -> {
+                    announcer.fence(first);
+                    status.fenced(first, reason, detectedMillis);
+                    return first;
+                })
+                .thenApplyAsync(
+                        first -> {
+                            inquest.keepEvidence(fenced.core(), first, reason);
+                            return first;
+                        },
+                        node.background())
+                .thenAcceptAsync(this::rebuildAfterFence, mailbox);
+    }
+
+    private void rebuildAfterFence(long firstDivergence) {
+        if (firstDivergence == lastFailureAt) {
+            node.halt("diverged at " + firstDivergence
+                    + " again after a rebuild: the fault is in this binary, not in memory");
+            return;
+        }
+        lastFailureAt = firstDivergence;
+        wantsCore = true;
+    }
+
+    private void rebuild(String reason) {
+        node.admin().event("rebuild", giveUpCore().applied(), reason);
+        status.enter(ReplicaState.LOADING);
+        wantsCore = true;
+    }
+
+    private Follower giveUpCore() {
+        stopServing();
+        if (snapshotting != null) {
+            snapshotting.abandon();
+        }
+        Follower givenUp = follower;
+        follower = null;
+        damageFoundByRole = null;
+        urgent = false;
+        return givenUp;
+    }
+
+    private void stopServing() {
+        if (serving != null) {
+            serving.close();
+            serving = null;
+        }
+    }
+
+    private Follower runningFollower() {
+        if (follower == null) {
+            throw new IllegalStateException(node.config().name() + " is rebuilding");
+        }
+        return follower;
+    }
+
+    private boolean is(NodeRole role) {
+        return node.config().role() == role;
+    }
+}

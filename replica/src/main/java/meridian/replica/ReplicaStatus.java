@@ -1,0 +1,115 @@
+package meridian.replica;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import meridian.core.Core;
+import meridian.core.view.ControlView;
+import meridian.platform.Admin;
+import meridian.platform.Node;
+import meridian.replica.certify.ChainHistory;
+
+/** What a replica shows on its admin port. The replica's thread writes it and the port's threads read it. */
+final class ReplicaStatus {
+    private static final int FENCES_SHOWN = 16;
+    private static final long ALARM_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Admin admin;
+    private final int nodeId;
+    private final List<Map<String, Object>> fences = new CopyOnWriteArrayList<>();
+    private volatile ReplicaState state = ReplicaState.LOADING;
+    private volatile long applied;
+    private volatile long head;
+    private volatile long certified;
+    private volatile long certifiedChain;
+    private volatile long requests;
+    private volatile long secondsToCatchUp = -1;
+    private volatile long fenceCount;
+    private volatile long lastSwitch;
+    private volatile int rules;
+    private volatile int[] witnesses = {};
+    private volatile boolean uncertified;
+
+    ReplicaStatus(Node node) {
+        admin = node.admin();
+        nodeId = node.config().id();
+        admin.gauge("sequence", "The newest number applied", () -> applied);
+        admin.gauge("head", "The newest number known to exist", () -> head);
+        admin.gauge("certified", "A majority of witnesses agrees up to here", () -> certified);
+        admin.gauge("catch_up_seconds", "Time left to catch up; -1 if unknown", () -> secondsToCatchUp);
+        admin.gauge(
+                "witness",
+                "1 if this replica is a witness",
+                () -> IntStream.of(witnesses).filter(id -> id == nodeId).count());
+        admin.gauge(
+                "uncertified", "1 while output is stopped for want of agreeing witnesses", () -> uncertified ? 1 : 0);
+        admin.gauge("rules", "The rule version last activated", () -> rules);
+        admin.gauge("rules_max", "The newest rule version in this binary", Core::newestRules);
+        admin.gauge("last_switch", "The number of the last rule switch", () -> lastSwitch);
+        admin.counter("requests_applied", "Requests applied since the core was loaded", () -> requests);
+        admin.counter("times_fenced", "Fences since this process started", () -> fenceCount);
+        admin.fact("state", () -> state.label());
+        admin.fact("chain", () -> hex(certifiedChain));
+        admin.fact("witnesses", () -> witnesses);
+        admin.fact("fences", () -> fences);
+        admin.readiness("replica", this::whyNotReady);
+    }
+
+    static String hex(long chain) {
+        return HexFormat.of().toHexDigits(chain);
+    }
+
+    void enter(ReplicaState newState) {
+        state = newState;
+    }
+
+    void update(long nowNanos, Follower follower, Progress progress, ChainHistory chains) {
+        applied = follower.applied();
+        head = applied + follower.behind();
+        certified = follower.certifier().certified();
+        certifiedChain = chains.has(certified) ? chains.at(certified) : 0;
+        requests = follower.requests();
+        witnesses = follower.certifier().witnesses();
+        secondsToCatchUp = progress.secondsToCatchUp();
+
+        boolean alarm = progress.reachedHead() && !follower.atMarker() && progress.stalledNanos(nowNanos) > ALARM_NANOS;
+        if (alarm != uncertified && witnesses.length > 0) {
+            uncertified = alarm;
+            admin.event(alarm ? "no_majority" : "majority_back", certified, "witnesses " + Arrays.toString(witnesses));
+        }
+        ControlView control = follower.core().control();
+        if (control.lastSwitchSequence() > lastSwitch && state == ReplicaState.LIVE) {
+            admin.event("switch", control.lastSwitchSequence(), "to rules " + control.lastSwitchRules());
+        }
+        lastSwitch = control.lastSwitchSequence();
+        rules = lastSwitch == 0 ? control.rules() : control.lastSwitchRules();
+    }
+
+    void fenced(long firstDivergence, String reason, long epochMillis) {
+        fences.add(Map.of("first_divergent_seq", firstDivergence, "reason", reason, "at_ms", epochMillis));
+        if (fences.size() > FENCES_SHOWN) {
+            fences.remove(0);
+        }
+        fenceCount++;
+        admin.event("fence", firstDivergence, reason);
+    }
+
+    private Optional<String> whyNotReady() {
+        if (uncertified) {
+            return Optional.of("no majority of witnesses agrees beyond " + certified);
+        }
+        return switch (state) {
+            case LIVE -> Optional.empty();
+            case CATCHING_UP ->
+                Optional.of("catching up: " + (head - applied) + " behind"
+                        + (secondsToCatchUp > 0 ? ", about " + secondsToCatchUp + " s left" : ""));
+            case LOADING -> Optional.of("loading a snapshot");
+            case FENCED -> Optional.of("fenced");
+        };
+    }
+}

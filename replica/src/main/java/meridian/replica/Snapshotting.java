@@ -1,0 +1,105 @@
+package meridian.replica;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import meridian.core.Core;
+import meridian.core.DamagedStateException;
+import meridian.platform.Node;
+import meridian.platform.Setting;
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+import meridian.replica.archive.ArchiveWriter;
+import meridian.replica.archive.OutputArchive;
+import meridian.replica.snapshot.SnapshotKeeper;
+import meridian.replica.snapshot.SnapshotSources;
+import meridian.replica.snapshot.SnapshotStore;
+import meridian.replica.snapshot.SnapshotWriter;
+import meridian.stream.ingress.Ingress;
+import org.agrona.DirectBuffer;
+
+/** A snapshotter's own duty: asks for markers, saves the state at them, and archives all output. Nobody waits for it. */
+final class Snapshotting implements OutputHandler {
+    private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A snapshot that the peer has and we have only just passed is probably on its way from our own core. */
+    private static final long OWN_COPY_GRACE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final Announcer announcer;
+    private final SnapshotWriter writer;
+    private final SnapshotKeeper keeper;
+    private final OutputArchive archive;
+    private final long everyMessages;
+    private final long everyNanos;
+    private ArchiveWriter outputs;
+    private CompletableFuture<Void> writing;
+    private long nextAskNanos;
+
+    Snapshotting(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress, Announcer announcer) {
+        this.announcer = announcer;
+        writer = new SnapshotWriter(node, store, sources);
+        keeper = new SnapshotKeeper(node, store, sources, ingress);
+        archive = OutputArchive.start(node);
+        everyMessages = node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES);
+        everyNanos = TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S));
+        nextAskNanos = node.clock().nanoTime();
+        node.admin().gauge("snapshot", "The newest snapshot that this process has written", writer::published);
+    }
+
+    /** A core that starts after this would leave a gap in the archive. */
+    long latestStart() {
+        return archive.resumeAfter();
+    }
+
+    void begin(Core core) {
+        outputs = archive.writerAfter(core.sequence());
+    }
+
+    @Override
+    public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        outputs.onOutput(channel, key, number, message, offset, length);
+    }
+
+    void poll(long nowNanos, Follower follower) {
+        outputs.advance(follower.applied(), follower.certifier().certified());
+        writer.publishThrough(follower.certifier().certified());
+        if (follower.atMarker()) {
+            saveAndPass(follower);
+            return;
+        }
+        Core core = follower.core();
+        long marker = core.control().lastMarker();
+        long sinceMarkerNanos = core.timeNanos() - core.control().lastMarkerTimeNanos();
+        boolean due = follower.applied() - marker >= everyMessages || sinceMarkerNanos >= everyNanos;
+        if (due && core.control().started() && nowNanos - nextAskNanos >= 0) {
+            nextAskNanos = nowNanos + ASK_AGAIN_NANOS;
+            announcer.markSnapshot(marker);
+        }
+        long ownThrough = sinceMarkerNanos > OWN_COPY_GRACE_NANOS ? marker : marker - 1;
+        keeper.poll(nowNanos, follower.applied(), ownThrough);
+    }
+
+    /** Whether another thread is reading the core. */
+    boolean saving() {
+        return writing != null && !writing.isDone();
+    }
+
+    void abandon() {
+        writing = null;
+        writer.discardDrafts();
+        outputs.close();
+    }
+
+    private void saveAndPass(Follower follower) {
+        if (writing == null) {
+            outputs.cut(follower.applied());
+            writing = writer.write(follower.core());
+        } else if (writing.isDone()) {
+            Throwable damage = writing.handle((done, failure) -> failure).join();
+            writing = null;
+            if (damage != null) {
+                throw new DamagedStateException("found while saving a snapshot: " + damage.getCause());
+            }
+            follower.passMarker();
+        }
+    }
+}

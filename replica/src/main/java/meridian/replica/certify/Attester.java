@@ -1,0 +1,39 @@
+package meridian.replica.certify;
+
+import java.util.concurrent.TimeUnit;
+import meridian.stream.StreamTail;
+
+/** A matching replica's voice: tells every machine its chain value. */
+public final class Attester {
+    /** Every witness attests each multiple of this, so that even under load their words can be compared. */
+    private static final int CHECKPOINT = 4096;
+
+    private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final StreamTail tail;
+    private final ChainHistory chains;
+    private long attested;
+    private long attestedAtNanos;
+
+    public Attester(StreamTail tail, ChainHistory chains) {
+        this.tail = tail;
+        this.chains = chains;
+    }
+
+    /**
+     * Orders wait for a witness, so it speaks whenever it has news. It also repeats itself, for relays and replicas that
+     * have just started. A matching replica outside the set only does that, which readies it for being named.
+     */
+    public void poll(long nowNanos, boolean witness) {
+        long newest = chains.newest();
+        long checkpoint = newest - newest % CHECKPOINT;
+        if (witness && checkpoint > attested && checkpoint < newest && chains.has(checkpoint)) {
+            tail.attest(checkpoint, chains.at(checkpoint));
+        }
+        if ((witness && newest != attested) || attested == 0 || nowNanos - attestedAtNanos >= REPEAT_NANOS) {
+            tail.attest(newest, chains.at(newest));
+            attested = newest;
+            attestedAtNanos = nowNanos;
+        }
+    }
+}

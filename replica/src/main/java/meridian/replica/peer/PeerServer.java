@@ -1,0 +1,71 @@
+package meridian.replica.peer;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.replica.certify.ChainHistory;
+import meridian.replica.snapshot.SnapshotStore;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Answers other replicas' questions. Files are read off the replica's thread. */
+public final class PeerServer implements LinkHandler {
+    private static final int PART_BYTES = 2 << 20;
+    private static final int MAX_CHAINS = 1 << 18;
+
+    private final SnapshotStore snapshots;
+    private final ChainHistory chains;
+    private final Executor background;
+    private final Executor replicaThread;
+
+    public PeerServer(SnapshotStore snapshots, ChainHistory chains, Executor background, Executor replicaThread) {
+        this.snapshots = snapshots;
+        this.chains = chains;
+        this.background = background;
+        this.replicaThread = replicaThread;
+    }
+
+    @Override
+    public void onOpen(Link link) {}
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        if (length != Question.LENGTH || Byte.toUnsignedInt(frame.getByte(offset)) >= Question.values().length) {
+            link.close();
+            return;
+        }
+        long first = frame.getLong(offset + 1);
+        long second = frame.getLong(offset + 1 + Long.BYTES);
+        CompletableFuture<byte[]> answer = switch (Question.values()[frame.getByte(offset)]) {
+            case SNAPSHOTS -> CompletableFuture.supplyAsync(() -> Question.pack(snapshots.list()), background);
+            case SNAPSHOT_PART ->
+                CompletableFuture.supplyAsync(() -> snapshots.part(first, second, PART_BYTES), background);
+            case CHAINS -> CompletableFuture.supplyAsync(() -> Question.pack(chains(first, second)), replicaThread);
+        };
+        answer.whenCompleteAsync((body, failure) -> reply(link, body), replicaThread);
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {}
+
+    private long[] chains(long first, long last) {
+        return LongStream.rangeClosed(first, Math.min(last, chains.newest()))
+                .limit(MAX_CHAINS)
+                .map(chains::at)
+                .toArray();
+    }
+
+    private static void reply(Link link, byte[] body) {
+        byte[] frame = body == null
+                ? new byte[] {Question.REFUSED}
+                : ByteBuffer.allocate(1 + body.length)
+                        .put(Question.ANSWERED)
+                        .put(body)
+                        .array();
+        link.send(new UnsafeBuffer(frame), 0, frame.length);
+        link.flush();
+    }
+}

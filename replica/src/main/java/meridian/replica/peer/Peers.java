@@ -1,0 +1,101 @@
+package meridian.replica.peer;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import meridian.platform.Clock;
+import meridian.platform.NodeConfig;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Asks other replicas for snapshots and hashes. Answers, and failures, arrive on the replica's thread. */
+public final class Peers implements LinkHandler {
+    private static final long LIST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private record Call(Link link, UnsafeBuffer question, long deadlineNanos, CompletableFuture<byte[]> answer) {}
+
+    private final Network network;
+    private final Clock clock;
+    private final List<Call> calls = new ArrayList<>();
+
+    public Peers(Network network, Clock clock) {
+        this.network = network;
+        this.clock = clock;
+    }
+
+    /** A peer that cannot be reached holds none. */
+    public CompletableFuture<long[]> snapshots(NodeConfig peer) {
+        return ask(peer, Question.SNAPSHOTS, 0, 0, LIST_TIMEOUT_NANOS)
+                .handle((answer, failure) -> failure == null ? Question.unpack(answer) : new long[0]);
+    }
+
+    public CompletableFuture<byte[]> snapshotPart(NodeConfig peer, long sequence, long offset) {
+        return ask(peer, Question.SNAPSHOT_PART, sequence, offset, BULK_TIMEOUT_NANOS);
+    }
+
+    public CompletableFuture<long[]> chains(NodeConfig peer, long first, long last) {
+        return ask(peer, Question.CHAINS, first, last, BULK_TIMEOUT_NANOS).thenApply(Question::unpack);
+    }
+
+    public void expire(long nowNanos) {
+        for (int i = 0; i < calls.size(); i++) {
+            if (nowNanos - calls.get(i).deadlineNanos() > 0) {
+                end(calls.get(i)).completeExceptionally(new TimeoutException("the peer did not answer"));
+                return;
+            }
+        }
+    }
+
+    // These calls are rare, and a link for each saves matching answers to questions.
+    private CompletableFuture<byte[]> ask(NodeConfig peer, Question kind, long first, long second, long timeoutNanos) {
+        UnsafeBuffer question = new UnsafeBuffer(new byte[Question.LENGTH]);
+        question.putByte(0, (byte) kind.ordinal());
+        question.putLong(1, first);
+        question.putLong(1 + Long.BYTES, second);
+        Link link = network.connect(peer.peerAddress(), Wire.PEER, this);
+        Call call = new Call(link, question, clock.nanoTime() + timeoutNanos, new CompletableFuture<>());
+        link.attach(call);
+        calls.add(call);
+        return call.answer();
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        link.send(((Call) link.attachment()).question(), 0, Question.LENGTH);
+        link.flush();
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        CompletableFuture<byte[]> answer = end((Call) link.attachment());
+        if (length == 0 || frame.getByte(offset) != Question.ANSWERED) {
+            answer.completeExceptionally(new IOException("the peer does not have it"));
+            return;
+        }
+        byte[] body = new byte[length - 1];
+        frame.getBytes(offset + 1, body);
+        answer.complete(body);
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        Call call = (Call) link.attachment();
+        if (calls.remove(call)) {
+            call.answer().completeExceptionally(new IOException(reason));
+        }
+    }
+
+    private CompletableFuture<byte[]> end(Call call) {
+        calls.remove(call);
+        call.link().close();
+        return call.answer();
+    }
+}

@@ -1,0 +1,29 @@
+package meridian.replica.peer;
+
+import java.nio.ByteBuffer;
+
+/** What replicas ask of each other. A question is its kind and two numbers; an answer is a status byte and a body. */
+enum Question {
+    /** No arguments. The numbers of the certified snapshots held. */
+    SNAPSHOTS,
+    /** A snapshot's number and an offset. The next part of its file; empty at the end. */
+    SNAPSHOT_PART,
+    /** A first and last number. The chain values between them, as far as they are known. */
+    CHAINS;
+
+    static final int LENGTH = 1 + 2 * Long.BYTES;
+    static final byte ANSWERED = 0;
+    static final byte REFUSED = 1;
+
+    static byte[] pack(long[] values) {
+        ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
+        bytes.asLongBuffer().put(values);
+        return bytes.array();
+    }
+
+    static long[] unpack(byte[] bytes) {
+        long[] values = new long[bytes.length / Long.BYTES];
+        ByteBuffer.wrap(bytes).asLongBuffer().get(values);
+        return values;
+    }
+}

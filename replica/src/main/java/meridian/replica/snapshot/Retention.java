@@ -1,0 +1,42 @@
+package meridian.replica.snapshot;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Which snapshots to keep.
+ *
+ * @param base history up to and including this number may be dropped; 0 if none may
+ */
+record Retention(long base, Set<Long> kept) {
+    /**
+     * The base is the newest snapshot outside the window that is held twice and has a newer one that is held twice, too.
+     * So one lost disk together with one bad snapshot still leaves a way to rebuild.
+     *
+     * @param copies a snapshot's number once for each holder
+     */
+    static Retention of(List<Long> copies, int wantedCopies, long windowStart, int maxKept) {
+        TreeSet<Long> safe = new TreeSet<>(copies);
+        safe.removeIf(sequence -> Collections.frequency(copies, sequence) < wantedCopies);
+        Long newestEligible = safe.isEmpty() ? null : safe.floor(Math.min(windowStart, safe.last() - 1));
+        long base = newestEligible == null ? 0 : newestEligible;
+
+        List<Long> kept = new ArrayList<>(new TreeSet<>(copies).tailSet(base));
+        // Thinning where snapshots are densest keeps old ones too, so the base can follow the window.
+        while (kept.size() > maxKept) {
+            int densest = 1;
+            for (int i = 2; i < kept.size() - 2; i++) {
+                densest = gapWithout(kept, i) < gapWithout(kept, densest) ? i : densest;
+            }
+            kept.remove(densest);
+        }
+        return new Retention(base, Set.copyOf(kept));
+    }
+
+    private static long gapWithout(List<Long> snapshots, int index) {
+        return snapshots.get(index + 1) - snapshots.get(index - 1);
+    }
+}

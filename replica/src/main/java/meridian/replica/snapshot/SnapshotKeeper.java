@@ -1,0 +1,116 @@
+package meridian.replica.snapshot;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.replica.snapshot.SnapshotSources.Copy;
+import meridian.stream.ingress.Ingress;
+
+/**
+ * A snapshotter's housekeeping, in rounds: checks one of its files, copies from a peer what it lacks, and lets go of
+ * history that snapshots safely stand in for.
+ */
+public final class SnapshotKeeper {
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int ROUNDS_PER_CHECK = 5;
+
+    /** Inside the retention window only the oldest snapshot is needed; the rest merely shorten a replay. */
+    private static final int MAX_SNAPSHOTS = 8;
+
+    private final Node node;
+    private final SnapshotStore store;
+    private final SnapshotSources sources;
+    private final Ingress ingress;
+    private boolean busy;
+    private long nextRoundNanos;
+    private long rounds;
+    private long released;
+
+    public SnapshotKeeper(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress) {
+        this.node = node;
+        this.store = store;
+        this.sources = sources;
+        this.ingress = ingress;
+        nextRoundNanos = node.clock().nanoTime();
+    }
+
+    /** @param ownThrough snapshots up to here are no longer expected from this node's own core */
+    public void poll(long nowNanos, long head, long ownThrough) {
+        if (busy || nowNanos - nextRoundNanos < 0) {
+            return;
+        }
+        busy = true;
+        long round = rounds++;
+        sources.runInBackground(() -> checkOne(round))
+                .thenCompose(checked -> sources.survey())
+                .thenCompose(copies -> tidy(copies, head, ownThrough))
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        node.admin().event("snapshot_upkeep_failed", head, String.valueOf(failure.getCause()));
+                    }
+                    busy = false;
+                    nextRoundNanos = node.clock().nanoTime() + ROUND_NANOS;
+                });
+    }
+
+    private void checkOne(long round) {
+        long[] held = store.list();
+        if (round % ROUNDS_PER_CHECK != 0 || held.length == 0) {
+            return;
+        }
+        long sequence = held[held.length - 1 - (int) (round / ROUNDS_PER_CHECK % held.length)];
+        try {
+            SnapshotStore.verify(store.file(sequence));
+        } catch (UncheckedIOException e) {
+            node.admin().event("snapshot_damaged", sequence, e.getCause().toString());
+            store.setAside(sequence);
+        }
+    }
+
+    private CompletableFuture<Void> tidy(List<Copy> copies, long head, long ownThrough) {
+        int wantedCopies =
+                Math.min(2, node.cluster().nodes(NodeRole.SNAPSHOTTER).size());
+        Retention retention = Retention.of(
+                copies.stream().map(Copy::sequence).toList(),
+                wantedCopies,
+                head - node.cluster().get(Setting.RETAIN_MESSAGES),
+                MAX_SNAPSHOTS);
+        if (retention.base() > released) {
+            released = retention.base();
+            ingress.releaseHistoryBefore(released + 1);
+        }
+        List<Long> own =
+                copies.stream().filter(sources::isOwn).map(Copy::sequence).toList();
+        CompletableFuture<Void> pruned = sources.runInBackground(() -> own.stream()
+                .filter(sequence -> !retention.kept().contains(sequence))
+                .forEach(sequence -> SnapshotStore.delete(store.file(sequence))));
+        return copies.stream()
+                .filter(copy ->
+                        copy.sequence() <= ownThrough && retention.kept().contains(copy.sequence()))
+                .filter(copy -> !own.contains(copy.sequence()))
+                .findFirst()
+                .map(missing -> pruned.thenCompose(done -> copy(missing)))
+                .orElse(pruned);
+    }
+
+    private CompletableFuture<Void> copy(Copy copy) {
+        return sources.fetch(copy, true)
+                .thenCompose(draft -> sources.runInBackground(() -> {
+                    try {
+                        SnapshotStore.verify(draft);
+                        store.publish(draft, copy.sequence());
+                        node.admin()
+                                .event(
+                                        "snapshot_copied",
+                                        copy.sequence(),
+                                        "from " + copy.holder().name());
+                    } finally {
+                        SnapshotStore.delete(draft);
+                    }
+                }));
+    }
+}

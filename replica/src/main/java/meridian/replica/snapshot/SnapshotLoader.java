@@ -1,0 +1,71 @@
+package meridian.replica.snapshot;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import meridian.core.Core;
+import meridian.core.UnknownRulesException;
+import meridian.platform.Node;
+import meridian.protocol.OutputHandler;
+import meridian.replica.snapshot.SnapshotSources.Copy;
+
+/** Builds a core from the newest certified snapshot that can be had and verified, or an empty one if there is none. */
+public final class SnapshotLoader {
+    private final Node node;
+    private final SnapshotStore store;
+    private final SnapshotSources sources;
+
+    public SnapshotLoader(Node node, SnapshotStore store, SnapshotSources sources) {
+        this.node = node;
+        this.store = store;
+        this.sources = sources;
+    }
+
+    /**
+     * Fails only with {@link UnknownRulesException}: then this binary cannot follow the venue at all.
+     *
+     * @param oldestRecord where the stream starts
+     * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it
+     */
+    public CompletableFuture<Core> load(OutputHandler outputs, long oldestRecord, long latestStart) {
+        return sources.survey().exceptionally(failure -> List.of()).thenCompose(copies -> {
+            Stream<Copy> early = copies.stream()
+                    .filter(copy -> copy.sequence() <= latestStart && copy.sequence() + 1 >= oldestRecord);
+            Stream<Copy> late = copies.stream().filter(copy -> copy.sequence() > latestStart && oldestRecord > 1);
+            return firstGood(Stream.concat(early, late).iterator(), outputs);
+        });
+    }
+
+    private CompletableFuture<Core> firstGood(Iterator<Copy> copies, OutputHandler outputs) {
+        if (!copies.hasNext()) {
+            return sources.inBackground(() -> new Core(outputs));
+        }
+        Copy copy = copies.next();
+        return read(copy, outputs).exceptionallyCompose(failure -> {
+            if (failure.getCause() instanceof UnknownRulesException) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            node.admin()
+                    .event(
+                            "snapshot_unusable",
+                            copy.sequence(),
+                            "from " + copy.holder().name() + ": " + failure.getCause());
+            return firstGood(copies, outputs);
+        });
+    }
+
+    private CompletableFuture<Core> read(Copy copy, OutputHandler outputs) {
+        if (sources.isOwn(copy)) {
+            return sources.inBackground(() -> SnapshotStore.read(store.file(copy.sequence()), outputs));
+        }
+        return sources.fetch(copy, false)
+                .thenCompose(draft -> sources.inBackground(() -> {
+                    try {
+                        return SnapshotStore.read(draft, outputs);
+                    } finally {
+                        SnapshotStore.delete(draft);
+                    }
+                }));
+    }
+}

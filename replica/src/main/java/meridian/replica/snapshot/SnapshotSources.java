@@ -1,0 +1,91 @@
+package meridian.replica.snapshot;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.replica.peer.Peers;
+
+/** Finds out which snapshotters hold which snapshots, and fetches them. Futures complete on the replica's thread. */
+public final class SnapshotSources {
+    /** One copy of a snapshot. */
+    record Copy(long sequence, NodeConfig holder) {}
+
+    private final Node node;
+    private final SnapshotStore store;
+    private final Peers peers;
+    private final Executor replicaThread;
+
+    public SnapshotSources(Node node, SnapshotStore store, Peers peers, Executor replicaThread) {
+        this.node = node;
+        this.store = store;
+        this.peers = peers;
+        this.replicaThread = replicaThread;
+    }
+
+    /** Every copy within reach: newest first, and among equals this node's own first, then this machine's. */
+    CompletableFuture<List<Copy>> survey() {
+        CompletableFuture<List<Copy>> copies = inBackground(store::list).thenApply(own -> copies(own, node.config()));
+        for (NodeConfig peer : node.cluster().nodes(NodeRole.SNAPSHOTTER)) {
+            if (peer.id() != node.config().id()) {
+                copies = copies.thenCombine(
+                        peers.snapshots(peer),
+                        (found, held) -> Stream.concat(found.stream(), copies(held, peer).stream())
+                                .toList());
+            }
+        }
+        return copies.thenApply(found -> found.stream()
+                .sorted(Comparator.comparingLong((Copy copy) -> -copy.sequence())
+                        .thenComparing(copy -> !isOwn(copy))
+                        .thenComparing(copy ->
+                                !copy.holder().host().equals(node.config().host())))
+                .toList());
+    }
+
+    boolean isOwn(Copy copy) {
+        return copy.holder().id() == node.config().id();
+    }
+
+    /** Copies a peer's snapshot into a draft, unverified. One part is in flight at a time, which paces it. */
+    CompletableFuture<Path> fetch(Copy copy, boolean durably) {
+        return inBackground(store::newDraft)
+                .thenCompose(draft -> fetchFrom(copy, draft, 0, durably).whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        node.background().execute(() -> SnapshotStore.delete(draft));
+                    }
+                }));
+    }
+
+    private CompletableFuture<Path> fetchFrom(Copy copy, Path draft, long offset, boolean durably) {
+        return peers.snapshotPart(copy.holder(), copy.sequence(), offset)
+                .thenCompose(part -> part.length == 0
+                        ? CompletableFuture.completedFuture(draft)
+                        : runInBackground(() -> SnapshotStore.append(draft, part, durably))
+                                .thenCompose(written -> fetchFrom(copy, draft, offset + part.length, durably)));
+    }
+
+    <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, node.background())
+                .whenCompleteAsync((result, failure) -> {}, replicaThread);
+    }
+
+    CompletableFuture<Void> runInBackground(Runnable work) {
+        return inBackground(() -> {
+            work.run();
+            return null;
+        });
+    }
+
+    private static List<Copy> copies(long[] sequences, NodeConfig holder) {
+        return LongStream.of(sequences)
+                .mapToObj(sequence -> new Copy(sequence, holder))
+                .toList();
+    }
+}

@@ -1,0 +1,165 @@
+package meridian.replica.snapshot;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import meridian.core.Core;
+import meridian.protocol.OutputHandler;
+
+/**
+ * A directory of snapshots. A file is the core's own snapshot followed by a CRC-32C of it. It is a draft until it is
+ * known to be whole and certified, and only then takes its real name. Every method blocks.
+ */
+public final class SnapshotStore {
+    private static final Pattern NAME = Pattern.compile("(\\d{19})\\.snapshot");
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    private final Path directory;
+
+    public SnapshotStore(Path directory) {
+        this.directory = directory;
+    }
+
+    /** The numbers of the snapshots held, ascending. */
+    public long[] list() {
+        return files().stream()
+                .map(file -> NAME.matcher(file.getFileName().toString()))
+                .filter(Matcher::matches)
+                .mapToLong(name -> Long.parseLong(name.group(1)))
+                .sorted()
+                .toArray();
+    }
+
+    public Path file(long sequence) {
+        return directory.resolve("%019d.snapshot".formatted(sequence));
+    }
+
+    /** Restores a core, which recomputes its state hash from the records. */
+    public static Core read(Path file, OutputHandler outputs) {
+        verify(file);
+        return unchecked(() -> {
+            try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+                return Core.readSnapshot(in, outputs);
+            }
+        });
+    }
+
+    public byte[] part(long sequence, long offset, int maxBytes) {
+        return unchecked(() -> {
+            try (InputStream in = Files.newInputStream(file(sequence))) {
+                in.skipNBytes(offset);
+                return in.readNBytes(maxBytes);
+            }
+        });
+    }
+
+    static void verify(Path file) {
+        unchecked(() -> {
+            try (InputStream in = Files.newInputStream(file)) {
+                CRC32C crc = new CRC32C();
+                byte[] buffer = new byte[BUFFER_BYTES];
+                for (long left = Files.size(file) - Integer.BYTES; left > 0; left -= BUFFER_BYTES) {
+                    crc.update(buffer, 0, in.readNBytes(buffer, 0, (int) Math.min(left, BUFFER_BYTES)));
+                }
+                if (new DataInputStream(in).readInt() != (int) crc.getValue()) {
+                    throw new IOException(file + " fails its checksum");
+                }
+                return null;
+            }
+        });
+    }
+
+    Path newDraft() {
+        return unchecked(() -> Files.createTempFile(Files.createDirectories(directory), null, ".draft"));
+    }
+
+    Path writeDraft(Core core) {
+        Path draft = newDraft();
+        try (OutputStream file = new BufferedOutputStream(writingThrough(draft), BUFFER_BYTES)) {
+            CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
+            core.writeSnapshot(checked);
+            checked.flush();
+            new DataOutputStream(file).writeInt((int) checked.getChecksum().getValue());
+            return draft;
+        } catch (IOException | RuntimeException e) {
+            delete(draft);
+            throw e instanceof IOException io ? new UncheckedIOException(io) : (RuntimeException) e;
+        }
+    }
+
+    static void append(Path draft, byte[] part, boolean durably) {
+        unchecked(() -> {
+            try (OutputStream out =
+                    durably ? writingThrough(draft) : Files.newOutputStream(draft, StandardOpenOption.APPEND)) {
+                out.write(part);
+                return null;
+            }
+        });
+    }
+
+    void publish(Path draft, long sequence) {
+        unchecked(() -> {
+            Files.move(draft, file(sequence), StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel names = FileChannel.open(directory)) {
+                names.force(true);
+                return null;
+            }
+        });
+    }
+
+    /** Takes a damaged file out of service. The latest such is kept for whoever wants to know what the disk did. */
+    void setAside(long sequence) {
+        unchecked(() -> Files.move(file(sequence), directory.resolve("damaged"), StandardCopyOption.REPLACE_EXISTING));
+    }
+
+    public void deleteDrafts() {
+        files().stream().filter(file -> file.toString().endsWith(".draft")).forEach(SnapshotStore::delete);
+    }
+
+    static void delete(Path file) {
+        unchecked(() -> Files.deleteIfExists(file));
+    }
+
+    /** One fsync of a whole snapshot would queue ahead of a sequencer's on a shared disk; a megabyte at a time does not. */
+    private static OutputStream writingThrough(Path draft) throws IOException {
+        return Files.newOutputStream(draft, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+    }
+
+    private List<Path> files() {
+        return !Files.isDirectory(directory)
+                ? List.of()
+                : unchecked(() -> {
+                    try (Stream<Path> files = Files.list(directory)) {
+                        return files.toList();
+                    }
+                });
+    }
+
+    private static <T> T unchecked(FileWork<T> work) {
+        try {
+            return work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private interface FileWork<T> {
+        T run() throws IOException;
+    }
+}

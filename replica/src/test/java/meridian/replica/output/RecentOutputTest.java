@@ -1,0 +1,112 @@
+package meridian.replica.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import meridian.core.DamagedStateException;
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class RecentOutputTest {
+    private final RecentOutput recent = new RecentOutput(Set.of(Channel.RESPONSE), 1 << 18);
+    private final List<String> seen = new ArrayList<>();
+    private final OutputHandler reader = (channel, key, number, message, offset, length) ->
+            seen.add(describe(key, number, message.getLong(offset + 8), length));
+
+    @Test
+    void holdsOutputUntilItsRecordIsCertified() {
+        emit(7, 1, 10, 40);
+        emit(8, 1, 10, 41);
+        emit(7, 2, 11, 42);
+
+        recent.release(10, reader);
+
+        assertThat(seen).containsExactly(describe(7, 1, 10, 40), describe(8, 1, 10, 41));
+    }
+
+    @Test
+    void historyNeverShowsWhatIsStillHeld() {
+        emit(7, 1, 10, 40);
+        emit(7, 2, 11, 40);
+        recent.release(10, reader);
+        seen.clear();
+
+        assertThat(recent.read(Channel.RESPONSE, 7, 1, 100, reader)).isEqualTo(RecentOutput.ANSWERED);
+        assertThat(seen).containsExactly(describe(7, 1, 10, 40));
+    }
+
+    @Test
+    void saysSoWhenHeldOutputIsOverwritten() {
+        for (long number = 1; number <= 10_000; number++) {
+            emit(7, number, number, 40);
+        }
+        recent.release(Long.MAX_VALUE, reader);
+
+        assertThat(recent.lostThrough()).isPositive().isEqualTo(10_000 - seen.size());
+    }
+
+    @Test
+    void aDamagedMessageIsNeverHandedOver() {
+        emit(7, 1, 10, 43);
+        recent.corrupt(Channel.RESPONSE, 7);
+
+        assertThatThrownBy(() -> recent.release(10, reader)).isInstanceOf(DamagedStateException.class);
+        assertThatThrownBy(() -> recent.read(Channel.RESPONSE, 7, 1, 1, reader))
+                .isInstanceOf(DamagedStateException.class);
+        assertThat(seen).isEmpty();
+    }
+
+    @Test
+    void nothingOfAnAbandonedCoreSurvivesARestart() {
+        emit(7, 1, 10, 40);
+        recent.restartAfter(5);
+
+        assertThat(recent.release(10, reader)).isZero();
+        assertThat(recent.read(Channel.RESPONSE, 7, 1, 1, reader)).isNotEqualTo(RecentOutput.ANSWERED);
+    }
+
+    @Test
+    void everyReadIsExactOrRefusedAsTheRingLaps() {
+        Random random = new Random(1);
+        List<List<String>> streams = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        int answered = 0;
+        int refused = 0;
+        for (long sequence = 1; sequence <= 50_000; sequence++) {
+            int key = Math.max(0, random.nextInt(10) - 7);
+            List<String> stream = streams.get(key);
+            int length = 24 + random.nextInt(90);
+            stream.add(describe(key, stream.size() + 1, sequence, length));
+            emit(key, stream.size(), sequence, length);
+            recent.release(sequence, reader);
+            seen.clear();
+
+            int from = Math.max(1, stream.size() - random.nextInt(3_000));
+            int limit = 1 + random.nextInt(20);
+            if (recent.read(Channel.RESPONSE, key, from, limit, reader) == RecentOutput.ANSWERED) {
+                assertThat(seen).isEqualTo(stream.subList(from - 1, Math.min(stream.size(), from - 1 + limit)));
+                answered++;
+            } else {
+                assertThat(seen).isEmpty();
+                assertThat(stream.size() - from).isGreaterThan(100);
+                refused++;
+            }
+        }
+        assertThat(List.of(answered, refused)).allMatch(count -> count > 5_000);
+    }
+
+    private void emit(int key, long number, long sequence, int length) {
+        UnsafeBuffer message = new UnsafeBuffer(new byte[length]);
+        message.putLong(8, sequence);
+        recent.onOutput(Channel.RESPONSE, key, number, message, 0, length);
+    }
+
+    private static String describe(int key, long number, long sequence, int length) {
+        return "session " + key + " #" + number + " of record " + sequence + ", " + length + " bytes";
+    }
+}

@@ -1,0 +1,38 @@
+package meridian.replica.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    @Test
+    void historyStaysUntilTwoSnapshotsAreEachHeldTwice() {
+        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 1_000, 8).base()).isZero();
+        assertThat(Retention.of(List.of(100L, 100L, 200L, 200L), 2, 1_000, 8).base())
+                .isEqualTo(100);
+    }
+
+    @Test
+    void theWindowIsKeptHoweverManySnapshotsCoverIt() {
+        Retention retention = Retention.of(List.of(100L, 200L, 300L, 400L), 1, 250, 8);
+
+        assertThat(retention.base()).isEqualTo(200);
+        assertThat(retention.kept()).containsExactlyInAnyOrder(200L, 300L, 400L);
+    }
+
+    @Test
+    void theBaseFollowsALongWindowWithFewSnapshots() {
+        long window = 1_000;
+        List<Long> held = new ArrayList<>();
+        for (long head = 10; head <= 20_000; head += 10) {
+            held.add(head);
+            Retention retention = Retention.of(held, 1, head - window, 8);
+            held.retainAll(retention.kept());
+
+            assertThat(held).hasSizeLessThanOrEqualTo(8).contains(head);
+            assertThat(head - retention.base()).isBetween(Math.min(head, window), 2 * window);
+        }
+    }
+}
