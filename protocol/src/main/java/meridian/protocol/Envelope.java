@@ -4,10 +4,12 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The fields that all requests, or all responses, have in the same place. Offsets are those of the SBE header. */
 public final class Envelope {
@@ -20,6 +22,18 @@ public final class Envelope {
     private static final int DEADLINE_OFFSET = HEADER_BYTES + NewOrderDecoder.deadlineEncodingOffset();
 
     private Envelope() {}
+
+    /** Writes the header of any message, and points its encoder at the block that follows. */
+    public static <E extends MessageEncoderFlyweight> E begin(
+            E encoder, MessageHeaderEncoder header, MutableDirectBuffer buffer, int offset) {
+        header.wrap(buffer, offset)
+                .blockLength(encoder.sbeBlockLength())
+                .templateId(encoder.sbeTemplateId())
+                .schemaId(encoder.sbeSchemaId())
+                .version(encoder.sbeSchemaVersion());
+        encoder.wrap(buffer, offset + HEADER_BYTES);
+        return encoder;
+    }
 
     public static int templateId(DirectBuffer message, int offset) {
         return message.getShort(offset + MessageHeaderDecoder.templateIdEncodingOffset(), LITTLE_ENDIAN) & 0xFFFF;

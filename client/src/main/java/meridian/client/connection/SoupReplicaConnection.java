@@ -49,13 +49,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
 
     /** Points the encoder at an empty request, to be filled in and given to {@link #send}. */
     protected final <E extends MessageEncoderFlyweight> E request(E encoder) {
-        header.wrap(request, 1)
-                .blockLength(encoder.sbeBlockLength())
-                .templateId(encoder.sbeTemplateId())
-                .schemaId(encoder.sbeSchemaId())
-                .version(encoder.sbeSchemaVersion());
-        encoder.wrap(request, 1 + Envelope.HEADER_BYTES);
-        return encoder;
+        return Envelope.begin(encoder, header, request, 1);
     }
 
     protected final void send(MessageEncoderFlyweight filled) {

@@ -1,0 +1,211 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.MID;
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.client.dropcopy.DropCopyClient;
+import meridian.dropcopy.DropCopy;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Wire;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.FixReader;
+import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.ClearingFillEncoder;
+import meridian.protocol.sbe.SessionKind;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DropCopyTest {
+    private static final int FIRM = 2;
+    private static final int OTHER_FIRM = 3;
+
+    private final ScriptedVenue venue = new ScriptedVenue(2);
+    private List<InetSocketAddress> replicas;
+
+    @BeforeEach
+    void twoFirmsHaveTwoFillsEach() {
+        venue.openSession(FIRM, SessionKind.Clearing);
+        venue.openSession(OTHER_FIRM, SessionKind.Clearing);
+        venue.openTrader(10, FIRM, 1_000_000_000_000L);
+        venue.openTrader(11, OTHER_FIRM, 1_000_000_000_000L);
+        venue.trade(10, 11, 1, MID, 5);
+        venue.trade(11, 10, 1, MID, 7);
+        replicas = venue.start(NodeRole.DROPCOPY, DropCopy::new);
+    }
+
+    @AfterEach
+    void close() {
+        venue.close();
+    }
+
+    @Test
+    void aFirmGetsExactlyItsOwnFillsAcrossAFreezeAndARebuiltReplica() {
+        List<DirectBuffer> fills = new ArrayList<>();
+        DropCopyClient client = new DropCopyClient(
+                venue,
+                venue,
+                replicas,
+                FIRM,
+                PASSWORD,
+                1,
+                (number, fill, offset, length) -> fills.add(ScriptedVenue.copy(fill, offset, length)));
+        venue.clients.add(client);
+        tradeFor(100);
+        ScriptedReplica first = venue.replicaAt(client.replica());
+        first.frozen = true;
+        tradeFor(2_500);
+        assertThat(client.replica()).isNotEqualTo(first.address());
+
+        first.fence();
+        venue.run(5);
+        first.frozen = false;
+        first.open();
+        venue.replicaAt(client.replica()).fence();
+        tradeFor(300);
+
+        List<DirectBuffer> expected = fillsOf(FIRM);
+        venue.runUntil("every fill", () -> fills.size() >= expected.size());
+        assertThat(fills).hasSizeGreaterThan(500).isEqualTo(expected);
+    }
+
+    @Test
+    void aResendRepeatsReportsAndGapFillsSessionMessages() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.send(Fix.TEST_REQUEST, body -> body.text(Tag.TEST_REQ_ID, "ping"));
+        firm.expect("4 0 ping");
+        firm.resend(2, 3);
+        firm.expect("2 8 again 2-2", "3 4 again 4");
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("5 8 3-1");
+        firm.resend(4, 0);
+        firm.expect("4 4 again 5", "5 8 again 3-1");
+        firm.send(Fix.LOGOUT, body -> {});
+        firm.expect("6 5 as requested", "closed");
+    }
+
+    @Test
+    void anotherConnectionsSessionMessagesAreGapFills() {
+        Firm primary = new Firm(FIRM, PASSWORD, logon -> {});
+        primary.expect("3 A");
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("4 A");
+        primary.expect("4 4 5");
+    }
+
+    @Test
+    void aSilentFirmIsSentHeartbeatsThenTestedThenLoggedOut() {
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A", "4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat", "closed");
+    }
+
+    @Test
+    void whatIsNoLongerRetainedIsNeverGapFilled() {
+        venue.replicas.forEach(replica -> replica.oldestRetained = 2);
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.resend(1, 0);
+        firm.expect("4 5 messages before 2 are no longer retained", "closed");
+    }
+
+    @Test
+    void onlyAClearingSessionWithItsPasswordGetsAnything() {
+        new Firm(OTHER_FIRM, "guess", logon -> {}).expect("closed");
+        new Firm(10, PASSWORD, logon -> {}).expect("closed");
+        new Firm(FIRM, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'))
+                .expect("3 5 message numbers are for life: log on without ResetSeqNumFlag", "closed");
+    }
+
+    private void tradeFor(int steps) {
+        for (int step = 0; step < steps; step++) {
+            venue.churn(5, 2);
+            venue.run(1);
+        }
+    }
+
+    private List<DirectBuffer> fillsOf(int firm) {
+        List<DirectBuffer> fills = new ArrayList<>();
+        for (ScriptedVenue.Output output : venue.stream(Channel.CLEARING, firm)) {
+            DirectBuffer message = output.message();
+            if (Envelope.templateId(message, 0) == ClearingFillDecoder.TEMPLATE_ID) {
+                UnsafeBuffer fill = new UnsafeBuffer(message.byteArray().clone());
+                long timeNanos = Envelope.timeNanos(message, 0);
+                new ClearingFillEncoder().wrap(fill, Envelope.HEADER_BYTES).time(timeNanos - timeNanos % 1_000_000);
+                fills.add(fill);
+            }
+        }
+        return fills;
+    }
+
+    /** Speaks FIX by hand, and notes each message as its number, its type and what tells it apart. */
+    private final class Firm implements LinkHandler {
+        private final List<String> heard = new ArrayList<>();
+        private final FixReader reader = new FixReader(this::note);
+        private final FixWriter writer = new FixWriter("FIRM", Fix.VENUE);
+        private final Link link = venue.connect(replicas.get(0), Wire.RAW, this);
+        private long number = 40;
+
+        Firm(int sessionId, String password, Consumer<FixWriter> extra) {
+            venue.runUntil("the connection", link::isOpen);
+            send(
+                    Fix.LOGON,
+                    body -> extra.accept(body.integer(Tag.ENCRYPT_METHOD, 0)
+                            .integer(Tag.HEART_BT_INT, 1)
+                            .integer(Tag.USERNAME, sessionId)
+                            .text(Tag.PASSWORD, password)));
+        }
+
+        void resend(long from, long through) {
+            send(
+                    Fix.RESEND_REQUEST,
+                    body -> body.integer(Tag.BEGIN_SEQ_NO, from).integer(Tag.END_SEQ_NO, through));
+        }
+
+        void send(char type, Consumer<FixWriter> body) {
+            body.accept(writer.begin(type, ++number, venue.epochNanos()));
+            link.send(writer.finish(), writer.offset(), writer.length());
+            link.flush();
+        }
+
+        void expect(String... messages) {
+            venue.runUntil(String.join(", ", messages), () -> heard.size() >= messages.length);
+            assertThat(heard).containsExactly(messages);
+            heard.clear();
+        }
+
+        private void note(FixMessage message) {
+            String line = message.integer(Tag.MSG_SEQ_NUM) + " " + message.type();
+            line += message.flag(Tag.POSS_DUP_FLAG) ? " again" : "";
+            for (int tag : new int[] {Tag.EXEC_ID, Tag.NEW_SEQ_NO, Tag.TEST_REQ_ID, Tag.TEXT}) {
+                line += message.has(tag) ? " " + message.text(tag) : "";
+            }
+            heard.add(line);
+        }
+
+        @Override
+        public void onOpen(Link opened) {}
+
+        @Override
+        public void onFrame(Link from, DirectBuffer bytes, int offset, int length) {
+            reader.read(bytes, offset, length);
+        }
+
+        @Override
+        public void onClose(Link closed, String reason) {
+            heard.add("closed");
+        }
+    }
+}

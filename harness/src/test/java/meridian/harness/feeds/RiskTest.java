@@ -1,0 +1,164 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.MID;
+import static meridian.harness.feeds.Listings.OPERATOR;
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static meridian.harness.feeds.Listings.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.client.query.AccountStatement;
+import meridian.client.query.AccountStatement.Balance;
+import meridian.client.query.AccountStatement.Position;
+import meridian.client.query.QueryClient;
+import meridian.client.query.ReferenceData;
+import meridian.platform.NodeRole;
+import meridian.protocol.sbe.Side;
+import meridian.risk.Risk;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RiskTest {
+    private static final int ALICE = 10;
+    private static final int WHALE = 11;
+    private static final long RICH = 1_000_000_000;
+
+    private final ScriptedVenue venue = new ScriptedVenue(2);
+    private List<InetSocketAddress> replicas;
+
+    @BeforeEach
+    void aliceBuysAHundredAtNineTimesLeverage() {
+        venue.openTrader(ALICE, 0, 110_500);
+        venue.openTrader(WHALE, 0, RICH);
+        venue.trade(ALICE, WHALE, 1, MID, 100);
+        replicas = venue.start(NodeRole.RISK, Risk::new);
+    }
+
+    @AfterEach
+    void close() {
+        venue.close();
+    }
+
+    @Test
+    void aTraderSeesHerOwnAccountAtAStatedNumber() {
+        venue.indexPrice(1, 9_900);
+
+        AccountStatement account = as(ALICE).account(0);
+
+        assertThat(account.sequence()).isEqualTo(venue.core.sequence());
+        assertThat(account.balances()).containsExactly(new Balance(USD, 110_000, 0));
+        assertThat(account.positions()).containsExactly(new Position(1, 100, 1_000_000, -10_000, 0, 0));
+        assertThat(List.of(account.equity(), account.initialMargin(), account.maintenanceMargin(), account.free()))
+                .containsExactly(100_000L, 99_000L, 49_500L, 1_000L);
+    }
+
+    @Test
+    void onlyAnOperatorSeesAnothersAccountOrWhetherItExists() {
+        QueryClient alice = as(ALICE);
+        assertThatThrownBy(() -> alice.account(WHALE)).hasMessageContaining("NotPermitted");
+        assertThatThrownBy(() -> alice.account(999)).hasMessageContaining("NotPermitted");
+        assertThatThrownBy(alice::venue).hasMessageContaining("NotPermitted");
+
+        QueryClient operator = as(OPERATOR);
+        assertThat(operator.account(WHALE).accountId()).isEqualTo(WHALE);
+        assertThat(operator.venue().witnesses()).containsExactly(1);
+        assertThatThrownBy(() -> operator.account(-1)).hasMessageContaining("UnknownAccount");
+        assertThatThrownBy(() -> new QueryClient(venue, venue, replicas, WHALE, "guess").account(0))
+                .hasMessageContaining("wrong session or password");
+    }
+
+    @Test
+    void anybodySeesWhatIsListed() {
+        ReferenceData reference = as(ALICE).reference();
+
+        assertThat(reference.assets()).containsExactly(new ReferenceData.Asset(USD, "USD", 2));
+        assertThat(reference.instruments()).hasSize(2);
+        assertThat(reference.instrument("PERP-2").orElseThrow().makerFeeBps()).isEqualTo(-2);
+    }
+
+    @Test
+    void noAnswerIsUncertifiedOrOlderThanAskedFor() {
+        QueryClient alice = as(ALICE);
+        alice.account(0);
+        venue.replicas.forEach(replica -> replica.certifying = false);
+        venue.indexPrice(1, 9_900);
+        assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("no risk replica answered");
+
+        venue.replicas.forEach(replica -> replica.certifying = true);
+        assertThatThrownBy(() -> alice.atLeast(venue.core.sequence() + 1).account(0))
+                .hasMessageContaining("has not reached");
+    }
+
+    @Test
+    void twoReplicasLiquidateOnce() {
+        venue.place(WHALE, 1, Side.Buy, 9_290, 1_000);
+        venue.indexPrice(1, 9_300);
+        venue.run(3_000);
+
+        assertThat(venue.replicas).allMatch(replica -> replica.submitted == 1);
+        assertThat(venue.core.account(ALICE).liquidationCount()).isEqualTo(1);
+        assertThat(venue.core.positionSize(ALICE, 1)).isZero();
+    }
+
+    @Test
+    void theLargestPositionGoesFirstAndTheRestStaysIfThatIsEnough() {
+        venue.openTrader(12, 0, 110_500);
+        venue.trade(12, WHALE, 1, MID, 10);
+        venue.trade(12, WHALE, 2, MID, 90);
+        venue.place(WHALE, 1, Side.Buy, MID - 10, 1_000);
+        venue.place(WHALE, 2, Side.Buy, 9_190, 1_000);
+        venue.indexPrice(2, 9_200);
+        venue.run(1_000);
+
+        assertThat(venue.core.positionSize(12, 2)).isZero();
+        assertThat(venue.core.positionSize(12, 1)).isEqualTo(10);
+    }
+
+    @Test
+    void withoutBidsABankruptIsDeleveragedAgainstTheMostLeveragedWinner() {
+        venue.openTrader(12, 0, 200_000);
+        venue.openTrader(13, 0, RICH);
+        venue.trade(13, 12, 1, MID, 70);
+        venue.indexPrice(1, 8_500);
+        venue.run(1_000);
+
+        assertThat(venue.core.positionSize(ALICE, 1)).isZero();
+        assertThat(venue.core.positionSize(12, 1)).isZero();
+        assertThat(venue.core.positionSize(WHALE, 1)).isEqualTo(-70);
+    }
+
+    @Test
+    void anAccountThatCannotBeClosedIsTriedSeldomButNotForgotten() {
+        venue.indexPrice(1, 9_300);
+        venue.run(10_000);
+        assertThat(venue.replicas).allMatch(replica -> replica.submitted <= 10);
+        assertThat(venue.core.positionSize(ALICE, 1)).isEqualTo(100);
+
+        venue.place(WHALE, 1, Side.Buy, 9_290, 1_000);
+        venue.run(2_200);
+        assertThat(venue.core.positionSize(ALICE, 1)).isZero();
+    }
+
+    @Test
+    void aWaveIsPacedAndCompleted() {
+        for (int id = 100; id < 3_100; id++) {
+            venue.openTrader(id, 0, 11_050);
+            venue.trade(id, WHALE, 1, MID, 10);
+        }
+        venue.place(WHALE, 1, Side.Buy, 9_290, 100_000);
+        venue.indexPrice(1, 9_300);
+        venue.run(500);
+        assertThat(venue.replicas).allMatch(replica -> replica.submitted > 0 && replica.submitted <= 1_000);
+
+        venue.run(2_500);
+        assertThat(IntStream.range(100, 3_100)).allMatch(id -> venue.core.positionSize(id, 1) == 0);
+    }
+
+    private QueryClient as(int sessionId) {
+        return new QueryClient(venue, venue, replicas, sessionId, PASSWORD);
+    }
+}

@@ -1,0 +1,170 @@
+package meridian.harness.feeds;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.core.Core;
+import meridian.harness.feeds.ScriptedVenue.Output;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.admin.AdminRegistry;
+import meridian.platform.net.Network;
+import meridian.protocol.Channel;
+import meridian.protocol.RecordKind;
+import meridian.replica.History;
+import meridian.replica.ReplicaContext;
+import meridian.replica.Role;
+import meridian.replica.RoleFactory;
+import meridian.stream.ingress.Ingress;
+import org.agrona.DirectBuffer;
+
+/** Runs a role as a replica would. Certification is a step behind the core, and history answers a step late. */
+final class ScriptedReplica implements ReplicaContext, History {
+    final AdminRegistry admin;
+    boolean certifying = true;
+    boolean current = true;
+    boolean frozen;
+    long oldestRetained = 1;
+    int submitted;
+
+    private final ScriptedVenue venue;
+    private final ClusterConfig cluster;
+    private final NodeConfig config;
+    private final RoleFactory factory;
+    private final List<Runnable> nextStep = new ArrayList<>();
+    private Role role;
+    private long certified;
+    private long attested;
+    private int released;
+
+    ScriptedReplica(ScriptedVenue venue, ClusterConfig cluster, NodeConfig config, RoleFactory factory) {
+        this.venue = venue;
+        this.cluster = cluster;
+        this.config = config;
+        this.factory = factory;
+        this.admin = new AdminRegistry(config, venue, false);
+        open();
+    }
+
+    InetSocketAddress address() {
+        return config.serviceAddress();
+    }
+
+    void open() {
+        certified = attested = venue.core.sequence();
+        released = venue.outputs.size();
+        role = factory.open(this);
+    }
+
+    void fence() {
+        role.close();
+        role = null;
+        nextStep.clear();
+    }
+
+    void step(long nowNanos) {
+        if (role == null || frozen) {
+            return;
+        }
+        List<Runnable> due = List.copyOf(nextStep);
+        nextStep.clear();
+        due.forEach(Runnable::run);
+        if (certifying) {
+            certified = attested;
+            attested = venue.core.sequence();
+        }
+        while (released < venue.outputs.size() && venue.outputs.get(released).sequence() <= certified) {
+            Output output = venue.outputs.get(released++);
+            if (factory.channels().contains(output.channel())) {
+                DirectBuffer message = output.message();
+                role.onOutput(output.channel(), output.key(), output.number(), message, 0, message.capacity());
+            }
+        }
+        role.poll(nowNanos);
+    }
+
+    @Override
+    public void read(Channel channel, int key, long from, int limit, Reader reader) {
+        nextStep.add(() -> {
+            if (from < oldestRetained) {
+                reader.onGone(oldestRetained);
+                return;
+            }
+            List<Output> stream = venue.stream(channel, key);
+            for (long number = from; number < from + limit && number <= stream.size(); number++) {
+                Output output = stream.get((int) number - 1);
+                if (output.sequence() <= certified) {
+                    reader.onOutput(
+                            channel,
+                            key,
+                            number,
+                            output.message(),
+                            0,
+                            output.message().capacity());
+                }
+            }
+            reader.onEnd();
+        });
+    }
+
+    @Override
+    public Node node() {
+        return stub(Node.class, (proxy, method, arguments) -> switch (method.getName()) {
+            case "cluster" -> cluster;
+            case "config" -> config;
+            case "clock" -> venue;
+            case "admin" -> admin;
+            case "incarnation" -> config.id();
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+
+    @Override
+    public Ingress ingress() {
+        return stub(Ingress.class, (proxy, method, arguments) -> switch (method.getName()) {
+            case "service" -> submit((DirectBuffer) arguments[0], (int) arguments[1], (int) arguments[2]);
+            case "available" -> true;
+            case "pendingBytes" -> 0L;
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+
+    @Override
+    public Network network() {
+        return venue;
+    }
+
+    @Override
+    public Core core() {
+        return venue.core;
+    }
+
+    @Override
+    public long certified() {
+        return certified;
+    }
+
+    @Override
+    public boolean current() {
+        return current;
+    }
+
+    @Override
+    public History history() {
+        return this;
+    }
+
+    private Object submit(DirectBuffer payload, int offset, int length) {
+        DirectBuffer copy = ScriptedVenue.copy(payload, offset, length);
+        submitted++;
+        nextStep.add(() -> venue.sequence(RecordKind.SERVICE, config.id(), copy, 0, length));
+        return null;
+    }
+
+    private static <T> T stub(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+}

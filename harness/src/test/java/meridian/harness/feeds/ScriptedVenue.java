@@ -1,0 +1,272 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.MID;
+import static meridian.harness.feeds.Listings.OPERATOR;
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static meridian.harness.feeds.Listings.USD;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import meridian.core.Core;
+import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Duty;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.Channel;
+import meridian.protocol.Credential;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.IndexPriceEncoder;
+import meridian.protocol.sbe.ListAssetEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.replica.RoleFactory;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * A real core, real roles and real sockets on the test's own thread. The test is the sequencer and the witnesses, and
+ * each step is one millisecond. An account and its trading session have the same ID.
+ */
+final class ScriptedVenue implements Clock, Network {
+    record Output(Channel channel, int key, long number, DirectBuffer message) {
+        long sequence() {
+            return Envelope.sequence(message, 0);
+        }
+    }
+
+    private static final int MAX_STEPS = 30_000;
+    private static final long STEP_NANOS = 1_000_000;
+
+    final Core core = new Core(this::record);
+    final List<Output> outputs = new ArrayList<>();
+    final List<ScriptedReplica> replicas = new ArrayList<>();
+    final List<Duty> clients = new ArrayList<>();
+    final Map<InetSocketAddress, LinkHandler> listeners = new HashMap<>();
+
+    private final Network sockets = new NettyNetwork();
+    private final Map<List<Object>, List<Output>> streams = new HashMap<>();
+    private final UnsafeBuffer input = new UnsafeBuffer(new byte[512]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final Random random = new Random(7);
+    private long nowNanos;
+
+    ScriptedVenue(int instruments) {
+        byte[] credential = Credential.of(PASSWORD);
+        submit(
+                RecordKind.SERVICE,
+                1,
+                blank(new GenesisEncoder())
+                        .rules((short) 1)
+                        .witnesses(0, (short) 1)
+                        .putCredential(credential, 0, credential.length));
+        request(
+                OPERATOR,
+                blank(new ListAssetEncoder()).assetId((short) USD).symbol("USD").decimals((short) 2));
+        for (int id = 1; id <= instruments; id++) {
+            list(id);
+        }
+    }
+
+    /** Starts two replicas of a role. */
+    List<InetSocketAddress> start(NodeRole role, Supplier<RoleFactory> factories) {
+        ClusterConfig cluster =
+                new ClusterLayout(Path.of("unused")).nodes(role, 2).build();
+        cluster.nodes(role).forEach(node -> replicas.add(new ScriptedReplica(this, cluster, node, factories.get())));
+        return replicas.stream().map(ScriptedReplica::address).toList();
+    }
+
+    ScriptedReplica replicaAt(InetSocketAddress address) {
+        return replicas.stream()
+                .filter(replica -> replica.address().equals(address))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void list(int instrumentId) {
+        ListInstrumentEncoder listing = blank(new ListInstrumentEncoder());
+        Listings.perpetual(listing, instrumentId);
+        request(OPERATOR, listing);
+    }
+
+    void openSession(int id, SessionKind kind) {
+        byte[] credential = Credential.of(PASSWORD);
+        request(
+                OPERATOR,
+                blank(new OpenSessionEncoder())
+                        .sessionId(id)
+                        .kind(kind)
+                        .accountId(id)
+                        .burst(1)
+                        .putCredential(credential, 0, credential.length));
+    }
+
+    void openTrader(int id, int clearingSessionId, long cents) {
+        request(
+                OPERATOR,
+                blank(new OpenAccountEncoder())
+                        .accountId(id)
+                        .clearingSessionId(clearingSessionId)
+                        .maxOpenOrders(1_000_000));
+        openSession(id, SessionKind.Trader);
+        request(
+                OPERATOR,
+                blank(new DepositEncoder()).accountId(id).assetId((short) USD).amount(cents));
+    }
+
+    void place(int trader, int instrumentId, Side side, long price, long quantity) {
+        request(
+                trader,
+                blank(new NewOrderEncoder())
+                        .instrumentId((short) instrumentId)
+                        .side(side)
+                        .type(OrderType.Limit)
+                        .timeInForce(TimeInForce.GoodTillCancel)
+                        .reduceOnly(Flag.No)
+                        .price(price)
+                        .quantity(quantity));
+    }
+
+    void trade(int buyer, int seller, int instrumentId, long price, long quantity) {
+        place(seller, instrumentId, Side.Sell, price, quantity);
+        place(buyer, instrumentId, Side.Buy, price, quantity);
+    }
+
+    void indexPrice(int instrumentId, long price) {
+        request(
+                OPERATOR,
+                blank(new IndexPriceEncoder())
+                        .instrumentId((short) instrumentId)
+                        .price(price));
+    }
+
+    /** Orders that rest, trade and are cancelled, from traders 10 and 11. */
+    void churn(int requests, int instruments) {
+        for (int count = 0; count < requests; count++) {
+            int trader = 10 + random.nextInt(2);
+            int instrumentId = 1 + random.nextInt(instruments);
+            int away = random.nextInt(40) - 5;
+            if (random.nextInt(500) == 0) {
+                request(trader, blank(new MassCancelEncoder()).instrumentId((short) instrumentId));
+            } else if (random.nextBoolean()) {
+                place(trader, instrumentId, Side.Buy, MID - away, 1 + random.nextInt(20));
+            } else {
+                place(trader, instrumentId, Side.Sell, MID + away, 1 + random.nextInt(20));
+            }
+        }
+    }
+
+    List<Output> stream(Channel channel, int key) {
+        return streams.computeIfAbsent(List.of(channel, key), absent -> new ArrayList<>());
+    }
+
+    void sequence(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+        long timeNanos = Math.max(core.timeNanos(), epochNanos());
+        core.onRecord(core.sequence() + 1, timeNanos, kind, writerId, payload, offset, length);
+    }
+
+    void run(int steps) {
+        for (int step = 0; step < steps; step++) {
+            poll(0);
+        }
+    }
+
+    void runUntil(String what, BooleanSupplier done) {
+        for (int step = 0; !done.getAsBoolean(); step++) {
+            if (step == MAX_STEPS) {
+                throw new AssertionError("waited in vain for " + what);
+            }
+            poll(STEP_NANOS);
+        }
+    }
+
+    /** One step of everything, so that a blocking client drives the venue by polling its network. */
+    @Override
+    public int poll(long maxWaitNanos) {
+        nowNanos += STEP_NANOS;
+        replicas.forEach(replica -> replica.step(nowNanos));
+        clients.forEach(client -> client.doWork(nowNanos));
+        return sockets.poll(Math.min(maxWaitNanos, STEP_NANOS / 10));
+    }
+
+    @Override
+    public AutoCloseable listen(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        listeners.put(address, handler);
+        return sockets.listen(address, wire, handler);
+    }
+
+    @Override
+    public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return sockets.connect(address, wire, handler);
+    }
+
+    @Override
+    public void wakeUp() {
+        sockets.wakeUp();
+    }
+
+    @Override
+    public void close() {
+        sockets.close();
+    }
+
+    @Override
+    public long nanoTime() {
+        return nowNanos;
+    }
+
+    @Override
+    public long epochNanos() {
+        return Clock.SYSTEM.epochNanos();
+    }
+
+    private void request(int sessionId, MessageEncoderFlyweight message) {
+        submit(RecordKind.REQUEST, sessionId, message);
+    }
+
+    private void submit(RecordKind kind, int writerId, MessageEncoderFlyweight message) {
+        sequence(kind, writerId, input, 0, Envelope.HEADER_BYTES + message.encodedLength());
+    }
+
+    private <E extends MessageEncoderFlyweight> E blank(E encoder) {
+        input.setMemory(0, input.capacity(), (byte) 0);
+        return Envelope.begin(encoder, header, input, 0);
+    }
+
+    private void record(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        Output output = new Output(channel, key, number, copy(message, offset, length));
+        outputs.add(output);
+        stream(channel, key).add(output);
+    }
+
+    static DirectBuffer copy(DirectBuffer message, int offset, int length) {
+        byte[] bytes = new byte[length];
+        message.getBytes(offset, bytes);
+        return new UnsafeBuffer(bytes);
+    }
+}

@@ -1,0 +1,56 @@
+package meridian.marketdata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.core.Core;
+import meridian.platform.net.Wire;
+import meridian.protocol.Channel;
+import meridian.replica.ReplicaContext;
+import meridian.replica.Role;
+import meridian.replica.serve.ClientServer;
+import org.agrona.DirectBuffer;
+
+/** Hands each instrument's certified feed to its subscriptions. */
+final class Publisher implements Role {
+    private static final int MAX_CLIENTS = 512;
+
+    private final List<List<Subscription>> byInstrument = Stream.<List<Subscription>>generate(ArrayList::new)
+            .limit(Core.MAX_INSTRUMENT_ID + 1)
+            .toList();
+    private final Snapshots snapshots;
+    private final ClientServer server;
+
+    Publisher(ReplicaContext replica) {
+        snapshots = new Snapshots(replica);
+        server = new ClientServer(
+                replica, Wire.SOUP, MAX_CLIENTS, (port, link) -> new Subscriber(port, link, this, snapshots));
+    }
+
+    @Override
+    public void onOutput(Channel channel, int instrumentId, long number, DirectBuffer message, int offset, int length) {
+        List<Subscription> subscriptions = byInstrument.get(instrumentId);
+        for (int index = 0; index < subscriptions.size(); index++) {
+            subscriptions.get(index).offer(number, message, offset, length);
+        }
+    }
+
+    @Override
+    public int poll(long nowNanos) {
+        snapshots.expire(nowNanos);
+        return server.poll(nowNanos);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    void add(Subscription subscription) {
+        byInstrument.get(subscription.instrumentId()).add(subscription);
+    }
+
+    void remove(Subscription subscription) {
+        byInstrument.get(subscription.instrumentId()).remove(subscription);
+    }
+}

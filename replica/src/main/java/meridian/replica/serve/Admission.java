@@ -1,0 +1,52 @@
+package meridian.replica.serve;
+
+import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
+import meridian.core.view.SessionView;
+import meridian.protocol.Credential;
+import meridian.replica.ReplicaContext;
+
+/** One attempt to log in to a role that only reads. It is not sequenced, so it never disturbs the session's trading. */
+public final class Admission {
+    private static final Pattern SESSION_ID = Pattern.compile("[0-9]{1,6}");
+
+    private final ReplicaContext replica;
+    private final LoginThrottle throttle;
+    private final InetSocketAddress client;
+    private final int sessionId;
+    private final String password;
+    private SessionView session;
+    private long checkedAt = -1;
+
+    Admission(
+            ReplicaContext replica,
+            LoginThrottle throttle,
+            InetSocketAddress client,
+            String username,
+            String password) {
+        this.replica = replica;
+        this.throttle = throttle;
+        this.client = client;
+        this.sessionId = SESSION_ID.matcher(username).matches() ? Integer.parseInt(username) : 0;
+        this.password = password;
+    }
+
+    /** Whether the verdict is in. Like any answer taken from the core, it waits to be certified. */
+    public boolean decided(long nowNanos) {
+        if (checkedAt < 0 && replica.current() && throttle.mayTry(client, sessionId, nowNanos)) {
+            checkedAt = replica.core().sequence();
+            SessionView claimed = replica.core().session(sessionId);
+            if (claimed != null && Credential.matches(claimed.credential(), password)) {
+                session = claimed;
+            } else {
+                throttle.onFailure(client, sessionId, nowNanos);
+            }
+        }
+        return checkedAt >= 0 && replica.certified() >= checkedAt;
+    }
+
+    /** The session that logged in, or null if the attempt was refused. */
+    public SessionView session() {
+        return session;
+    }
+}

@@ -1,0 +1,113 @@
+package meridian.replica.serve;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import meridian.platform.Admin;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Wire;
+import meridian.protocol.soup.Notice;
+import meridian.replica.ReplicaContext;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+
+/** The service port of a role that only reads: risk, market data or drop copy. */
+public final class ClientServer implements LinkHandler, AutoCloseable {
+    /** Longer than an election, after which every replica is current again and moving would have gained nothing. */
+    private static final long MAX_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private final ReplicaContext replica;
+    private final int maxClients;
+    private final BiFunction<ClientServer, Link, ClientConnection> accept;
+    private final LoginThrottle throttle = new LoginThrottle();
+    private final List<ClientConnection> connections = new ArrayList<>();
+    private final AtomicLong clients = new AtomicLong();
+    private final AtomicLong slowClients = new AtomicLong();
+    private final AutoCloseable listener;
+    private long currentAtNanos;
+    private boolean refusing;
+
+    public ClientServer(
+            ReplicaContext replica,
+            Wire wire,
+            int maxClients,
+            BiFunction<ClientServer, Link, ClientConnection> accept) {
+        this.replica = replica;
+        this.maxClients = maxClients;
+        this.accept = accept;
+        this.currentAtNanos = nowNanos();
+        this.listener = replica.network().listen(replica.node().config().serviceAddress(), wire, this);
+        Admin admin = replica.node().admin();
+        admin.gauge("clients", "Client connections", clients::get);
+        admin.counter("slow_clients_dropped", "Clients dropped for not reading", slowClients::get);
+    }
+
+    public int poll(long nowNanos) {
+        if (replica.current()) {
+            currentAtNanos = nowNanos;
+        }
+        // A replica that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
+        refusing = nowNanos - currentAtNanos > MAX_STALE_NANOS;
+        int work = 0;
+        for (int index = 0; index < connections.size(); index++) {
+            ClientConnection connection = connections.get(index);
+            if (refusing) {
+                connection.drop(Notice.Code.CUT_OFF, "this replica is behind; use another");
+            } else {
+                work += connection.poll(nowNanos);
+            }
+        }
+        return work;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        if (refusing || connections.size() == maxClients) {
+            link.close();
+            return;
+        }
+        ClientConnection connection = accept.apply(this, link);
+        link.attach(connection);
+        connections.add(connection);
+        clients.set(connections.size());
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        ((ClientConnection) link.attachment()).receive(frame, offset, length);
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.attachment() instanceof ClientConnection connection && connections.remove(connection)) {
+            connection.onClosed();
+            clients.set(connections.size());
+        }
+    }
+
+    @Override
+    public void close() {
+        refusing = true;
+        CloseHelper.close(listener);
+        connections.forEach(ClientConnection::close);
+    }
+
+    ReplicaContext replica() {
+        return replica;
+    }
+
+    long nowNanos() {
+        return replica.node().clock().nanoTime();
+    }
+
+    LoginThrottle throttle() {
+        return throttle;
+    }
+
+    void countSlowClient() {
+        slowClients.incrementAndGet();
+    }
+}

@@ -1,0 +1,111 @@
+package meridian.risk.liquidation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import meridian.core.Core;
+import meridian.core.view.MarginView;
+import meridian.core.view.PositionView;
+import meridian.protocol.sbe.LiquidateEncoder;
+
+/**
+ * Ranks the holders of one side of a perpetual, most profitable and most leveraged first. That takes a look at every
+ * account, so it is done only on demand, in steps, and kept for a second.
+ */
+final class DeleveragingQueues {
+    private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int EFFORT_PER_STEP = 4096;
+    private static final int EFFORT_PER_HOLDER = 32;
+    private static final Comparator<Holder> FIRST_TO_GO =
+            Comparator.comparingDouble(Holder::score).reversed().thenComparingInt(Holder::accountId);
+
+    private record BookSide(int instrumentId, int sign) {}
+
+    private record Holder(int accountId, double score) {}
+
+    private final Core core;
+    private final Map<BookSide, Ranking> rankings = new HashMap<>();
+    private final Queue<Ranking> unfinished = new ArrayDeque<>();
+    private final Queue<Ranking> finished = new ArrayDeque<>();
+
+    DeleveragingQueues(Core core) {
+        this.core = core;
+    }
+
+    /** The first accounts in the queue against a position of this size, or null while they are being ranked. */
+    int[] firstOpposing(int instrumentId, long size) {
+        BookSide side = new BookSide(instrumentId, -Long.signum(size));
+        Ranking ranking = rankings.get(side);
+        if (ranking == null) {
+            ranking = new Ranking(side);
+            rankings.put(side, ranking);
+            unfinished.add(ranking);
+        }
+        return ranking.complete ? ranking.first() : null;
+    }
+
+    void step(long nowNanos) {
+        while (!finished.isEmpty() && nowNanos - finished.peek().completedAtNanos > KEEP_NANOS) {
+            rankings.remove(finished.remove().side);
+        }
+        if (!unfinished.isEmpty() && unfinished.peek().advance(nowNanos)) {
+            finished.add(unfinished.remove());
+        }
+    }
+
+    /** Return times leverage. A loss is divided by leverage instead, so that more leverage always ranks earlier. */
+    static double score(PositionView position, MarginView margin) {
+        if (margin.equity() <= 0) {
+            return Double.NEGATIVE_INFINITY;
+        }
+        double gain = (double) position.unrealised() / Math.max(1, Math.abs(position.cost()));
+        double leverage = (double) margin.gross() / margin.equity();
+        return gain >= 0 ? gain * leverage : gain / leverage;
+    }
+
+    private final class Ranking {
+        private final BookSide side;
+        private final List<Holder> holders = new ArrayList<>();
+        private int nextAccountId = 1;
+        private boolean complete;
+        private long completedAtNanos;
+
+        Ranking(BookSide side) {
+            this.side = side;
+        }
+
+        boolean advance(long nowNanos) {
+            for (int effort = 0; effort < EFFORT_PER_STEP && nextAccountId <= core.highestAccountId(); effort++) {
+                int accountId = nextAccountId++;
+                if (holds(accountId)) {
+                    PositionView position = core.position(accountId, side.instrumentId());
+                    holders.add(new Holder(accountId, score(position, core.margin(accountId))));
+                    effort += EFFORT_PER_HOLDER;
+                }
+            }
+            if (nextAccountId > core.highestAccountId()) {
+                holders.sort(FIRST_TO_GO);
+                complete = true;
+                completedAtNanos = nowNanos;
+            }
+            return complete;
+        }
+
+        int[] first() {
+            return holders.stream()
+                    .mapToInt(Holder::accountId)
+                    .filter(this::holds)
+                    .limit(LiquidateEncoder.counterpartiesLength())
+                    .toArray();
+        }
+
+        private boolean holds(int accountId) {
+            return Long.signum(core.positionSize(accountId, side.instrumentId())) == side.sign();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package meridian.risk.liquidation;
+
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import meridian.core.Core;
+import meridian.core.view.AccountView;
+import meridian.core.view.InstrumentView;
+import meridian.core.view.PositionView;
+import meridian.protocol.sbe.InstrumentStatus;
+
+/**
+ * Decides what to try next for an account below its maintenance margin. Its largest position goes first: to the book,
+ * and then, if some is left and the account is bankrupt, to the deleveraging queue. A position that would not shrink is
+ * passed over until all have been tried, and each such round is followed by a longer rest.
+ */
+final class DistressedAccount {
+    private static final long CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long IGNORED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int[] NOBODY = {};
+
+    private final Core core;
+    private final DeleveragingQueues deleveraging;
+    private final int id;
+    private final BitSet passedOver = new BitSet();
+    private long dueAtNanos;
+    private long restNanos = FIRST_REST_NANOS;
+    private Proposal last;
+    private long proposedAtNanos;
+
+    DistressedAccount(Core core, DeleveragingQueues deleveraging, int id, long nowNanos) {
+        this.core = core;
+        this.deleveraging = deleveraging;
+        this.id = id;
+        this.dueAtNanos = nowNanos;
+    }
+
+    int id() {
+        return id;
+    }
+
+    boolean due(long nowNanos) {
+        return nowNanos - dueAtNanos >= 0;
+    }
+
+    /** Returns null if there is nothing to propose yet. */
+    Proposal review(long nowNanos) {
+        dueAtNanos = nowNanos + CHECK_NANOS;
+        AccountView account = core.account(id);
+        if (last != null) {
+            if (account.liquidationCount() == last.liquidationCount()
+                    && nowNanos - proposedAtNanos < IGNORED_AFTER_NANOS) {
+                return null;
+            }
+            int instrumentId = last.instrumentId();
+            long size = core.positionSize(id, instrumentId);
+            if (size != 0 && account.margin().equity() < 0 && last.counterparties().length == 0) {
+                int[] counterparties = deleveraging.firstOpposing(instrumentId, size);
+                if (counterparties == null) {
+                    return null;
+                }
+                if (counterparties.length > 0) {
+                    return propose(account, instrumentId, counterparties, nowNanos);
+                }
+            }
+            if (Math.abs(size) < Math.abs(last.size())) {
+                restNanos = FIRST_REST_NANOS;
+            } else {
+                passedOver.set(instrumentId);
+            }
+            last = null;
+        }
+
+        int largest = largestPosition(account);
+        if (largest != 0) {
+            return propose(account, largest, NOBODY, nowNanos);
+        }
+        passedOver.clear();
+        dueAtNanos = nowNanos + restNanos;
+        restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
+        return null;
+    }
+
+    private Proposal propose(AccountView account, int instrumentId, int[] counterparties, long nowNanos) {
+        long size = core.positionSize(id, instrumentId);
+        last = new Proposal(core.sequence(), id, instrumentId, size, account.liquidationCount(), counterparties);
+        proposedAtNanos = nowNanos;
+        return last;
+    }
+
+    /** The instrument of the most valuable position that the core would act on, or 0. */
+    private int largestPosition(AccountView account) {
+        int largest = 0;
+        long largestValue = 0;
+        for (PositionView position : account.positions()) {
+            if (position.size() == 0 || passedOver.get(position.instrumentId())) {
+                continue;
+            }
+            InstrumentView instrument = core.instrument(position.instrumentId());
+            long value = Math.abs(position.size())
+                    * instrument.markPrice()
+                    * instrument.listing().multiplier();
+            if (value > largestValue && instrument.status() == InstrumentStatus.Open && !instrument.staleIndex()) {
+                largest = position.instrumentId();
+                largestValue = value;
+            }
+        }
+        return largest;
+    }
+}

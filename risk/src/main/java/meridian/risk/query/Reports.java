@@ -1,0 +1,130 @@
+package meridian.risk.query;
+
+import meridian.core.Core;
+import meridian.core.view.AccountView;
+import meridian.core.view.AssetView;
+import meridian.core.view.BalanceView;
+import meridian.core.view.InstrumentView;
+import meridian.core.view.Listing;
+import meridian.core.view.NodeView;
+import meridian.core.view.PositionView;
+import meridian.protocol.sbe.AccountReportEncoder;
+import meridian.protocol.sbe.AssetReportEncoder;
+import meridian.protocol.sbe.BalanceReportEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.InstrumentReportEncoder;
+import meridian.protocol.sbe.NodeReportEncoder;
+import meridian.protocol.sbe.PositionReportEncoder;
+import meridian.protocol.sbe.VenueReportEncoder;
+import meridian.replica.serve.Answer;
+
+/** Writes the core's views into an answer. */
+record Reports(Core core, Answer answer) {
+    private static final int MAX_NODE_ID = 1023;
+
+    void account(AccountView account) {
+        answer.add(new AccountReportEncoder())
+                .accountId(account.id())
+                .blocked(flag(account.blocked()))
+                .openOrders(account.openOrders())
+                .maxOpenOrders(account.maxOpenOrders())
+                .liquidationCount(account.liquidationCount())
+                .equity(account.margin().equity())
+                .initialMargin(account.margin().initial())
+                .maintenanceMargin(account.margin().maintenance())
+                .free(account.margin().free());
+        for (BalanceView balance : account.balances()) {
+            answer.add(new BalanceReportEncoder())
+                    .assetId((short) balance.assetId())
+                    .balance(balance.balance())
+                    .holds(balance.holds());
+        }
+        for (PositionView position : account.positions()) {
+            answer.add(new PositionReportEncoder())
+                    .instrumentId((short) position.instrumentId())
+                    .size(position.size())
+                    .cost(position.cost())
+                    .unrealised(position.unrealised())
+                    .buys(position.buys())
+                    .sells(position.sells());
+        }
+    }
+
+    void referenceData() {
+        for (int id = 1; id <= Core.MAX_ASSET_ID; id++) {
+            AssetView asset = core.asset(id);
+            if (asset != null) {
+                answer.add(new AssetReportEncoder())
+                        .assetId((short) id)
+                        .decimals((short) asset.decimals())
+                        .symbol(asset.symbol());
+            }
+        }
+        for (int id = 1; id <= Core.MAX_INSTRUMENT_ID; id++) {
+            InstrumentView instrument = core.instrument(id);
+            if (instrument != null) {
+                instrument(instrument);
+            }
+        }
+    }
+
+    void venue() {
+        VenueReportEncoder report = answer.add(new VenueReportEncoder())
+                .rules((short) core.control().rules())
+                .insuranceFund(core.insuranceFund())
+                .highestAccountId(core.highestAccountId())
+                .highestSessionId(core.highestSessionId());
+        int[] witnesses = core.control().witnesses();
+        for (int place = 0; place < witnesses.length; place++) {
+            report.witnesses(place, (short) witnesses[place]);
+        }
+        for (int id = 1; id <= MAX_NODE_ID; id++) {
+            NodeView node = core.control().node(id);
+            if (node != null) {
+                answer.add(new NodeReportEncoder())
+                        .nodeId((short) id)
+                        .live(flag(node.live()))
+                        .oldestRules((short) node.oldestRules())
+                        .newestRules((short) node.newestRules())
+                        .lastAlive(node.lastAliveNanos());
+            }
+        }
+    }
+
+    private void instrument(InstrumentView instrument) {
+        Listing listing = instrument.listing();
+        answer.add(new InstrumentReportEncoder())
+                .instrumentId((short) listing.instrumentId())
+                .kind(listing.kind())
+                .symbol(listing.symbol())
+                .baseAssetId((short) listing.baseAssetId())
+                .quoteAssetId((short) listing.quoteAssetId())
+                .priceDecimals((short) listing.priceDecimals())
+                .quantityDecimals((short) listing.quantityDecimals())
+                .tickSize(listing.tickSize())
+                .lotSize(listing.lotSize())
+                .maxPrice(listing.maxPrice())
+                .maxQuantity(listing.maxQuantity())
+                .minNotional(listing.minNotional())
+                .maxNotional(listing.maxNotional())
+                .referencePrice(instrument.referencePrice())
+                .bandBps((short) listing.bandBps())
+                .makerFeeBps((short) listing.makerFeeBps())
+                .takerFeeBps((short) listing.takerFeeBps())
+                .initialMarginBps((short) listing.initialMarginBps())
+                .maintenanceMarginBps((short) listing.maintenanceMarginBps())
+                .liquidationFeeBps((short) listing.liquidationFeeBps())
+                .fundingIntervalSeconds(listing.fundingIntervalSeconds())
+                .indexTimeoutMillis(listing.indexTimeoutMillis())
+                .status(instrument.status())
+                .rules((short) instrument.rules())
+                .indexPrice(instrument.indexPrice())
+                .markPrice(instrument.markPrice())
+                .fundingIndex(instrument.fundingIndex())
+                .staleIndex(flag(instrument.staleIndex()));
+    }
+
+    private static Flag flag(boolean value) {
+        return value ? Flag.Yes : Flag.No;
+    }
+}
