@@ -51,7 +51,8 @@ public final class Exchange implements RecordHandler {
     private static final Set<SessionKind> OPERATORS = EnumSet.of(SessionKind.Operator);
     private static final Set<SessionKind> PRICE_SOURCES = EnumSet.of(SessionKind.Operator, SessionKind.PriceFeed);
 
-    private final Venue venue = new Venue();
+    final Venue venue = new Venue();
+
     private final Payload payload = new Payload();
     private final Int2ObjectHashMap<Request<?>> requestsByTemplate = new Int2ObjectHashMap<>();
     private final Outputs outputs;

@@ -1,0 +1,81 @@
+package meridian.reference.generate;
+
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.FenceEncoder;
+import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.IndexPriceEncoder;
+import meridian.protocol.sbe.LiquidateEncoder;
+import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.ReserveClearingNumberEncoder;
+import meridian.protocol.sbe.SetWitnessEncoder;
+import meridian.protocol.sbe.SnapshotMarkerEncoder;
+import meridian.reference.generate.World.Market;
+import meridian.reference.generate.World.Owner;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** What the venue's own nodes, its price feed and its rule switches put into the sequence. */
+final class Nodes {
+    private final Dice dice;
+    private final World world;
+    private final Tape tape;
+
+    Nodes(Dice dice, World world, Tape tape) {
+        this.dice = dice;
+        this.world = world;
+        this.tape = tape;
+    }
+
+    void genesis(int rules) {
+        GenesisEncoder genesis = tape.start(new GenesisEncoder()).rules((short) rules);
+        for (int place = 0; place < GenesisEncoder.witnessesLength(); place++) {
+            genesis.witnesses(place, (short) (place == 0 ? 1 : dice.between(0, 6)));
+        }
+        service(genesis);
+    }
+
+    void alive() {
+        service(tape.start(new NodeAliveEncoder()).incarnation(dice.between(1, 3)).oldestRules(dice.spoilShort(1)).newestRules(dice.spoilShort(dice.oneIn(30) ? 1 : 2)));
+    }
+
+    void housekeeping() {
+        switch (dice.between(0, 4)) {
+            case 0 -> genesis(dice.between(0, 2));
+            case 1 -> service(tape.start(new FenceEncoder()).firstDivergentSequence(dice.spoil(tape.sequence)));
+            case 2 -> service(tape.start(new SnapshotMarkerEncoder()).previousMarker(dice.spoil(0)));
+            case 3 -> service(tape.start(new ReserveClearingNumberEncoder()).sessionId(dice.spoilInt(dice.between(2, 3))).token(tape.sequence));
+            default -> tape.request(World.OPERATOR, tape.start(new SetWitnessEncoder()).nodeId(dice.spoilShort(dice.between(1, 7))).witness(dice.flag(dice.oneIn(2))));
+        }
+    }
+
+    void activate(int rules, boolean allBooks) {
+        byte[] books = new byte[ActivateEncoder.booksLength()];
+        for (int count = allBooks ? 0 : dice.between(1, 3); count > 0; count--) {
+            int id = dice.spoilInt(dice.pick(world.markets).id) & 1_023;
+            books[id / Byte.SIZE] |= (byte) (1 << id % Byte.SIZE);
+        }
+        tape.request(World.OPERATOR, tape.start(new ActivateEncoder()).rules(dice.spoilShort(rules)).putBooks(books, 0, books.length));
+    }
+
+    void movePrice(Market market, int perMille) {
+        long ticks = market.mid / market.tick * (1_000 + perMille) / 1_000 + dice.between(-1, 1);
+        market.mid = Math.max(market.tick, Math.min(market.maxPrice, ticks * market.tick));
+        IndexPriceEncoder index = tape.start(new IndexPriceEncoder()).instrumentId(dice.spoilShort(market.id)).price(dice.spoil(market.mid + dice.oneOf(0, 0, 1, -20)));
+        tape.request(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, index);
+    }
+
+    void proposeLiquidation(Owner owner, Market market) {
+        LiquidateEncoder proposal = tape.start(new LiquidateEncoder())
+                .accountId(dice.spoilInt(owner.accountId))
+                .instrumentId(dice.spoilShort(market.id))
+                .liquidationCount(dice.spoil(owner.liquidations - (dice.oneIn(20) ? 1 : 0)));
+        for (int count = dice.oneOf(0, 2, 8, 32); count > 0; count--) {
+            proposal.counterparties(dice.between(0, LiquidateEncoder.counterpartiesLength() - 1), dice.spoilInt(dice.pick(world.owners).accountId));
+        }
+        service(proposal);
+    }
+
+    private void service(MessageEncoderFlyweight message) {
+        tape.send(RecordKind.SERVICE, dice.spoilInt(dice.between(1, 4)), message);
+    }
+}

@@ -1,0 +1,97 @@
+package meridian.reference.generate;
+
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NodeAliveEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Numbers and times the records, and now and then damages one on its way out. */
+final class Tape {
+    static final long MILLISECOND = 1_000_000;
+
+    private static final int HEADER = MessageHeaderEncoder.ENCODED_LENGTH;
+    private static final int ACTIVATE_RULES = HEADER + ActivateEncoder.rulesEncodingOffset();
+
+    private final Dice dice;
+    private final World world;
+    private final RecordHandler handler;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[512]);
+    private final UnsafeBuffer spare = new UnsafeBuffer(new byte[32]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    long sequence;
+    long nowNanos = 1_800_000_000_000L * MILLISECOND;
+
+    Tape(Dice dice, World world, RecordHandler handler) {
+        this.dice = dice;
+        this.world = world;
+        this.handler = handler;
+    }
+
+    /** Starts the next message with every field 0. */
+    <T extends MessageEncoderFlyweight> T start(T encoder) {
+        buffer.setMemory(0, buffer.capacity(), (byte) 0);
+        return start(encoder, buffer);
+    }
+
+    /** Returns whether the request passed. */
+    boolean request(int sessionId, MessageEncoderFlyweight message) {
+        int writerId = dice.spoils() ? dice.between(0, 12) : sessionId;
+        buffer.putLong(HEADER, world.requestsBySession.get(writerId) + 1L);
+        world.lastRequestPassed = false;
+        send(RecordKind.REQUEST, writerId, message);
+        return world.lastRequestPassed;
+    }
+
+    void send(RecordKind kind, int writerId, MessageEncoderFlyweight message) {
+        int length = HEADER + message.encodedLength();
+        length = dice.spoils() ? damage(length) : length;
+        boolean activate = buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset()) == ActivateEncoder.TEMPLATE_ID;
+        if (activate && (buffer.getByte(ACTIVATE_RULES) & 0xFF) > 2) {
+            // Rules that nobody has would stop the exchange by design, so some node must be there to refuse them.
+            start(new NodeAliveEncoder(), spare).oldestRules((short) 1).newestRules((short) 2);
+            handler.onRecord(++sequence, nowNanos, RecordKind.SERVICE, 3, spare, 0, HEADER + NodeAliveEncoder.BLOCK_LENGTH);
+        }
+        handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, length);
+    }
+
+    void sendEmpty(RecordKind kind, int writerId) {
+        handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, 0);
+    }
+
+    private <T extends MessageEncoderFlyweight> T start(T encoder, UnsafeBuffer target) {
+        header.wrap(target, 0).blockLength(encoder.sbeBlockLength()).templateId(encoder.sbeTemplateId()).schemaId(encoder.sbeSchemaId()).version(encoder.sbeSchemaVersion());
+        encoder.wrap(target, HEADER);
+        return encoder;
+    }
+
+    /** Returns the new length. */
+    private int damage(int length) {
+        header.wrap(buffer, 0);
+        switch (dice.between(0, 7)) {
+            case 0 -> header.templateId(dice.between(0, 70));
+            case 1 -> header.version(dice.between(0, 3));
+            case 2 -> buffer.putByte(dice.between(0, length - 1), (byte) dice.between(0, 255));
+            case 3 -> buffer.putByte(dice.between(0, length - 1), (byte) dice.between(0, 5));
+            case 4 -> {
+                return dice.between(0, length + 2);
+            }
+            case 5 -> {
+                int longer = length + dice.between(1, 20);
+                buffer.putByte(dice.between(length, longer - 1), (byte) dice.between(0, 1));
+                return reframe(longer);
+            }
+            default -> {
+                return reframe(Math.max(HEADER, length - dice.oneOf(1, 7, 8, 8, 9, 30)));
+            }
+        }
+        return length;
+    }
+
+    private int reframe(int length) {
+        header.blockLength(length - HEADER);
+        return length;
+    }
+}

@@ -1,0 +1,135 @@
+package meridian.reference.generate;
+
+import java.util.List;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.LoginEncoder;
+import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.ReplaceOrderEncoder;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import meridian.reference.generate.World.Market;
+import meridian.reference.generate.World.Quote;
+import meridian.reference.generate.World.Trader;
+
+/** Orders, cancels and replaces, aimed close enough together that they meet. */
+final class Traders {
+    private static final List<TimeInForce> TIMES_IN_FORCE = List.of(
+            TimeInForce.GoodTillCancel, TimeInForce.GoodTillCancel, TimeInForce.GoodTillCancel, TimeInForce.GoodTillCancel,
+            TimeInForce.PostOnly, TimeInForce.ImmediateOrCancel, TimeInForce.FillOrKill);
+    private static final List<SelfTradeRule> SELF_TRADE_RULES = List.of(SelfTradeRule.CancelResting, SelfTradeRule.CancelIncoming, SelfTradeRule.CancelBoth);
+
+    private final Dice dice;
+    private final World world;
+    private final Tape tape;
+
+    Traders(Dice dice, World world, Tape tape) {
+        this.dice = dice;
+        this.world = world;
+        this.tape = tape;
+    }
+
+    void newOrder() {
+        Trader trader = dice.pick(world.traders);
+        Market market = dice.pick(world.markets);
+        long size = trader.owner().sizeByInstrument.get(market.id);
+        boolean reduceOnly = market.perpetual && size != 0 ? dice.oneIn(4) : dice.oneIn(100);
+        Side side = (reduceOnly && !dice.oneIn(10) ? size < 0 : dice.oneIn(2)) ? Side.Buy : Side.Sell;
+        TimeInForce timeInForce = dice.pick(TIMES_IN_FORCE);
+        boolean immediate = timeInForce == TimeInForce.ImmediateOrCancel || timeInForce == TimeInForce.FillOrKill;
+        boolean atMarket = dice.oneIn(immediate ? 4 : 300);
+        long quantity = reduceOnly && dice.oneIn(2) ? Math.abs(size) / dice.between(1, 3) : quantity(market);
+        long display = dice.oneIn(immediate ? 100 : 8) ? market.lot * dice.scaleUpTo(quantity / market.lot) : 0;
+
+        tape.request(trader.sessionId(), order(market, side, timeInForce)
+                .deadline(deadline())
+                .instrumentId(dice.spoilShort(market.id))
+                .side(dice.spoils() ? Side.NULL_VAL : side)
+                .type(atMarket ? OrderType.Market : OrderType.Limit)
+                .selfTradeRule(dice.pick(SELF_TRADE_RULES))
+                .reduceOnly(dice.flag(reduceOnly))
+                .price(dice.spoil(atMarket ? 0 : price(market, side)))
+                .quantity(dice.spoil(quantity))
+                .displayQuantity(dice.spoil(display)));
+    }
+
+    void cancel() {
+        Trader trader = dice.pick(world.traders);
+        long ref = trader.quotes().isEmpty() ? 1 : takeQuote(trader).ref();
+        tape.request(trader.sessionId(), tape.start(new CancelOrderEncoder()).orderRef(dice.spoil(ref)));
+    }
+
+    void replace() {
+        Trader trader = dice.pick(world.traders);
+        if (trader.quotes().isEmpty()) {
+            return;
+        }
+        Quote old = takeQuote(trader);
+        Market market = old.market();
+        long price = dice.oneIn(2) ? old.price() : old.price() + market.tick * dice.between(-8, 8);
+        long quantity = dice.oneIn(3) ? quantity(market) : old.quantity() - market.lot * dice.between(-1, 3);
+        ReplaceOrderEncoder replace = tape.start(new ReplaceOrderEncoder()).deadline(deadline()).orderRef(dice.spoil(old.ref())).price(dice.spoil(price)).quantity(dice.spoil(quantity));
+        if (tape.request(trader.sessionId(), replace)) {
+            trader.quotes().add(new Quote(old.ref(), market, price, quantity));
+        }
+    }
+
+    void massCancel() {
+        short instrumentId = dice.spoilShort(dice.oneIn(4) ? 0 : dice.pick(world.markets).id);
+        tape.request(dice.pick(world.traders).sessionId(), tape.start(new MassCancelEncoder()).instrumentId(instrumentId));
+    }
+
+    void logInOrOut() {
+        int sessionId = dice.spoilInt(dice.pick(world.traders).sessionId());
+        if (dice.oneIn(3)) {
+            tape.sendEmpty(RecordKind.LOGOUT, sessionId);
+        } else {
+            tape.send(RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).token(dice.scaleUpTo(Long.MAX_VALUE)));
+        }
+    }
+
+    /** Piles up small orders, for the limits that only deep books reach. */
+    void pileUp(Trader trader, Market market, Side side, int orders, boolean icebergs) {
+        for (int index = 0; index < orders; index++) {
+            long away = market.tick * dice.between(1, 3);
+            tape.request(trader.sessionId(), order(market, side, TimeInForce.GoodTillCancel)
+                    .price(market.mid + (side == Side.Buy ? -away : away))
+                    .quantity(market.lot * (icebergs ? 3 : 1))
+                    .displayQuantity(icebergs ? market.lot : 0));
+        }
+        trader.quotes().clear();
+    }
+
+    void sweep(Trader trader, Market market, Side side) {
+        tape.request(trader.sessionId(), order(market, side, dice.oneIn(2) ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel)
+                .type(OrderType.Market)
+                .quantity(market.lot * dice.oneOf(999, 1_000, 1_001, 1_500, 5_000)));
+    }
+
+    private NewOrderEncoder order(Market market, Side side, TimeInForce timeInForce) {
+        return tape.start(new NewOrderEncoder()).instrumentId((short) market.id).side(side).type(OrderType.Limit).timeInForce(timeInForce);
+    }
+
+    private long price(Market market, Side side) {
+        long ticksAway = dice.oneIn(15) ? dice.scaleUpTo(market.mid / market.tick) * dice.oneOf(-1, 1) : dice.between(-3, 9);
+        return market.mid + market.tick * (side == Side.Buy ? -ticksAway : ticksAway);
+    }
+
+    private long quantity(Market market) {
+        long mostLots = market.maxQuantity / market.lot;
+        return market.lot * (dice.oneIn(200) ? mostLots : dice.scaleUpTo(dice.oneIn(20) ? mostLots : market.usualLots));
+    }
+
+    private long deadline() {
+        return dice.spoil(dice.oneIn(2) ? 0 : tape.nowNanos + (dice.oneIn(30) ? dice.between(-1, 1) : 1_900 * Tape.MILLISECOND));
+    }
+
+    /** Mostly a young one, as those are likelier to be open still. */
+    private Quote takeQuote(Trader trader) {
+        List<Quote> quotes = trader.quotes();
+        return quotes.remove(quotes.size() - (int) dice.scaleUpTo(quotes.size()));
+    }
+}
