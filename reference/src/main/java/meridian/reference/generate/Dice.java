@@ -7,9 +7,39 @@ import meridian.protocol.sbe.Flag;
 /** All of the generator's luck. A hostile roll now and then spoils a value; a tame one never does. */
 final class Dice {
     private static final long[] EXTREMES = {
-        0, 1, -1, 2, 5, 6, 12, 13, 255, 1_000, 1_001, 1_023, 1_024, 9_000, 9_001, 10_000, 10_001, 999_999, 1_000_000, 1_000_001,
-        1_000_000_000, 1_000_000_001, 1_000_000_000_000L, 1_000_000_000_001L, 1_000_000_000_000_000_000L, 1L << 32, 1L << 62,
-        Short.MAX_VALUE, Short.MIN_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE
+        0,
+        1,
+        -1,
+        2,
+        5,
+        6,
+        12,
+        13,
+        255,
+        1_000,
+        1_001,
+        1_023,
+        1_024,
+        9_000,
+        9_001,
+        10_000,
+        10_001,
+        999_999,
+        1_000_000,
+        1_000_001,
+        1_000_000_000,
+        1_000_000_001,
+        1_000_000_000_000L,
+        1_000_000_000_001L,
+        1_000_000_000_000_000_000L,
+        1L << 32,
+        1L << 62,
+        Short.MAX_VALUE,
+        Short.MIN_VALUE,
+        Integer.MAX_VALUE,
+        Integer.MIN_VALUE,
+        Long.MAX_VALUE,
+        Long.MIN_VALUE
     };
 
     private final SplittableRandom random;

@@ -35,7 +35,10 @@ final class Nodes {
     }
 
     void alive() {
-        service(tape.start(new NodeAliveEncoder()).incarnation(dice.between(1, 3)).oldestRules(dice.spoilShort(1)).newestRules(dice.spoilShort(dice.oneIn(30) ? 1 : 2)));
+        service(tape.start(new NodeAliveEncoder())
+                .incarnation(dice.between(1, 3))
+                .oldestRules(dice.spoilShort(1))
+                .newestRules(dice.spoilShort(dice.oneIn(30) ? 1 : 2)));
     }
 
     void housekeeping() {
@@ -43,8 +46,16 @@ final class Nodes {
             case 0 -> genesis(dice.between(0, 2));
             case 1 -> service(tape.start(new FenceEncoder()).firstDivergentSequence(dice.spoil(tape.sequence)));
             case 2 -> service(tape.start(new SnapshotMarkerEncoder()).previousMarker(dice.spoil(0)));
-            case 3 -> service(tape.start(new ReserveClearingNumberEncoder()).sessionId(dice.spoilInt(dice.between(2, 3))).token(tape.sequence));
-            default -> tape.request(World.OPERATOR, tape.start(new SetWitnessEncoder()).nodeId(dice.spoilShort(dice.between(1, 7))).witness(dice.flag(dice.oneIn(2))));
+            case 3 ->
+                service(tape.start(new ReserveClearingNumberEncoder())
+                        .sessionId(dice.spoilInt(dice.between(2, 3)))
+                        .token(tape.sequence));
+            default ->
+                tape.request(
+                        World.OPERATOR,
+                        tape.start(new SetWitnessEncoder())
+                                .nodeId(dice.spoilShort(dice.between(1, 7)))
+                                .witness(dice.flag(dice.oneIn(2))));
         }
     }
 
@@ -54,13 +65,17 @@ final class Nodes {
             int id = dice.spoilInt(dice.pick(world.markets).id) & 1_023;
             books[id / Byte.SIZE] |= (byte) (1 << id % Byte.SIZE);
         }
-        tape.request(World.OPERATOR, tape.start(new ActivateEncoder()).rules(dice.spoilShort(rules)).putBooks(books, 0, books.length));
+        tape.request(
+                World.OPERATOR,
+                tape.start(new ActivateEncoder()).rules(dice.spoilShort(rules)).putBooks(books, 0, books.length));
     }
 
     void movePrice(Market market, int perMille) {
         long ticks = market.mid / market.tick * (1_000 + perMille) / 1_000 + dice.between(-1, 1);
         market.mid = Math.max(market.tick, Math.min(market.maxPrice, ticks * market.tick));
-        IndexPriceEncoder index = tape.start(new IndexPriceEncoder()).instrumentId(dice.spoilShort(market.id)).price(dice.spoil(market.mid + dice.oneOf(0, 0, 1, -20)));
+        IndexPriceEncoder index = tape.start(new IndexPriceEncoder())
+                .instrumentId(dice.spoilShort(market.id))
+                .price(dice.spoil(market.mid + dice.oneOf(0, 0, 1, -20)));
         tape.request(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, index);
     }
 
@@ -70,7 +85,9 @@ final class Nodes {
                 .instrumentId(dice.spoilShort(market.id))
                 .liquidationCount(dice.spoil(owner.liquidations - (dice.oneIn(20) ? 1 : 0)));
         for (int count = dice.oneOf(0, 2, 8, 32); count > 0; count--) {
-            proposal.counterparties(dice.between(0, LiquidateEncoder.counterpartiesLength() - 1), dice.spoilInt(dice.pick(world.owners).accountId));
+            proposal.counterparties(
+                    dice.between(0, LiquidateEncoder.counterpartiesLength() - 1),
+                    dice.spoilInt(dice.pick(world.owners).accountId));
         }
         service(proposal);
     }

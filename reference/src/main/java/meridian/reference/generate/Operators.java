@@ -24,7 +24,8 @@ import meridian.reference.generate.World.Trader;
 /** Listings, accounts, money and market controls. */
 final class Operators {
     private static final int[] ASSET_DECIMALS = {0, 6, 8, 4};
-    private static final List<InstrumentStatus> STATUSES = List.of(InstrumentStatus.CancelOnly, InstrumentStatus.Halted, InstrumentStatus.NULL_VAL);
+    private static final List<InstrumentStatus> STATUSES =
+            List.of(InstrumentStatus.CancelOnly, InstrumentStatus.Halted, InstrumentStatus.NULL_VAL);
 
     private final Dice dice;
     private final World world;
@@ -47,7 +48,11 @@ final class Operators {
     }
 
     void listAsset(int assetId, int decimals) {
-        tape.request(OPERATOR, tape.start(new ListAssetEncoder()).assetId(dice.spoilShort(assetId)).decimals(dice.spoilShort(decimals)));
+        tape.request(
+                OPERATOR,
+                tape.start(new ListAssetEncoder())
+                        .assetId(dice.spoilShort(assetId))
+                        .decimals(dice.spoilShort(decimals)));
     }
 
     /** An ordinary market, one priced a few ticks above zero, or one whose products come close to 64 bits. */
@@ -63,42 +68,48 @@ final class Operators {
         int shape = dice.between(0, 7);
         market.mid = market.tick * (shape == 0 ? dice.between(2, 12) : dice.between(300, 40_000));
         market.maxPrice = market.mid * dice.oneOf(1, 2, 10, 10, 10) + 5 * market.tick;
-        market.maxQuantity = shape == 1 ? Math.min(1_000_000_000_000L, 900_000_000_000_000L / multiplier / market.maxPrice) : market.lot * dice.oneOf(300, 20_000, 100_000);
+        market.maxQuantity = shape == 1
+                ? Math.min(1_000_000_000_000L, 900_000_000_000_000L / multiplier / market.maxPrice)
+                : market.lot * dice.oneOf(300, 20_000, 100_000);
         market.usualLots = shape == 1 ? market.maxQuantity / market.lot / 10 : 100;
         long lotNotional = market.mid * market.lot * multiplier;
         int takerFee = dice.oneOf(0, 5, 7, 30, 1_000);
         int initialMargin = dice.oneOf(100, 200, 500, 1_000, 10_000);
         boolean crossRate = !perpetual && dice.oneIn(4);
 
-        boolean listed = tape.request(OPERATOR, tape.start(new ListInstrumentEncoder())
-                .instrumentId(dice.spoilShort(market.id))
-                .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
-                .baseAssetId(dice.spoilShort(crossRate ? 1 : dice.between(2, 3)))
-                .quoteAssetId(dice.spoilShort(crossRate ? 2 : 1))
-                .priceDecimals(dice.spoilShort(priceDecimals + (crossRate ? 2 : 0)))
-                .quantityDecimals(dice.spoilShort(quantityDecimals))
-                .tickSize(dice.spoil(market.tick))
-                .lotSize(dice.spoil(market.lot))
-                .maxPrice(dice.spoil(market.maxPrice))
-                .maxQuantity(dice.spoil(market.maxQuantity))
-                .minNotional(dice.spoil(dice.oneIn(4) ? 2 * lotNotional : 0))
-                .maxNotional(dice.spoil(dice.oneIn(4) ? market.usualLots * 5 * lotNotional : Long.MAX_VALUE))
-                .referencePrice(dice.spoil(market.mid + dice.between(0, 1)))
-                .bandBps(dice.spoilShort(dice.oneOf(1, 100, 500, 1_000, 1_000, 9_000)))
-                .makerFeeBps(dice.spoilShort(dice.between(-takerFee, takerFee)))
-                .takerFeeBps(dice.spoilShort(takerFee))
-                .initialMarginBps(dice.spoilShort(initialMargin))
-                .maintenanceMarginBps(dice.spoilShort(dice.oneIn(2) ? initialMargin - 1 : initialMargin / 2))
-                .liquidationFeeBps(dice.spoilShort(dice.oneOf(0, 50, 1_000)))
-                .fundingIntervalSeconds(dice.spoilInt(dice.oneOf(1, 3, 60)))
-                .indexTimeoutMillis(dice.spoilInt(dice.oneOf(300, 3_000, 60_000))));
+        boolean listed = tape.request(
+                OPERATOR,
+                tape.start(new ListInstrumentEncoder())
+                        .instrumentId(dice.spoilShort(market.id))
+                        .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
+                        .baseAssetId(dice.spoilShort(crossRate ? 1 : dice.between(2, 3)))
+                        .quoteAssetId(dice.spoilShort(crossRate ? 2 : 1))
+                        .priceDecimals(dice.spoilShort(priceDecimals + (crossRate ? 2 : 0)))
+                        .quantityDecimals(dice.spoilShort(quantityDecimals))
+                        .tickSize(dice.spoil(market.tick))
+                        .lotSize(dice.spoil(market.lot))
+                        .maxPrice(dice.spoil(market.maxPrice))
+                        .maxQuantity(dice.spoil(market.maxQuantity))
+                        .minNotional(dice.spoil(dice.oneIn(4) ? 2 * lotNotional : 0))
+                        .maxNotional(dice.spoil(dice.oneIn(4) ? market.usualLots * 5 * lotNotional : Long.MAX_VALUE))
+                        .referencePrice(dice.spoil(market.mid + dice.between(0, 1)))
+                        .bandBps(dice.spoilShort(dice.oneOf(1, 100, 500, 1_000, 1_000, 9_000)))
+                        .makerFeeBps(dice.spoilShort(dice.between(-takerFee, takerFee)))
+                        .takerFeeBps(dice.spoilShort(takerFee))
+                        .initialMarginBps(dice.spoilShort(initialMargin))
+                        .maintenanceMarginBps(dice.spoilShort(dice.oneIn(2) ? initialMargin - 1 : initialMargin / 2))
+                        .liquidationFeeBps(dice.spoilShort(dice.oneOf(0, 50, 1_000)))
+                        .fundingIntervalSeconds(dice.spoilInt(dice.oneOf(1, 3, 60)))
+                        .indexTimeoutMillis(dice.spoilInt(dice.oneOf(300, 3_000, 60_000))));
         if (listed) {
             world.add(market);
         }
     }
 
     void openAccount() {
-        int accountId = dice.oneIn(200) ? 999_999 : dice.oneIn(10) ? dice.oneOf(1_000, 1_001, 2_000, 2_500) : dice.between(1, 300);
+        int accountId = dice.oneIn(200)
+                ? 999_999
+                : dice.oneIn(10) ? dice.oneOf(1_000, 1_001, 2_000, 2_500) : dice.between(1, 300);
         Owner owner = openAccount(accountId, dice.oneOf(3, 40, 1_000, 1_000));
         if (owner == null) {
             return;
@@ -148,7 +159,11 @@ final class Operators {
     }
 
     void setStatus(Market market, InstrumentStatus status) {
-        tape.request(OPERATOR, tape.start(new SetInstrumentStatusEncoder()).instrumentId(dice.spoilShort(market.id)).status(status));
+        tape.request(
+                OPERATOR,
+                tape.start(new SetInstrumentStatusEncoder())
+                        .instrumentId(dice.spoilShort(market.id))
+                        .status(status));
     }
 
     void haltOrResume() {
@@ -161,7 +176,9 @@ final class Operators {
 
     void blockOrUnblock() {
         int accountId = dice.spoilInt(dice.pick(world.owners).accountId);
-        tape.request(OPERATOR, tape.start(new BlockAccountEncoder()).accountId(accountId).blocked(dice.flag(dice.oneIn(8))));
+        tape.request(
+                OPERATOR,
+                tape.start(new BlockAccountEncoder()).accountId(accountId).blocked(dice.flag(dice.oneIn(8))));
     }
 
     void changeCredential() {
@@ -169,7 +186,10 @@ final class Operators {
     }
 
     private Owner openAccount(int accountId, int maxOpenOrders) {
-        OpenAccountEncoder request = tape.start(new OpenAccountEncoder()).accountId(dice.spoilInt(accountId)).clearingSessionId(dice.spoilInt(dice.oneIn(3) ? 0 : World.CLEARING)).maxOpenOrders(dice.spoilInt(maxOpenOrders));
+        OpenAccountEncoder request = tape.start(new OpenAccountEncoder())
+                .accountId(dice.spoilInt(accountId))
+                .clearingSessionId(dice.spoilInt(dice.oneIn(3) ? 0 : World.CLEARING))
+                .maxOpenOrders(dice.spoilInt(maxOpenOrders));
         if (!tape.request(OPERATOR, request)) {
             return null;
         }
@@ -188,20 +208,32 @@ final class Operators {
     }
 
     private boolean openSession(int sessionId, SessionKind kind, int accountId, int ordersPerSecond) {
-        return tape.request(OPERATOR, tape.start(new OpenSessionEncoder())
-                .sessionId(dice.spoilInt(sessionId))
-                .kind(kind)
-                .accountId(dice.spoilInt(accountId))
-                .cancelOnDisconnect(dice.flag(dice.oneIn(3)))
-                .ordersPerSecond(dice.spoilInt(ordersPerSecond))
-                .burst(dice.spoilInt(dice.oneOf(1, 3, 50))));
+        return tape.request(
+                OPERATOR,
+                tape.start(new OpenSessionEncoder())
+                        .sessionId(dice.spoilInt(sessionId))
+                        .kind(kind)
+                        .accountId(dice.spoilInt(accountId))
+                        .cancelOnDisconnect(dice.flag(dice.oneIn(3)))
+                        .ordersPerSecond(dice.spoilInt(ordersPerSecond))
+                        .burst(dice.spoilInt(dice.oneOf(1, 3, 50))));
     }
 
     private void deposit(int accountId, int assetId, long amount) {
-        tape.request(OPERATOR, tape.start(new DepositEncoder()).accountId(dice.spoilInt(accountId)).assetId(dice.spoilShort(assetId)).amount(dice.spoil(amount)));
+        tape.request(
+                OPERATOR,
+                tape.start(new DepositEncoder())
+                        .accountId(dice.spoilInt(accountId))
+                        .assetId(dice.spoilShort(assetId))
+                        .amount(dice.spoil(amount)));
     }
 
     private void withdraw(int accountId, int assetId, long amount) {
-        tape.request(OPERATOR, tape.start(new WithdrawEncoder()).accountId(dice.spoilInt(accountId)).assetId(dice.spoilShort(assetId)).amount(dice.spoil(amount)));
+        tape.request(
+                OPERATOR,
+                tape.start(new WithdrawEncoder())
+                        .accountId(dice.spoilInt(accountId))
+                        .assetId(dice.spoilShort(assetId))
+                        .amount(dice.spoil(amount)));
     }
 }

@@ -144,7 +144,12 @@ public final class SequenceGenerator implements OutputHandler {
         boolean icebergLimit = dice.oneIn(40);
         dice.spoilOneIn = 0;
         nodes.movePrice(market, 0);
-        traders.pileUp(dice.pick(whales), market, buy ? Side.Buy : Side.Sell, icebergLimit ? 20_100 : dice.between(990, 1_300), icebergLimit || dice.oneIn(3));
+        traders.pileUp(
+                dice.pick(whales),
+                market,
+                buy ? Side.Buy : Side.Sell,
+                icebergLimit ? 20_100 : dice.between(990, 1_300),
+                icebergLimit || dice.oneIn(3));
         dice.spoilOneIn = USUAL_SPOIL_ODDS;
         switch (dice.between(0, 5)) {
             case 0 -> delist(market);

@@ -48,11 +48,13 @@ final class Tape {
     void send(RecordKind kind, int writerId, MessageEncoderFlyweight message) {
         int length = HEADER + message.encodedLength();
         length = dice.spoils() ? damage(length) : length;
-        boolean activate = buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset()) == ActivateEncoder.TEMPLATE_ID;
+        boolean activate =
+                buffer.getShort(MessageHeaderEncoder.templateIdEncodingOffset()) == ActivateEncoder.TEMPLATE_ID;
         if (activate && (buffer.getByte(ACTIVATE_RULES) & 0xFF) > 2) {
             // Rules that nobody has would stop the exchange by design, so some node must be there to refuse them.
             start(new NodeAliveEncoder(), spare).oldestRules((short) 1).newestRules((short) 2);
-            handler.onRecord(++sequence, nowNanos, RecordKind.SERVICE, 3, spare, 0, HEADER + NodeAliveEncoder.BLOCK_LENGTH);
+            handler.onRecord(
+                    ++sequence, nowNanos, RecordKind.SERVICE, 3, spare, 0, HEADER + NodeAliveEncoder.BLOCK_LENGTH);
         }
         handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, length);
     }
@@ -62,7 +64,11 @@ final class Tape {
     }
 
     private <T extends MessageEncoderFlyweight> T start(T encoder, UnsafeBuffer target) {
-        header.wrap(target, 0).blockLength(encoder.sbeBlockLength()).templateId(encoder.sbeTemplateId()).schemaId(encoder.sbeSchemaId()).version(encoder.sbeSchemaVersion());
+        header.wrap(target, 0)
+                .blockLength(encoder.sbeBlockLength())
+                .templateId(encoder.sbeTemplateId())
+                .schemaId(encoder.sbeSchemaId())
+                .version(encoder.sbeSchemaVersion());
         encoder.wrap(target, HEADER);
         return encoder;
     }

@@ -18,9 +18,15 @@ import meridian.reference.generate.World.Trader;
 /** Orders, cancels and replaces, aimed close enough together that they meet. */
 final class Traders {
     private static final List<TimeInForce> TIMES_IN_FORCE = List.of(
-            TimeInForce.GoodTillCancel, TimeInForce.GoodTillCancel, TimeInForce.GoodTillCancel, TimeInForce.GoodTillCancel,
-            TimeInForce.PostOnly, TimeInForce.ImmediateOrCancel, TimeInForce.FillOrKill);
-    private static final List<SelfTradeRule> SELF_TRADE_RULES = List.of(SelfTradeRule.CancelResting, SelfTradeRule.CancelIncoming, SelfTradeRule.CancelBoth);
+            TimeInForce.GoodTillCancel,
+            TimeInForce.GoodTillCancel,
+            TimeInForce.GoodTillCancel,
+            TimeInForce.GoodTillCancel,
+            TimeInForce.PostOnly,
+            TimeInForce.ImmediateOrCancel,
+            TimeInForce.FillOrKill);
+    private static final List<SelfTradeRule> SELF_TRADE_RULES =
+            List.of(SelfTradeRule.CancelResting, SelfTradeRule.CancelIncoming, SelfTradeRule.CancelBoth);
 
     private final Dice dice;
     private final World world;
@@ -44,16 +50,18 @@ final class Traders {
         long quantity = reduceOnly && dice.oneIn(2) ? Math.abs(size) / dice.between(1, 3) : quantity(market);
         long display = dice.oneIn(immediate ? 100 : 8) ? market.lot * dice.scaleUpTo(quantity / market.lot) : 0;
 
-        tape.request(trader.sessionId(), order(market, side, timeInForce)
-                .deadline(deadline())
-                .instrumentId(dice.spoilShort(market.id))
-                .side(dice.spoils() ? Side.NULL_VAL : side)
-                .type(atMarket ? OrderType.Market : OrderType.Limit)
-                .selfTradeRule(dice.pick(SELF_TRADE_RULES))
-                .reduceOnly(dice.flag(reduceOnly))
-                .price(dice.spoil(atMarket ? 0 : price(market, side)))
-                .quantity(dice.spoil(quantity))
-                .displayQuantity(dice.spoil(display)));
+        tape.request(
+                trader.sessionId(),
+                order(market, side, timeInForce)
+                        .deadline(deadline())
+                        .instrumentId(dice.spoilShort(market.id))
+                        .side(dice.spoils() ? Side.NULL_VAL : side)
+                        .type(atMarket ? OrderType.Market : OrderType.Limit)
+                        .selfTradeRule(dice.pick(SELF_TRADE_RULES))
+                        .reduceOnly(dice.flag(reduceOnly))
+                        .price(dice.spoil(atMarket ? 0 : price(market, side)))
+                        .quantity(dice.spoil(quantity))
+                        .displayQuantity(dice.spoil(display)));
     }
 
     void cancel() {
@@ -71,7 +79,11 @@ final class Traders {
         Market market = old.market();
         long price = dice.oneIn(2) ? old.price() : old.price() + market.tick * dice.between(-8, 8);
         long quantity = dice.oneIn(3) ? quantity(market) : old.quantity() - market.lot * dice.between(-1, 3);
-        ReplaceOrderEncoder replace = tape.start(new ReplaceOrderEncoder()).deadline(deadline()).orderRef(dice.spoil(old.ref())).price(dice.spoil(price)).quantity(dice.spoil(quantity));
+        ReplaceOrderEncoder replace = tape.start(new ReplaceOrderEncoder())
+                .deadline(deadline())
+                .orderRef(dice.spoil(old.ref()))
+                .price(dice.spoil(price))
+                .quantity(dice.spoil(quantity));
         if (tape.request(trader.sessionId(), replace)) {
             trader.quotes().add(new Quote(old.ref(), market, price, quantity));
         }
@@ -79,7 +91,9 @@ final class Traders {
 
     void massCancel() {
         short instrumentId = dice.spoilShort(dice.oneIn(4) ? 0 : dice.pick(world.markets).id);
-        tape.request(dice.pick(world.traders).sessionId(), tape.start(new MassCancelEncoder()).instrumentId(instrumentId));
+        tape.request(
+                dice.pick(world.traders).sessionId(),
+                tape.start(new MassCancelEncoder()).instrumentId(instrumentId));
     }
 
     void logInOrOut() {
@@ -87,7 +101,8 @@ final class Traders {
         if (dice.oneIn(3)) {
             tape.sendEmpty(RecordKind.LOGOUT, sessionId);
         } else {
-            tape.send(RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).token(dice.scaleUpTo(Long.MAX_VALUE)));
+            tape.send(
+                    RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).token(dice.scaleUpTo(Long.MAX_VALUE)));
         }
     }
 
@@ -95,26 +110,35 @@ final class Traders {
     void pileUp(Trader trader, Market market, Side side, int orders, boolean icebergs) {
         for (int index = 0; index < orders; index++) {
             long away = market.tick * dice.between(1, 3);
-            tape.request(trader.sessionId(), order(market, side, TimeInForce.GoodTillCancel)
-                    .price(market.mid + (side == Side.Buy ? -away : away))
-                    .quantity(market.lot * (icebergs ? 3 : 1))
-                    .displayQuantity(icebergs ? market.lot : 0));
+            tape.request(
+                    trader.sessionId(),
+                    order(market, side, TimeInForce.GoodTillCancel)
+                            .price(market.mid + (side == Side.Buy ? -away : away))
+                            .quantity(market.lot * (icebergs ? 3 : 1))
+                            .displayQuantity(icebergs ? market.lot : 0));
         }
         trader.quotes().clear();
     }
 
     void sweep(Trader trader, Market market, Side side) {
-        tape.request(trader.sessionId(), order(market, side, dice.oneIn(2) ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel)
-                .type(OrderType.Market)
-                .quantity(market.lot * dice.oneOf(999, 1_000, 1_001, 1_500, 5_000)));
+        tape.request(
+                trader.sessionId(),
+                order(market, side, dice.oneIn(2) ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel)
+                        .type(OrderType.Market)
+                        .quantity(market.lot * dice.oneOf(999, 1_000, 1_001, 1_500, 5_000)));
     }
 
     private NewOrderEncoder order(Market market, Side side, TimeInForce timeInForce) {
-        return tape.start(new NewOrderEncoder()).instrumentId((short) market.id).side(side).type(OrderType.Limit).timeInForce(timeInForce);
+        return tape.start(new NewOrderEncoder())
+                .instrumentId((short) market.id)
+                .side(side)
+                .type(OrderType.Limit)
+                .timeInForce(timeInForce);
     }
 
     private long price(Market market, Side side) {
-        long ticksAway = dice.oneIn(15) ? dice.scaleUpTo(market.mid / market.tick) * dice.oneOf(-1, 1) : dice.between(-3, 9);
+        long ticksAway =
+                dice.oneIn(15) ? dice.scaleUpTo(market.mid / market.tick) * dice.oneOf(-1, 1) : dice.between(-3, 9);
         return market.mid + market.tick * (side == Side.Buy ? -ticksAway : ticksAway);
     }
 
@@ -124,7 +148,8 @@ final class Traders {
     }
 
     private long deadline() {
-        return dice.spoil(dice.oneIn(2) ? 0 : tape.nowNanos + (dice.oneIn(30) ? dice.between(-1, 1) : 1_900 * Tape.MILLISECOND));
+        return dice.spoil(
+                dice.oneIn(2) ? 0 : tape.nowNanos + (dice.oneIn(30) ? dice.between(-1, 1) : 1_900 * Tape.MILLISECOND));
     }
 
     /** Mostly a young one, as those are likelier to be open still. */

@@ -92,7 +92,8 @@ final class World implements OutputHandler {
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
             OrderFilledDecoder fill = Messages.read(new OrderFilledDecoder(), message);
             Long2LongHashMap sizes = trader.owner.sizeByInstrument;
-            long size = sizes.remove(fill.instrumentId()) + (fill.side() == Side.Buy ? fill.quantity() : -fill.quantity());
+            long size =
+                    sizes.remove(fill.instrumentId()) + (fill.side() == Side.Buy ? fill.quantity() : -fill.quantity());
             if (size != 0) {
                 sizes.put(fill.instrumentId(), size);
             }

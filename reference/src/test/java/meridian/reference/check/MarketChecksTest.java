@@ -80,7 +80,10 @@ class MarketChecksTest extends PlantedBugs {
     void aLateJoinersSnapshotMustSpliceExactly() throws IOException {
         List<Seen> snapshot = joinLate();
         run.upTo(RECORDS + 2_000);
-        for (Seen event : run.all(event -> event.kind == EventKind.FEED_RECEIVED && event.party == Run.SUBSCRIBER && event.sequence > snapshot.get(0).sequence && event.first == snapshot.get(0).first)) {
+        for (Seen event : run.all(event -> event.kind == EventKind.FEED_RECEIVED
+                && event.party == Run.SUBSCRIBER
+                && event.sequence > snapshot.get(0).sequence
+                && event.first == snapshot.get(0).first)) {
             run.insert(run.events.size(), EventKind.FEED_RECEIVED, LATE_JOINER, event.message);
         }
         expectNothingWrong();
@@ -107,7 +110,9 @@ class MarketChecksTest extends PlantedBugs {
 
     @Test
     void aFillThatNeverHappened() throws IOException {
-        addOne(run.last(event -> event.template() == BookTradeDecoder.TEMPLATE_ID), BookTradeDecoder.executionIdEncodingOffset());
+        addOne(
+                run.last(event -> event.template() == BookTradeDecoder.TEMPLATE_ID),
+                BookTradeDecoder.executionIdEncodingOffset());
         expect(Kind.EXECUTION, "never was");
     }
 
@@ -148,12 +153,15 @@ class MarketChecksTest extends PlantedBugs {
         List<Verdict.Switch> switches = expectNothingWrong().switches();
 
         assertThat(switches).extracting(Verdict.Switch::version).contains(1, 2);
-        assertThat(switches).allMatch(boundary -> Messages.template(run.sequence.get((int) boundary.sequence() - 1).payload) == ActivateDecoder.TEMPLATE_ID);
+        assertThat(switches)
+                .allMatch(boundary -> Messages.template(run.sequence.get((int) boundary.sequence() - 1).payload)
+                        == ActivateDecoder.TEMPLATE_ID);
     }
 
     @Test
     void aReplaceAnsweredUnderTheOtherRules() throws IOException {
-        Seen replaced = run.last(event -> event.template() == OrderReplacedDecoder.TEMPLATE_ID && Messages.read(new OrderReplacedDecoder(), event.message).keptPlace() == Flag.Yes);
+        Seen replaced = run.last(event -> event.template() == OrderReplacedDecoder.TEMPLATE_ID
+                && Messages.read(new OrderReplacedDecoder(), event.message).keptPlace() == Flag.Yes);
         new OrderReplacedEncoder().wrap(replaced.message, BODY).keptPlace(Flag.No);
         expect(Kind.SWITCH, "no announcement");
     }
@@ -170,25 +178,44 @@ class MarketChecksTest extends PlantedBugs {
     private List<Seen> joinLate() {
         int instrumentId = run.all(event -> event.kind == EventKind.FEED_SUBSCRIBED).stream()
                 .map(event -> (int) event.first)
-                .max(Comparator.comparingInt(id -> run.exchange.book(id, Side.Buy).size()))
+                .max(Comparator.comparingInt(
+                        id -> run.exchange.book(id, Side.Buy).size()))
                 .orElseThrow();
         Predicate<Seen> inFeed = event -> event.kind == EventKind.FEED_RECEIVED && event.first == instrumentId;
         long number = Messages.feedNumber(run.last(inFeed).message);
-        short rules = Messages.read(new InstrumentUpdateDecoder(), run.last(inFeed.and(event -> event.template() == InstrumentUpdateDecoder.TEMPLATE_ID)).message).rules();
+        short rules = Messages.read(
+                        new InstrumentUpdateDecoder(),
+                        run.last(inFeed.and(event -> event.template() == InstrumentUpdateDecoder.TEMPLATE_ID)).message)
+                .rules();
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[128]);
         MessageHeaderEncoder header = new MessageHeaderEncoder();
         List<Seen> snapshot = new ArrayList<>();
-        Runnable deliver = () -> snapshot.add(run.insert(run.events.size(), EventKind.FEED_RECEIVED, LATE_JOINER, buffer));
+        Runnable deliver =
+                () -> snapshot.add(run.insert(run.events.size(), EventKind.FEED_RECEIVED, LATE_JOINER, buffer));
 
-        new SnapshotStartEncoder().wrapAndApplyHeader(buffer, 0, header).sequence(run.drainedThrough).instrumentId((short) instrumentId).number(number).rules(rules);
+        new SnapshotStartEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .sequence(run.drainedThrough)
+                .instrumentId((short) instrumentId)
+                .number(number)
+                .rules(rules);
         deliver.run();
         for (Side side : List.of(Side.Buy, Side.Sell)) {
             for (RestingOrder order : run.exchange.book(instrumentId, side)) {
-                new SnapshotEntryEncoder().wrapAndApplyHeader(buffer, 0, header).instrumentId((short) instrumentId).orderId(order.orderId()).side(side).price(order.price()).quantity(order.shownQuantity());
+                new SnapshotEntryEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .instrumentId((short) instrumentId)
+                        .orderId(order.orderId())
+                        .side(side)
+                        .price(order.price())
+                        .quantity(order.shownQuantity());
                 deliver.run();
             }
         }
-        new SnapshotEndEncoder().wrapAndApplyHeader(buffer, 0, header).instrumentId((short) instrumentId).number(number);
+        new SnapshotEndEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .instrumentId((short) instrumentId)
+                .number(number);
         deliver.run();
         snapshot.get(0).first = instrumentId;
         return snapshot;

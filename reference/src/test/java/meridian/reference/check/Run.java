@@ -25,7 +25,8 @@ final class Run {
 
     final List<Sequenced> sequence = new ArrayList<>();
     final List<Seen> events = new ArrayList<>();
-    final List<Evidence.HashReport> hashes = new ArrayList<>(List.of(new Evidence.HashReport("matching-1", 9, "ab"), new Evidence.HashReport("risk-1", 9, "ab")));
+    final List<Evidence.HashReport> hashes = new ArrayList<>(
+            List.of(new Evidence.HashReport("matching-1", 9, "ab"), new Evidence.HashReport("risk-1", 9, "ab")));
     final List<Evidence.Outage> outages = new ArrayList<>();
     final Set<Integer> unrecordedSessions = new HashSet<>();
     final Exchange exchange = new Exchange(this::onOutput);
@@ -110,18 +111,28 @@ final class Run {
     /** Sessions are split over two recordings. */
     Verdict judge(Path directory) throws IOException {
         List<Path> files = List.of(directory.resolve("even"), directory.resolve("odd"));
-        try (Recorder even = new Recorder(files.get(0)); Recorder odd = new Recorder(files.get(1))) {
+        try (Recorder even = new Recorder(files.get(0));
+                Recorder odd = new Recorder(files.get(1))) {
             events.forEach(event -> write(event, event.party % 2 == 0 ? even : odd));
         }
         try (Checker checker = new Checker(directory)) {
             for (Sequenced record : sequence) {
-                checker.onRecord(record.number, record.timeNanos, record.kind, record.writerId, record.payload, 0, record.payload.capacity());
+                checker.onRecord(
+                        record.number,
+                        record.timeNanos,
+                        record.kind,
+                        record.writerId,
+                        record.payload,
+                        0,
+                        record.payload.capacity());
             }
-            return checker.judge(new Evidence(files, recordedAfter, drainedThrough, unrecordedSessions, hashes, outages));
+            return checker.judge(
+                    new Evidence(files, recordedAfter, drainedThrough, unrecordedSessions, hashes, outages));
         }
     }
 
-    private void onRecord(long number, long timeNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+    private void onRecord(
+            long number, long timeNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         Sequenced record = new Sequenced();
         record.number = number;
         record.timeNanos = timeNanos;
@@ -162,14 +173,16 @@ final class Run {
         switch (event.kind) {
             case LOGIN_ACCEPTED -> recorder.loginAccepted(event.party, event.first, event.second, event.timeNanos);
             case REQUEST_SENT -> recorder.requestSent(event.party, event.message, 0, length, event.timeNanos);
-            case INVALID_REQUEST_SENT -> recorder.invalidRequestSent(event.party, event.message, 0, length, event.timeNanos);
+            case INVALID_REQUEST_SENT ->
+                recorder.invalidRequestSent(event.party, event.message, 0, length, event.timeNanos);
             case RESPONSE_RECEIVED -> recorder.responseReceived(event.party, event.message, 0, length, event.timeNanos);
             case NOTICE_RECEIVED -> recorder.noticeReceived(event.party, "already sequenced", event.timeNanos);
             case READING_PAUSED -> recorder.readingPaused(event.party, event.timeNanos);
             case READING_RESUMED -> recorder.readingResumed(event.party, event.timeNanos);
             case FEED_SUBSCRIBED -> recorder.feedSubscribed(event.party, (int) event.first);
             case FEED_RECEIVED -> recorder.feedReceived(event.party, event.message, 0, length);
-            case REPORT_RECEIVED -> recorder.reportReceived(event.party, event.first, event.second != 0, event.message, 0, length);
+            case REPORT_RECEIVED ->
+                recorder.reportReceived(event.party, event.first, event.second != 0, event.message, 0, length);
         }
     }
 

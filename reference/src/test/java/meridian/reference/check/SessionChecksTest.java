@@ -25,9 +25,13 @@ class SessionChecksTest extends PlantedBugs {
     void aFaultlessRunPassesAndIsCounted() throws IOException {
         Verdict verdict = expectNothingWrong();
 
-        assertThat(verdict.sent()).isEqualTo(run.all(event -> event.kind == EventKind.REQUEST_SENT).size());
+        assertThat(verdict.sent())
+                .isEqualTo(
+                        run.all(event -> event.kind == EventKind.REQUEST_SENT).size());
         Seen lastFill = run.last(event -> event.template() == OrderFilledDecoder.TEMPLATE_ID);
-        assertThat(verdict.fills()).isEqualTo(Messages.read(new OrderFilledDecoder(), lastFill.message).executionId());
+        assertThat(verdict.fills())
+                .isEqualTo(Messages.read(new OrderFilledDecoder(), lastFill.message)
+                        .executionId());
         assertThat(verdict.liquidations()).isPositive().isEqualTo(count(LiquidatedDecoder.TEMPLATE_ID));
         assertThat(verdict.shed()).isPositive().isEqualTo(count(RejectedDecoder.TEMPLATE_ID) - verdict.rejected());
     }
@@ -201,19 +205,30 @@ class SessionChecksTest extends PlantedBugs {
 
     @Test
     void aLateCancelIsExcusedOnlyForASessionOverItsRateLimit() throws IOException {
-        Seen limited = run.last(event -> event.template() == RejectedDecoder.TEMPLATE_ID && Messages.read(new RejectedDecoder(), event.message).reason() == RejectReason.RateLimit && event.sequence < RECORDS / 2);
-        Predicate<Seen> cancelled = event -> event.template() == OrderCancelledDecoder.TEMPLATE_ID && Messages.outcomeOf(event.message) != 0 && requestOf(event).template() == CancelOrderDecoder.TEMPLATE_ID;
-        run.all(event -> event.party == limited.party && event.sequence > limited.sequence && cancelled.test(event)).get(0).timeNanos += 5 * SECOND;
+        Seen limited = run.last(event -> event.template() == RejectedDecoder.TEMPLATE_ID
+                && Messages.read(new RejectedDecoder(), event.message).reason() == RejectReason.RateLimit
+                && event.sequence < RECORDS / 2);
+        Predicate<Seen> cancelled = event -> event.template() == OrderCancelledDecoder.TEMPLATE_ID
+                && Messages.outcomeOf(event.message) != 0
+                && requestOf(event).template() == CancelOrderDecoder.TEMPLATE_ID;
+        run.all(event -> event.party == limited.party && event.sequence > limited.sequence && cancelled.test(event))
+                        .get(0)
+                        .timeNanos +=
+                5 * SECOND;
         expectNothingWrong();
 
-        run.all(event -> event.party != limited.party && event.sequence < 500 && cancelled.test(event)).get(0).timeNanos += 5 * SECOND;
+        run.all(event -> event.party != limited.party && event.sequence < 500 && cancelled.test(event))
+                        .get(0)
+                        .timeNanos +=
+                5 * SECOND;
         expect(Kind.LATE_OUTCOME, "OrderCancelled");
     }
 
     @Test
     void historyAndOperatorsNeedNoRecordingIfTheEvidenceSaysSo() throws IOException {
         run.events.removeIf(event -> event.party == 1 && event.kind != EventKind.FEED_RECEIVED);
-        run.events.removeIf(event -> event.sequence <= 1_000 && (event.kind == EventKind.REQUEST_SENT || event.kind == EventKind.REPORT_RECEIVED));
+        run.events.removeIf(event -> event.sequence <= 1_000
+                && (event.kind == EventKind.REQUEST_SENT || event.kind == EventKind.REPORT_RECEIVED));
         run.recordedAfter = 1_000;
         expect(Kind.REQUEST_INVENTED, "of session 1,");
 

@@ -1,0 +1,140 @@
+package meridian.harness.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import meridian.core.Core;
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.RejectedDecoder;
+import meridian.reference.check.Messages;
+import meridian.reference.generate.SequenceGenerator;
+import meridian.reference.model.Exchange;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Gives one generated sequence to both the core and the model, and stops at the first record on which they differ. */
+final class Duel {
+    private static final int RECORDS_BETWEEN_AUDITS = 5_000;
+    private static final int AUDITS_BETWEEN_RESTORES = 4;
+
+    /** Every reject reason, cancel reason and kind of liquidity that came up. */
+    final Set<Enum<?>> reached = new HashSet<>();
+
+    private final long seed;
+    private final List<Output> fromModel = new ArrayList<>();
+    private final List<Output> fromCore = new ArrayList<>();
+    private final OutputHandler coreOutput = collectInto(fromCore);
+    private final SequenceGenerator generator;
+    private final Exchange model;
+    /** Runs from the first record on, to show that restoring the other from snapshots leaves no trace in its chain. */
+    private final Core unbroken = new Core((channel, key, number, message, offset, length) -> {});
+
+    private Core core = new Core(coreOutput);
+
+    private record Output(Channel channel, int key, long number, UnsafeBuffer message) {
+        /** Only the order within a stream is defined, and sorting is stable. */
+        static final Comparator<Output> BY_STREAM =
+                Comparator.comparing(Output::channel).thenComparingInt(Output::key);
+
+        boolean sameAs(Output other) {
+            return channel == other.channel
+                    && key == other.key
+                    && number == other.number
+                    && Arrays.equals(message.byteArray(), other.message.byteArray());
+        }
+
+        @Override
+        public String toString() {
+            return channel + " " + key + " #" + number + " " + Messages.describe(message);
+        }
+    }
+
+    Duel(long seed) {
+        this.seed = seed;
+        generator = new SequenceGenerator(seed, true, this::onRecord);
+        model = new Exchange(collectInto(fromModel));
+    }
+
+    void run(int records) throws IOException {
+        for (int audit = 1; audit * RECORDS_BETWEEN_AUDITS <= records; audit++) {
+            generator.generateUpTo((long) audit * RECORDS_BETWEEN_AUDITS);
+            assertThat(model.missingMoney()).as("seed %d: missing money", seed).isEmpty();
+            assertThat(core.chain())
+                    .as("seed %d: the restored core's chain", seed)
+                    .isEqualTo(unbroken.chain());
+            if (audit % AUDITS_BETWEEN_RESTORES == 0) {
+                ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+                core.writeSnapshot(snapshot);
+                core = Core.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()), coreOutput);
+            }
+        }
+    }
+
+    private void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        Supplier<String> where = () -> "seed %d, record %d, %s from %d: %s"
+                .formatted(seed, sequence, kind, writerId, Messages.describe(copy(payload, offset, length)));
+        fromModel.clear();
+        fromCore.clear();
+        try {
+            model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            unbroken.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        } catch (RuntimeException e) {
+            throw new AssertionError(where.get(), e);
+        }
+        fromModel.sort(Output.BY_STREAM);
+        fromCore.sort(Output.BY_STREAM);
+        for (int index = 0; index < Math.max(fromModel.size(), fromCore.size()); index++) {
+            Output expected = index < fromModel.size() ? fromModel.get(index) : null;
+            Output actual = index < fromCore.size() ? fromCore.get(index) : null;
+            if (expected == null || actual == null || !expected.sameAs(actual)) {
+                throw new AssertionError("%s%n  model: %s%n  core:  %s".formatted(where.get(), expected, actual));
+            }
+            generator.onOutput(
+                    expected.channel, expected.key, expected.number, expected.message, 0, expected.message.capacity());
+            note(expected.message);
+        }
+    }
+
+    private void note(DirectBuffer message) {
+        int template = Messages.template(message);
+        if (template == RejectedDecoder.TEMPLATE_ID) {
+            reached.add(Messages.read(new RejectedDecoder(), message).reason());
+        } else if (template == OrderCancelledDecoder.TEMPLATE_ID) {
+            reached.add(Messages.read(new OrderCancelledDecoder(), message).reason());
+        } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
+            reached.add(Messages.read(new OrderFilledDecoder(), message).liquidity());
+        }
+    }
+
+    private static OutputHandler collectInto(List<Output> outputs) {
+        return (channel, key, number, message, offset, length) ->
+                outputs.add(new Output(channel, key, number, copy(message, offset, length)));
+    }
+
+    private static UnsafeBuffer copy(DirectBuffer source, int offset, int length) {
+        byte[] bytes = new byte[length];
+        source.getBytes(offset, bytes);
+        return new UnsafeBuffer(bytes);
+    }
+}
