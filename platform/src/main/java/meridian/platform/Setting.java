@@ -21,7 +21,7 @@ public enum Setting {
     RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
 
     // Gateway
-    GATEWAY_TIMEOUT_MS(3_000, 500, 600_000, "A silent gateway's sessions are ended after this long");
+    GATEWAY_TIMEOUT_MS(3_000, 2_000, 600_000, "A silent gateway's sessions are ended after this long");
 
     private final long defaultValue;
     private final long min;

@@ -22,7 +22,7 @@ public record Notice(Code code, long number, String text) {
         /** The venue cannot give outcomes just now. Requests that have none are pending, not rejected. */
         UNAVAILABLE,
         AVAILABLE,
-        /** Venue time in nanoseconds, for a session that has had no response to read it from lately. */
+        /** Venue time in nanoseconds, once a minute, so that an idle client's estimate cannot drift. */
         TIME,
 
         // The connection is closed after each of the rest.

@@ -1,0 +1,89 @@
+package meridian.gateway.clients;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.platform.net.Link;
+import meridian.protocol.soup.Notice.Code;
+import org.agrona.collections.ArrayListUtil;
+
+/** Every open connection. None has a timer: a few are visited in each step of a round that takes about 50 ms. */
+final class Connections {
+    static final long STEP_NANOS = MILLISECONDS.toNanos(2);
+
+    private static final long ROUND_NANOS = MILLISECONDS.toNanos(50);
+
+    private final GatewayStatus status;
+    private final ArrayList<Connection> all = new ArrayList<>();
+    private final List<Connection> unflushed = new ArrayList<>();
+
+    private long nowNanos;
+    private long roundNanos;
+    private int roundSize;
+    /** A round runs downwards, so that new connections, and those moved to fill a gap, are behind it. */
+    private int unvisited;
+
+    Connections(GatewayStatus status, long nowNanos) {
+        this.status = status;
+        this.nowNanos = nowNanos;
+        roundNanos = nowNanos;
+    }
+
+    /** As of the start of this cycle, which is close enough for heartbeats and saves a reading for each message. */
+    long nowNanos() {
+        return nowNanos;
+    }
+
+    void startCycle(long cycleNanos) {
+        nowNanos = cycleNanos;
+    }
+
+    Connection add(Link link) {
+        Connection connection = new Connection(link, this);
+        all.add(connection);
+        return connection;
+    }
+
+    /** Counts one that has closed until the round reaches it. */
+    int size() {
+        return all.size();
+    }
+
+    void step(Consumer<Connection> visitor) {
+        long leftNanos = Math.max(0, roundNanos + ROUND_NANOS - nowNanos);
+        for (long mayRemain = roundSize * leftNanos / ROUND_NANOS; unvisited > mayRemain; ) {
+            Connection connection = all.get(--unvisited);
+            if (connection.isClosed()) {
+                ArrayListUtil.fastUnorderedRemove(all, unvisited);
+            } else {
+                visitor.accept(connection);
+            }
+        }
+        if (leftNanos == 0) {
+            roundNanos = nowNanos;
+            roundSize = unvisited = all.size();
+        }
+    }
+
+    void forEach(Consumer<Connection> action) {
+        all.forEach(action);
+    }
+
+    void flushSoon(Connection connection) {
+        unflushed.add(connection);
+    }
+
+    /** One write for each connection, however many packets this cycle had for it. */
+    void flush() {
+        for (int i = 0; i < unflushed.size(); i++) {
+            unflushed.get(i).flush();
+        }
+        unflushed.clear();
+    }
+
+    void countClosing(Code code) {
+        status.countClosing(code);
+    }
+}

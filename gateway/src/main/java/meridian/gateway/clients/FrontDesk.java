@@ -1,0 +1,193 @@
+package meridian.gateway.clients;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import meridian.gateway.venue.VenueFeed;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import meridian.stream.ingress.Ingress;
+import org.agrona.CloseHelper;
+
+/** The duty that has the clients' sockets: requests go from here into the sequence, and responses back out. */
+public final class FrontDesk implements Duty {
+    /** A client that wrote to us just as such a stall began is about to run out of patience. */
+    private static final long STALL_NANOS = OrderEntry.PATIENCE_NANOS - MILLISECONDS.toNanos(100);
+    /** Some transports free a port only in the poll after its listener is closed. */
+    private static final long RELISTEN_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final long DRAIN_GRACE_NANOS = SECONDS.toNanos(20);
+
+    private final Node node;
+    private final Network network;
+    private final GatewayStatus status;
+    private final Connections connections;
+    private final Intake intake;
+    private final Health health;
+    private final Consumer<Connection> visitor = this::visit;
+
+    private volatile VenueFeed newestFeed;
+    private volatile Drain drain;
+
+    private Sessions sessions; // None while the replica is rebuilding.
+    private AutoCloseable listener;
+    private ClientPackets packets;
+    private boolean cutOff;
+    private long steppedNanos;
+    private long unlistenedNanos;
+
+    public FrontDesk(Node node, Network network, Ingress ingress) {
+        this.node = node;
+        this.network = network;
+        long nowNanos = node.clock().nanoTime();
+        status = new GatewayStatus(node.admin());
+        connections = new Connections(status, nowNanos);
+        intake = new Intake(ingress, nowNanos);
+        health = new Health(new PeerGateways(node, network), intake, nowNanos);
+        steppedNanos = nowNanos;
+        unlistenedNanos = nowNanos - RELISTEN_NANOS;
+        node.admin().action("drain", this::drain);
+    }
+
+    /** For any thread. */
+    public void follow(VenueFeed feed) {
+        newestFeed = feed;
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        boolean stalled = nowNanos - connections.nowNanos() > STALL_NANOS;
+        connections.startCycle(nowNanos);
+        if (stalled) {
+            refuseStaleLogins();
+        }
+        intake.poll(nowNanos); // First, so that requests just read do not wait for this cycle's writes.
+        int work = 0;
+        if (sessions != null) {
+            work += sessions.poll() + sessions.logins().poll(nowNanos, health.works());
+        }
+        if (nowNanos - steppedNanos >= Connections.STEP_NANOS) {
+            steppedNanos = nowNanos;
+            step(nowNanos);
+        }
+        connections.flush();
+        return work;
+    }
+
+    @Override
+    public long idleNanos() {
+        return Math.max(0, Math.min(Connections.STEP_NANOS, intake.nanosUntilSend(connections.nowNanos())));
+    }
+
+    @Override
+    public void close() {
+        intake.close();
+    }
+
+    private void step(long nowNanos) {
+        changeFeed();
+        VenueFeed.Progress progress = sessions == null ? null : sessions.feed().progress();
+        if (progress != null) {
+            intake.setVenueNanos(progress.venueNanosAt(nowNanos));
+        }
+        health.review(nowNanos, progress);
+        if (health.cutOff() && !cutOff) {
+            node.admin().event("cut_off", 0, "other gateways are better placed; clients are being sent to them");
+            sendEverybodyAway("this gateway is cut off or behind; go to another");
+        }
+        cutOff = health.cutOff();
+
+        Drain draining = drain;
+        if (progress == null || cutOff || draining != null) {
+            stopListening();
+        } else if (listener == null && nowNanos - unlistenedNanos >= RELISTEN_NANOS) {
+            packets = new ClientPackets(connections, sessions);
+            listener = network.listen(node.config().serviceAddress(), Wire.SOUP, packets);
+        }
+        connections.step(visitor);
+        status.publish(sessions == null ? 0 : sessions.size(), connections.size(), intake, whyNotReady());
+        if (draining != null && connections.size() == 0 && intake.allCommitted()) {
+            draining.finished().complete(null);
+        }
+    }
+
+    private void visit(Connection connection) {
+        connection.visit(connections.nowNanos(), health.venueUnavailable());
+        Drain draining = drain;
+        if (draining != null) {
+            draining.visit(connection, connections.nowNanos());
+        }
+    }
+
+    private void changeFeed() {
+        if (sessions != null && sessions.feed().isClosed()) {
+            sendEverybodyAway("this gateway is rebuilding; go to another");
+            sessions = null;
+        }
+        VenueFeed feed = newestFeed;
+        if (sessions == null && feed != null && !feed.isClosed()) {
+            sessions = new Sessions(
+                    node, feed, intake, connections, () -> node.clock().nanoTime() - connections.nowNanos() > STALL_NANOS);
+        }
+    }
+
+    /**
+     * Logins that waited through a freeze may have been given up, and would evict the same clients' newer ones elsewhere.
+     * Closing the listener also resets those that are still in the kernel's backlog.
+     */
+    private void refuseStaleLogins() {
+        stopListening();
+        connections.forEach(connection -> {
+            if (connection.session() == null) {
+                connection.close(Code.TRY_AGAIN, 0, "this gateway was held up");
+            }
+        });
+    }
+
+    private void sendEverybodyAway(String reason) {
+        stopListening();
+        connections.forEach(connection -> connection.close(Code.CUT_OFF, 0, reason));
+    }
+
+    private void stopListening() {
+        if (listener != null) {
+            packets.refuseNewLinks();
+            CloseHelper.close(listener);
+            listener = null;
+            unlistenedNanos = connections.nowNanos();
+        }
+    }
+
+    private String whyNotReady() {
+        if (drain != null) {
+            return "draining";
+        }
+        if (cutOff) {
+            return "cut off, or far behind the other gateways";
+        }
+        return listener != null && health.works() ? null : "waiting for the sequence";
+    }
+
+    /** {@code drain?seconds=2} returns when every client has gone; {@code drain?on=false} lets them come back. */
+    private Object drain(Map<String, String> parameters) throws Exception {
+        if ("false".equals(parameters.get("on"))) {
+            drain = null;
+            return Map.of("draining", false);
+        }
+        long spreadNanos = (long) (Double.parseDouble(parameters.getOrDefault("seconds", "1")) * SECONDS.toNanos(1));
+        Drain draining = drain;
+        if (draining == null) {
+            drain = draining = new Drain(node.clock().nanoTime(), spreadNanos);
+            node.admin().event("drain", 0, "clients are being sent to other gateways");
+        }
+        draining.finished().get(spreadNanos + DRAIN_GRACE_NANOS, NANOSECONDS);
+        return Map.of("draining", true, "sessions", 0);
+    }
+}

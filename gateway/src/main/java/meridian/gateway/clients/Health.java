@@ -1,0 +1,64 @@
+package meridian.gateway.clients;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.gateway.venue.VenueFeed;
+
+/**
+ * Whether this gateway can give outcomes, and if not, whether that is its own trouble. If it is, clients are sent away.
+ * If it is everybody's, as in an election, they are kept: moving would gain them nothing and cancel some of their orders.
+ */
+final class Health {
+    /** The leader ticks every 100 ms. */
+    private static final long STALLED_NANOS = MILLISECONDS.toNanos(350);
+
+    private static final long FAR_BEHIND_NANOS = MILLISECONDS.toNanos(700);
+    /** Gateways do not all recover from an election in the same instant. */
+    private static final long OWN_TROUBLE_NANOS = MILLISECONDS.toNanos(500);
+    /** An election is over before clients are told of it. */
+    private static final long UNAVAILABLE_NANOS = MILLISECONDS.toNanos(700);
+
+    private final PeerGateways peers;
+    private final Intake intake;
+
+    private boolean works;
+    private long nowNanos;
+    private long workedNanos;
+    private long blamelessNanos;
+
+    Health(PeerGateways peers, Intake intake, long nowNanos) {
+        this.peers = peers;
+        this.intake = intake;
+        this.nowNanos = nowNanos;
+        workedNanos = nowNanos;
+        blamelessNanos = nowNanos;
+    }
+
+    /** @param progress null while the replica has nothing to offer */
+    void review(long reviewNanos, VenueFeed.Progress progress) {
+        nowNanos = reviewNanos;
+        works = progress != null
+                && nowNanos - progress.localNanos() < STALLED_NANOS
+                && peers.newestVenueNanos(nowNanos) - progress.venueNanos() < FAR_BEHIND_NANOS
+                && intake.flowing(nowNanos);
+        if (works) {
+            workedNanos = nowNanos;
+        }
+        if (works || !peers.othersMayWork(nowNanos)) {
+            blamelessNanos = nowNanos;
+        }
+        peers.poll(nowNanos, works, works ? progress.venueNanos() : 0);
+    }
+
+    boolean works() {
+        return works;
+    }
+
+    boolean cutOff() {
+        return nowNanos - blamelessNanos > OWN_TROUBLE_NANOS;
+    }
+
+    boolean venueUnavailable() {
+        return nowNanos - workedNanos > UNAVAILABLE_NANOS;
+    }
+}

@@ -1,0 +1,141 @@
+package meridian.gateway.clients;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoginEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.soup.OrderEntry;
+import meridian.stream.ingress.Ingress;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The desk's way into the sequence, and the rule for who may use it. A request is <em>in flight</em> until its outcome
+ * has come back through this gateway's own replica, so limiting those bounds every queue on the way, ours included.
+ */
+final class Intake {
+    private static final int MAX_IN_FLIGHT_PER_SESSION = 1_024;
+    /** Once this many are in flight, sessions get equal shares of it. */
+    private static final int CONGESTED_IN_FLIGHT = 8_192;
+    /** So a session that waits for its outcomes is never held back, whatever the others do. */
+    private static final int SMALLEST_SHARE = 4;
+
+    /** A write for every request would cost the leader more than the requests do. */
+    private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(200);
+
+    private static final long UPKEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+    private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
+
+    private final Ingress ingress;
+    private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
+    private final LoginEncoder login = new LoginEncoder();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    private long venueNanos;
+    private long requests;
+    private int inFlight;
+    private int busySessions;
+    private boolean answered;
+    private boolean unsent;
+    private long sentNanos;
+    private long polledNanos;
+    private long movedNanos;
+
+    Intake(Ingress ingress, long nowNanos) {
+        this.ingress = ingress;
+        sentNanos = polledNanos = movedNanos = nowNanos;
+    }
+
+    long venueNanos() {
+        return venueNanos;
+    }
+
+    void setVenueNanos(long estimate) {
+        venueNanos = estimate;
+    }
+
+    void request(int sessionId, int epoch, boolean wasIdle, DirectBuffer request, int offset, int length) {
+        long clientOrderId = Envelope.requestId(request, offset);
+        if (Envelope.lacksDeadline(request, offset, length)) {
+            scratch.putBytes(0, request, offset, length);
+            Envelope.setDeadline(scratch, 0, venueNanos + OrderEntry.ORDER_LIFETIME_NANOS);
+            ingress.request(sessionId, epoch, clientOrderId, scratch, 0, length);
+        } else {
+            ingress.request(sessionId, epoch, clientOrderId, request, offset, length);
+        }
+        unsent = true;
+        requests++;
+        inFlight++;
+        busySessions += wasIdle ? 1 : 0;
+    }
+
+    void onOutcome(boolean nowIdle) {
+        answered = true;
+        inFlight--;
+        busySessions -= nowIdle ? 1 : 0;
+    }
+
+    void login(int sessionId, int replacedEpoch, int gatewayId, int incarnation, long token) {
+        login.wrapAndApplyHeader(scratch, 0, header)
+                .gatewayId((short) gatewayId)
+                .gatewayIncarnation(incarnation)
+                .token(token);
+        ingress.login(sessionId, replacedEpoch, scratch, 0, Envelope.HEADER_BYTES + login.encodedLength());
+        unsent = true;
+    }
+
+    void logout(int sessionId, int epoch, int stillInFlight) {
+        ingress.logout(sessionId, epoch);
+        unsent = true;
+        inFlight -= stillInFlight;
+        busySessions -= stillInFlight > 0 ? 1 : 0;
+    }
+
+    /** How many requests one session may have in flight just now. */
+    int share() {
+        if (inFlight < CONGESTED_IN_FLIGHT) {
+            return MAX_IN_FLIGHT_PER_SESSION;
+        }
+        return Math.max(SMALLEST_SHARE, Math.min(MAX_IN_FLIGHT_PER_SESSION, CONGESTED_IN_FLIGHT / busySessions));
+    }
+
+    void poll(long nowNanos) {
+        if (answered || inFlight == 0) {
+            answered = false;
+            movedNanos = nowNanos;
+        }
+        if (unsent ? nanosUntilSend(nowNanos) <= 0 : nowNanos - polledNanos >= UPKEEP_INTERVAL_NANOS) {
+            sentNanos = unsent ? nowNanos : sentNanos;
+            polledNanos = nowNanos;
+            unsent = false;
+            ingress.poll(nowNanos);
+        }
+    }
+
+    long nanosUntilSend(long nowNanos) {
+        return unsent ? sentNanos + SEND_INTERVAL_NANOS - nowNanos : Long.MAX_VALUE;
+    }
+
+    /** Whether what goes in is coming out. */
+    boolean flowing(long nowNanos) {
+        return nowNanos - movedNanos < STUCK_NANOS && ingress.available();
+    }
+
+    boolean allCommitted() {
+        return ingress.pendingBytes() == 0;
+    }
+
+    int inFlight() {
+        return inFlight;
+    }
+
+    long requests() {
+        return requests;
+    }
+
+    void close() {
+        ingress.close();
+    }
+}

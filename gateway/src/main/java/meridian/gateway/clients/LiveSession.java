@@ -1,0 +1,135 @@
+package meridian.gateway.clients;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedOutDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.soup.Notice.Code;
+import org.agrona.DirectBuffer;
+
+/** One epoch of a session, from its sequenced login to the end of its connection: which requests it may send, and when. */
+final class LiveSession {
+    /** Packets that achieve nothing are allowed at this rate a visit, about 2,500 a second. Then TCP holds them back. */
+    private static final int WASTE_PER_VISIT = 128;
+
+    private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
+    private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
+
+    private final Sessions sessions;
+    private final Intake intake;
+    private final Connection connection;
+    private final ResponseCursor cursor;
+    private final int id;
+    private final int epoch;
+
+    private long nextClientOrderId;
+    private int inFlight;
+    private int waste;
+    private boolean leaving;
+    private long toldTimeNanos;
+
+    LiveSession(
+            Sessions sessions, Connection connection, ResponseCursor cursor, int id, int epoch, long nextClientOrderId) {
+        this.sessions = sessions;
+        this.intake = sessions.intake();
+        this.connection = connection;
+        this.cursor = cursor;
+        this.id = id;
+        this.epoch = epoch;
+        this.nextClientOrderId = nextClientOrderId;
+        toldTimeNanos = sessions.nowNanos();
+    }
+
+    Connection connection() {
+        return connection;
+    }
+
+    ResponseCursor cursor() {
+        return cursor;
+    }
+
+    int epoch() {
+        return epoch;
+    }
+
+    /** Whether the client is owed nothing. */
+    boolean isSettled() {
+        return inFlight == 0 && !cursor.isBehind();
+    }
+
+    /** Anything with the right ID is sequenced: only the sequence rejects. */
+    void onRequest(DirectBuffer request, int offset, int length) {
+        long clientOrderId = Envelope.requestId(request, offset);
+        if (clientOrderId != nextClientOrderId) {
+            refuse(clientOrderId);
+            return;
+        }
+        intake.request(id, epoch, inFlight == 0, request, offset, length);
+        nextClientOrderId++;
+        if (++inFlight >= intake.share()) {
+            connection.pause(true);
+        }
+    }
+
+    private void refuse(long clientOrderId) {
+        if (clientOrderId < 1 || clientOrderId > nextClientOrderId) {
+            connection.tell(Code.SKIPPED_ID, nextClientOrderId, "the next client order ID is " + nextClientOrderId);
+        } else if (clientOrderId >= nextClientOrderId - inFlight) {
+            connection.tell(Code.ALREADY_PENDING, clientOrderId, "a copy was dropped; the outcome is to come");
+        } else {
+            connection.tell(Code.ALREADY_SEQUENCED, clientOrderId, "a copy was dropped; the outcome has a number");
+        }
+        countWaste();
+    }
+
+    void countWaste() {
+        if (++waste > WASTE_PER_VISIT && !connection.paused()) {
+            connection.pause(true);
+        }
+    }
+
+    void onResponse(long number, DirectBuffer message, int offset, int length) {
+        cursor.onLive(number, message, offset, length);
+        int templateId = Envelope.templateId(message, offset);
+        if (Envelope.outcomeId(message, offset) != 0) {
+            intake.onOutcome(--inFlight == 0);
+            if (templateId == RejectedDecoder.TEMPLATE_ID
+                    && message.getByte(offset + REASON_OFFSET) == RejectReason.RateLimit.value()) {
+                countWaste();
+            }
+            resumeIfAllowed();
+        } else if (templateId == LoggedOutDecoder.TEMPLATE_ID) {
+            sessions.onLoggedOut(this);
+        }
+    }
+
+    void visit(long nowNanos) {
+        waste = Math.max(0, waste - WASTE_PER_VISIT);
+        resumeIfAllowed();
+        cursor.catchUp();
+        if (nowNanos - toldTimeNanos >= TIME_NOTICE_NANOS && intake.flowing(nowNanos) && connection.hasRoom()) {
+            toldTimeNanos = nowNanos;
+            connection.tell(Code.TIME, intake.venueNanos(), "venue time");
+        }
+    }
+
+    /** At half its share, so that a busy session does not cost two system calls a request. */
+    private void resumeIfAllowed() {
+        if (connection.paused() && !leaving && waste <= WASTE_PER_VISIT && inFlight <= intake.share() / 2) {
+            connection.pause(false);
+        }
+    }
+
+    /** Takes no more requests, so that it will settle. */
+    void startLeaving() {
+        leaving = true;
+        connection.pause(true);
+    }
+
+    void end() {
+        intake.logout(id, epoch, inFlight);
+        sessions.remove(id);
+    }
+}

@@ -1,0 +1,147 @@
+package meridian.gateway.clients;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Gateways tell each other how they are doing, since from inside, being cut off looks just like an outage. */
+final class PeerGateways {
+    private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long HEARD_LATELY_NANOS = MILLISECONDS.toNanos(400);
+    private static final long REDIAL_NANOS = SECONDS.toNanos(2);
+    private static final int MAX_QUEUED_BYTES = 4_096;
+
+    private static final int WORKS = 0;
+    private static final int VENUE_TIME = 1;
+    private static final int REPORT_BYTES = VENUE_TIME + Long.BYTES;
+
+    private final Node node;
+    private final Network network;
+    private final List<Peer> peers;
+    private final List<Link> listeners = new ArrayList<>();
+    private final UnsafeBuffer report = new UnsafeBuffer(new byte[REPORT_BYTES]);
+    private long reportedNanos;
+
+    PeerGateways(Node node, Network network) {
+        this.node = node;
+        this.network = network;
+        reportedNanos = node.clock().nanoTime() - REPORT_INTERVAL_NANOS;
+        peers = node.cluster().nodes(NodeRole.GATEWAY).stream()
+                .filter(gateway -> gateway.id() != node.config().id())
+                .map(gateway -> new Peer(gateway.extraAddress()))
+                .toList();
+        network.listen(node.config().extraAddress(), Wire.PEER, new Audience());
+    }
+
+    void poll(long nowNanos, boolean works, long venueNanos) {
+        if (nowNanos - reportedNanos < REPORT_INTERVAL_NANOS) {
+            return;
+        }
+        reportedNanos = nowNanos;
+        report.putByte(WORKS, (byte) (works ? 1 : 0));
+        report.putLong(VENUE_TIME, venueNanos, LITTLE_ENDIAN);
+        for (Link listener : listeners) {
+            listener.send(report, 0, REPORT_BYTES);
+            listener.flush();
+            if (listener.queuedBytes() > MAX_QUEUED_BYTES) {
+                listener.close();
+            }
+        }
+        peers.forEach(peer -> peer.dial(nowNanos));
+    }
+
+    /** Whether clients would do better elsewhere: another gateway works, or most of them are out of our reach. */
+    boolean othersMayWork(long nowNanos) {
+        int inTouch = 1;
+        for (Peer peer : peers) {
+            if (peer.heardLately(nowNanos)) {
+                if (peer.works) {
+                    return true;
+                }
+                inTouch++;
+            }
+        }
+        return 2 * inTouch <= peers.size() + 1;
+    }
+
+    /** The time of the newest record that a working gateway has, or 0. */
+    long newestVenueNanos(long nowNanos) {
+        long newest = 0;
+        for (Peer peer : peers) {
+            if (peer.works && peer.heardLately(nowNanos)) {
+                newest = Math.max(newest, peer.venueNanos);
+            }
+        }
+        return newest;
+    }
+
+    private final class Peer implements LinkHandler {
+        private final InetSocketAddress address;
+        private Link link;
+        private long dialledNanos;
+        private long heardNanos = reportedNanos - HEARD_LATELY_NANOS;
+        private boolean works;
+        private long venueNanos;
+
+        Peer(InetSocketAddress address) {
+            this.address = address;
+        }
+
+        boolean heardLately(long nowNanos) {
+            return nowNanos - heardNanos < HEARD_LATELY_NANOS;
+        }
+
+        void dial(long nowNanos) {
+            if (link == null) {
+                link = network.connect(address, Wire.PEER, this);
+                dialledNanos = nowNanos;
+            } else if (Math.min(nowNanos - dialledNanos, nowNanos - heardNanos) > REDIAL_NANOS) {
+                link.close();
+            }
+        }
+
+        @Override
+        public void onOpen(Link opened) {}
+
+        @Override
+        public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
+            if (length >= REPORT_BYTES) {
+                heardNanos = node.clock().nanoTime();
+                works = frame.getByte(offset + WORKS) != 0;
+                venueNanos = frame.getLong(offset + VENUE_TIME, LITTLE_ENDIAN);
+            }
+        }
+
+        @Override
+        public void onClose(Link closed, String reason) {
+            link = null;
+        }
+    }
+
+    private final class Audience implements LinkHandler {
+        @Override
+        public void onOpen(Link link) {
+            listeners.add(link);
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int offset, int length) {}
+
+        @Override
+        public void onClose(Link link, String reason) {
+            listeners.remove(link);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package meridian.gateway.clients;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.protocol.soup.LoginAccepted;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import org.agrona.DirectBuffer;
+
+/**
+ * A connection's place among its session's responses. It sends the next number from whichever source offers it, live or
+ * replayed, and ignores all others. So resuming and reading slowly are one case, and neither can skip or repeat.
+ */
+final class ResponseCursor {
+    private static final long REPLAY_LIMIT_NANOS = SECONDS.toNanos(1);
+
+    private final Sessions sessions;
+    private final Connection connection;
+    private final int sessionId;
+    private final int epoch;
+
+    private long next;
+    private long newest;
+    private boolean replaying;
+    private long suppliedNanos;
+
+    ResponseCursor(Sessions sessions, Connection connection, int sessionId, int epoch, long first) {
+        this.sessions = sessions;
+        this.connection = connection;
+        this.sessionId = sessionId;
+        this.epoch = epoch;
+        next = first;
+        suppliedNanos = sessions.nowNanos();
+    }
+
+    boolean isBehind() {
+        return next <= newest;
+    }
+
+    void onLive(long number, DirectBuffer message, int offset, int length) {
+        newest = number;
+        offer(number, message, offset, length);
+    }
+
+    void offer(long number, DirectBuffer message, int offset, int length) {
+        if (number != next || connection.full()) {
+            return;
+        }
+        // Only now is it certain that the first response can be had, and until now the login could still be refused.
+        if (!connection.accepted()) {
+            connection.accept(new LoginAccepted(OrderEntry.SESSION_NAME, next).encode());
+            connection.tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
+        }
+        sessions.sendResponse(connection, message, offset, length);
+        next++;
+    }
+
+    void catchUp() {
+        if (!isBehind() || !connection.hasRoom()) {
+            suppliedNanos = sessions.nowNanos();
+        } else if (sessions.nowNanos() - suppliedNanos > REPLAY_LIMIT_NANOS) {
+            connection.close(Code.TRY_AGAIN, 0, "response " + next + " cannot be had here just now");
+        } else if (!replaying) {
+            replaying = true;
+            long from = next;
+            sessions.feed().replay(sessionId, from, oldestRetained -> onReplayed(from, oldestRetained));
+        }
+    }
+
+    private void onReplayed(long from, long oldestRetained) {
+        replaying = false;
+        if (next > from && !connection.isClosed()) {
+            suppliedNanos = sessions.nowNanos();
+            catchUp();
+        } else if (oldestRetained != 0) {
+            connection.close(Code.GONE, oldestRetained, "response " + from + " is no longer retained");
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package meridian.gateway.venue;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import meridian.platform.net.Network;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+
+/**
+ * All that the gateway's two threads share, for one life of the replica's core. The public methods are the desk's. Its
+ * questions are answered on its own thread, from {@link #poll}, in order with the responses: so after it has been told a
+ * session's epoch it cannot have missed the login that raises it.
+ */
+public final class VenueFeed {
+    public static final int NOT_AUTHORIZED = -1;
+
+    private static final int BATCHES = 4;
+
+    /** Messages are certified, and valid only during the call. */
+    public interface Responses {
+        /** Each response of a watched session, once and in order. */
+        void onLive(int sessionId, long number, DirectBuffer message, int offset, int length);
+
+        void onReplayed(int sessionId, long number, DirectBuffer message, int offset, int length);
+    }
+
+    /**
+     * @param venueNanos the time of the replica's newest record
+     * @param localNanos when it last found that more had been certified
+     */
+    public record Progress(long venueNanos, long localNanos) {
+        public long venueNanosAt(long nowNanos) {
+            return venueNanos + (nowNanos - localNanos);
+        }
+    }
+
+    private final Network replicaNetwork;
+    private final Network deskNetwork;
+    private final Queue<Batch> filled = new OneToOneConcurrentArrayQueue<>(BATCHES);
+    private final Queue<Batch> emptied = new OneToOneConcurrentArrayQueue<>(BATCHES);
+    /** Holds at most a few questions for each connection. */
+    private final Queue<Consumer<VenueRole>> questions = new ConcurrentLinkedQueue<>();
+
+    private Batch filling = new Batch();
+    private volatile Progress progress;
+    private volatile boolean closed;
+
+    public VenueFeed(Network replicaNetwork, Network deskNetwork) {
+        this.replicaNetwork = replicaNetwork;
+        this.deskNetwork = deskNetwork;
+        for (int i = 1; i < BATCHES; i++) {
+            emptied.add(new Batch());
+        }
+    }
+
+    /** Answers with the session's epoch and starts a watch on it, or else answers {@link #NOT_AUTHORIZED}. */
+    public void authenticate(int sessionId, String password, IntConsumer answer) {
+        ask(role -> role.authenticate(sessionId, password, answer));
+    }
+
+    /** Ends one watch. */
+    public void unwatch(int sessionId) {
+        ask(role -> role.unwatch(sessionId));
+    }
+
+    /** Replays some responses, then answers 0, or the oldest number retained if {@code from} no longer is. */
+    public void replay(int sessionId, long from, LongConsumer answer) {
+        ask(role -> role.replay(sessionId, from, answer));
+    }
+
+    private void ask(Consumer<VenueRole> question) {
+        questions.add(question);
+        replicaNetwork.wakeUp();
+    }
+
+    public int poll(Responses responses) {
+        int batches = 0;
+        for (Batch batch; batches < BATCHES && (batch = filled.poll()) != null; batches++) {
+            batch.drainTo(responses);
+            emptied.add(batch);
+        }
+        return batches;
+    }
+
+    /** Null until the sequence knows this start of the node, before which its logins would look abandoned. */
+    public Progress progress() {
+        return progress;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    Consumer<VenueRole> nextQuestion() {
+        return questions.poll();
+    }
+
+    Batch filling() {
+        return filling;
+    }
+
+    /** While the desk has every other batch, this one goes on growing: the replica never waits. */
+    void handOver() {
+        if (filling.sizeBytes() > 0 && !emptied.isEmpty()) {
+            filled.add(filling);
+            filling = emptied.remove();
+            deskNetwork.wakeUp();
+        }
+    }
+
+    void publish(Progress newest) {
+        progress = newest;
+    }
+
+    void close() {
+        closed = true;
+        deskNetwork.wakeUp();
+    }
+}
