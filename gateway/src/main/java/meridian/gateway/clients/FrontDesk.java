@@ -134,7 +134,11 @@ public final class FrontDesk implements Duty {
         VenueFeed feed = newestFeed;
         if (sessions == null && feed != null && !feed.isClosed()) {
             sessions = new Sessions(
-                    node, feed, intake, connections, () -> node.clock().nanoTime() - connections.nowNanos() > STALL_NANOS);
+                    node,
+                    feed,
+                    intake,
+                    connections,
+                    () -> node.clock().nanoTime() - connections.nowNanos() > STALL_NANOS);
         }
     }
 

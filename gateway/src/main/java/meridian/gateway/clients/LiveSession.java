@@ -31,7 +31,12 @@ final class LiveSession {
     private long toldTimeNanos;
 
     LiveSession(
-            Sessions sessions, Connection connection, ResponseCursor cursor, int id, int epoch, long nextClientOrderId) {
+            Sessions sessions,
+            Connection connection,
+            ResponseCursor cursor,
+            int id,
+            int epoch,
+            long nextClientOrderId) {
         this.sessions = sessions;
         this.intake = sessions.intake();
         this.connection = connection;

@@ -84,7 +84,8 @@ final class Sessions implements VenueFeed.Responses {
         Connection connection = attempt.connection();
         long first = attempt.firstResponse() == 0 ? number : attempt.firstResponse();
         ResponseCursor cursor = new ResponseCursor(this, connection, id, loggedIn.epoch(), first);
-        LiveSession session = new LiveSession(this, connection, cursor, id, loggedIn.epoch(), loggedIn.nextClientOrderId());
+        LiveSession session =
+                new LiveSession(this, connection, cursor, id, loggedIn.epoch(), loggedIn.nextClientOrderId());
         live.put(id, session);
         connection.onLoginSequenced(session);
         if (connection.isClosed()) {

@@ -73,7 +73,8 @@ public final class VenueRole implements Role {
         publishedSequence = replica.certified();
         publishedNanos = nowNanos;
         if (!announced) {
-            NodeView self = replica.core().control().node(replica.node().config().id());
+            NodeView self =
+                    replica.core().control().node(replica.node().config().id());
             announced = self != null && self.incarnation() == replica.node().incarnation();
         }
         if (announced) {

@@ -1,0 +1,159 @@
+package meridian.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static meridian.gateway.BareClient.loggedIn;
+import static meridian.gateway.SteppedVenue.ALICE;
+import static meridian.gateway.SteppedVenue.BOB;
+import static meridian.gateway.SteppedVenue.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.client.Response;
+import meridian.protocol.RecordKind;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.Notice.Code;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoginTest {
+    private final SteppedVenue venue = new SteppedVenue();
+
+    @Test
+    void aClientResumesAtAnotherGatewayFromAnyResponse() {
+        BareClient first = loggedIn(venue, 1, ALICE, 0);
+        first.orders(1, 3_000);
+        venue.runMillis(100);
+        first.link.close();
+
+        BareClient second = loggedIn(venue, 2, ALICE, 7);
+        venue.runMillis(500);
+
+        assertThat(second.responses)
+                .startsWith(first.responses.subList(6, 3_001).toArray(Response[]::new));
+        Response.LoggedIn login = (Response.LoggedIn) second.last();
+        assertThat(login.nextClientOrderId()).isEqualTo(3_001);
+        assertThat(second.notices).extracting(Notice::number).containsExactly((long) login.epoch());
+    }
+
+    @Test
+    void aResponseThatIsGoneOrInTheFutureIsRefusedWithTheNumberToAskFor() {
+        loggedIn(venue, 1, ALICE, 0).orders(1, 10);
+        venue.runMillis(10);
+        venue.gateway(2).oldestRetained = 5;
+
+        BareClient late = loggedIn(venue, 2, ALICE, 4);
+        BareClient early = loggedIn(venue, 2, ALICE, 99);
+
+        assertThat(List.of(late, early)).allMatch(client -> client.rejection == 'S' && !client.accepted);
+        assertThat(late.lastNotice()).extracting(Notice::code, Notice::number).containsExactly(Code.GONE, 5L);
+        assertThat(early.lastNotice())
+                .extracting(Notice::code, Notice::number)
+                .containsExactly(Code.IN_THE_FUTURE, 15L);
+    }
+
+    @Test
+    void guessingIsSlowedDownAndLeavesNoTraceButTheOwnerStillGetsIn() {
+        List<BareClient> guesses = new ArrayList<>();
+        for (int guess = 0; guess < 100; guess++) {
+            guesses.add(new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, "guess" + guess, 0));
+            venue.runMillis(2);
+        }
+        BareClient luckyGuess = new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, PASSWORD, 0);
+        BareClient owner = loggedIn(venue, 1, ALICE, 0);
+        assertThat(owner.accepted).isTrue();
+        venue.runMillis(250);
+        assertThat(guesses).noneMatch(guess -> guess.closed);
+        assertThat(luckyGuess.accepted).isFalse();
+
+        venue.runMillis(300);
+        assertThat(guesses).allMatch(guess -> guess.rejection == 'A');
+        assertThat(luckyGuess.accepted).isTrue();
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(2);
+    }
+
+    @Test
+    void aSessionTooNewForALaggingGatewayIsNotToldThatItsPasswordIsWrong() {
+        venue.gateway(1).cutFromStream = true;
+        venue.openSession(99);
+        BareClient client = loggedIn(venue, 1, 99, 0);
+        venue.gateway(1).cutFromStream = false;
+        venue.runMillis(600);
+
+        assertThat(client.accepted).isTrue();
+    }
+
+    @Test
+    void aLoginAtALaggingGatewayLosesItsRaceAndIsRetried() {
+        venue.gateway(2).cutFromStream = true;
+        BareClient older = loggedIn(venue, 1, ALICE, 0);
+        BareClient newer = loggedIn(venue, 2, ALICE, 0);
+        venue.gateway(2).cutFromStream = false;
+        venue.runMillis(10);
+
+        assertThat(((Response.LoggedIn) newer.last()).epoch()).isEqualTo(2);
+        assertThat(older.last()).isInstanceOf(Response.LoggedOut.class);
+        assertThat(older.lastNotice().code()).isEqualTo(Code.REPLACED);
+    }
+
+    @Test
+    void aLoginThatWasHeldUpDoesNotEvictTheOneThatOvertookIt() {
+        BareClient stale = new BareClient(venue, 1).logIn(ALICE, PASSWORD, 0);
+        venue.runMillis(2);
+        venue.gateway(1).cutFromSequencers = true;
+        venue.runMillis(400);
+        BareClient newer = loggedIn(venue, 2, ALICE, 0);
+        venue.gateway(1).cutFromSequencers = false;
+        venue.runMillis(100);
+
+        assertThat(stale.rejection).isEqualTo('S');
+        assertThat(newer.closed).isFalse();
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(1);
+    }
+
+    /** The stale connection is left open, as if the client's attempt to close it had been lost. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFrozenGatewayDoesNotActOnTheLoginsThatWaitedForIt(int millisBeforeTheFreeze) {
+        BareClient stale = new BareClient(venue, 1).logIn(ALICE, PASSWORD, 0);
+        venue.runMillis(millisBeforeTheFreeze);
+        venue.gateway(1).frozen = true;
+        venue.runMillis(700);
+        BareClient newer = loggedIn(venue, 2, ALICE, 0);
+        venue.gateway(1).frozen = false;
+        venue.runMillis(1_000);
+
+        assertThat(stale.closed).isTrue();
+        assertThat(newer.closed).isFalse();
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(1);
+        assertThat(loggedIn(venue, 1, BOB, 0).accepted).isTrue();
+    }
+
+    @Test
+    void aLoginThatIsSequencedAfterItsClientHasLeftIsEnded() {
+        BareClient client = new BareClient(venue, 1).logIn(ALICE, PASSWORD, 0);
+        venue.runMillis(2);
+        venue.quorum = false;
+        client.link.close();
+        venue.runMillis(100);
+        venue.quorum = true;
+        venue.runMillis(10);
+
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(1);
+        assertThat(venue.count(RecordKind.LOGOUT, ALICE)).isEqualTo(1);
+    }
+
+    @Test
+    void silentConnectionsAreEnded() {
+        BareClient anonymous = new BareClient(venue, 1);
+        BareClient silent = loggedIn(venue, 1, ALICE, 0);
+        LibraryClient beating = new LibraryClient(venue, BOB);
+        venue.runMillis(15_100);
+
+        assertThat(List.of(anonymous, silent))
+                .allMatch(client -> client.lastNotice().code() == Code.TIMED_OUT);
+        assertThat(silent.longestSilenceNanos).isLessThan(MILLISECONDS.toNanos(1_100));
+        assertThat(beating.logins).isEqualTo(1);
+    }
+}

@@ -1,0 +1,234 @@
+package meridian.gateway;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import meridian.core.Core;
+import meridian.gateway.clients.FrontDesk;
+import meridian.gateway.venue.VenueFeed;
+import meridian.gateway.venue.VenueRole;
+import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.admin.AdminRegistry;
+import meridian.platform.net.Network;
+import meridian.protocol.Channel;
+import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.replica.History;
+import meridian.replica.ReplicaContext;
+import meridian.replica.Role;
+import meridian.stream.ingress.Ingress;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A real gateway and a real core, with a test in place of the process and the replica around them. */
+final class SteppedGateway implements Node, ReplicaContext, History {
+    boolean frozen;
+    boolean cutFromSequencers;
+    boolean cutFromStream;
+    long oldestRetained = 1;
+
+    private final SteppedVenue venue;
+    private final NodeConfig config;
+    private final int incarnation;
+    private final AdminRegistry admin;
+    private final MemoryNetwork network;
+    private final Ingress ingress;
+    private final FrontDesk desk;
+    private final Core core = new Core(this::onOutput);
+    private final Map<Integer, List<DirectBuffer>> responses = new HashMap<>();
+    private Role role;
+    private long steps;
+
+    SteppedGateway(SteppedVenue venue, NodeConfig config, int incarnation) {
+        this.venue = venue;
+        this.config = config;
+        this.incarnation = incarnation;
+        admin = new AdminRegistry(config, venue, false);
+        network = venue.newNetwork(config.host());
+        ingress = venue.sequence.new Entrance(config.id(), this::reachesSequencers);
+        desk = new FrontDesk(this, network, venue.sequence.new Entrance(config.id(), this::reachesSequencers));
+        follow();
+        openRole();
+    }
+
+    InetSocketAddress address() {
+        return config.serviceAddress();
+    }
+
+    long gauge(String name) {
+        return ((Number) admin.status().get(name)).longValue();
+    }
+
+    void openRole() {
+        VenueFeed feed = new VenueFeed(network, network);
+        desk.follow(feed);
+        role = new VenueRole(this, feed);
+    }
+
+    void closeRole() {
+        role.close();
+        role = null;
+    }
+
+    void kill() {
+        frozen = true;
+        network.close();
+    }
+
+    void step(long nowNanos) {
+        if (frozen) {
+            return;
+        }
+        if (steps++ % 1_000 == 0 && ingress.available()) {
+            DirectBuffer alive = Messages.of(new NodeAliveEncoder(), message -> message.incarnation(incarnation));
+            ingress.service(alive, 0, alive.capacity());
+        }
+        follow();
+        if (role != null) {
+            role.poll(nowNanos);
+        }
+        ingress.poll(nowNanos);
+        network.poll(0);
+        desk.doWork(nowNanos);
+    }
+
+    private boolean reachesSequencers() {
+        return venue.quorum && !cutFromSequencers;
+    }
+
+    private void follow() {
+        while (!cutFromStream && core.sequence() < venue.sequence.entries.size()) {
+            PlainSequence.Entry entry = venue.sequence.entries.get((int) core.sequence());
+            DirectBuffer payload = entry.payload();
+            core.onRecord(
+                    core.sequence() + 1,
+                    entry.timeNanos(),
+                    entry.kind(),
+                    entry.writerId(),
+                    payload,
+                    0,
+                    payload.capacity());
+        }
+    }
+
+    private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        if (channel == Channel.RESPONSE) {
+            byte[] copy = new byte[length];
+            message.getBytes(offset, copy);
+            responses.computeIfAbsent(key, id -> new ArrayList<>()).add(new UnsafeBuffer(copy));
+            if (role != null) {
+                role.onOutput(channel, key, number, message, offset, length);
+            }
+        }
+    }
+
+    @Override
+    public void read(Channel channel, int key, long from, int limit, Reader reader) {
+        if (from < oldestRetained) {
+            reader.onGone(oldestRetained);
+            return;
+        }
+        List<DirectBuffer> stream = responses.get(key);
+        for (long number = from; number < from + limit && number <= stream.size(); number++) {
+            DirectBuffer message = stream.get((int) number - 1);
+            reader.onOutput(channel, key, number, message, 0, message.capacity());
+        }
+        reader.onEnd();
+    }
+
+    @Override
+    public Node node() {
+        return this;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public Ingress ingress() {
+        return ingress;
+    }
+
+    @Override
+    public Core core() {
+        return core;
+    }
+
+    @Override
+    public long certified() {
+        return core.sequence();
+    }
+
+    @Override
+    public boolean current() {
+        return !cutFromStream;
+    }
+
+    @Override
+    public History history() {
+        return this;
+    }
+
+    @Override
+    public ClusterConfig cluster() {
+        return venue.cluster;
+    }
+
+    @Override
+    public NodeConfig config() {
+        return config;
+    }
+
+    @Override
+    public Clock clock() {
+        return venue;
+    }
+
+    @Override
+    public AdminRegistry admin() {
+        return admin;
+    }
+
+    @Override
+    public int incarnation() {
+        return incarnation;
+    }
+
+    @Override
+    public Executor background() {
+        return Runnable::run;
+    }
+
+    @Override
+    public boolean isolated() {
+        return false;
+    }
+
+    @Override
+    public Network newNetwork() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void run(String name, Network own, Duty duty) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void onStop(AutoCloseable resource) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void halt(String reason) {
+        throw new AssertionError(reason);
+    }
+}

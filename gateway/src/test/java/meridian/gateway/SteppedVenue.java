@@ -1,0 +1,157 @@
+package meridian.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.protocol.Credential;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.ListAssetEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.SessionKind;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Three gateways, their clients and a clock, on the test's thread. Nothing happens except in {@link #runMillis}. */
+final class SteppedVenue implements Clock {
+    static final String PASSWORD = "open.sesam";
+    static final int ALICE = 2;
+    static final int BOB = 3;
+    /** Has cancel-on-disconnect. */
+    static final int CAUTIOUS = 4;
+    /** May send 100 orders a second. */
+    static final int LIMITED = 5;
+
+    static final int FIRST_OF_CROWD = 6;
+    static final int LAST_OF_CROWD = 45;
+
+    private static final long START_EPOCH_NANOS = 1_800_000_000_000_000_000L;
+
+    final PlainSequence sequence = new PlainSequence(this);
+    final ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
+            .nodes(NodeRole.GATEWAY, 3)
+            .basePort(1_000)
+            .build();
+    boolean quorum = true;
+
+    private final Map<InetSocketAddress, MemoryNetwork.Listener> listeners = new LinkedHashMap<>();
+    private final List<SteppedGateway> gateways = new ArrayList<>();
+    private final List<LongConsumer> clients = new ArrayList<>();
+    private long millis;
+    private long operatorRequests;
+    private int incarnations;
+
+    SteppedVenue() {
+        openForTrading();
+        cluster.nodes().forEach(node -> gateways.add(new SteppedGateway(this, node, ++incarnations)));
+        runMillis(20);
+    }
+
+    SteppedGateway gateway(int number) {
+        return gateways.get(number - 1);
+    }
+
+    List<InetSocketAddress> addresses() {
+        return gateways.stream().map(SteppedGateway::address).toList();
+    }
+
+    void restart(int number) {
+        gateway(number).kill();
+        gateways.set(number - 1, new SteppedGateway(this, gateway(number).config(), ++incarnations));
+    }
+
+    MemoryNetwork newNetwork(String host) {
+        return new MemoryNetwork(listeners, host);
+    }
+
+    void stepAlso(LongConsumer client) {
+        clients.add(client);
+    }
+
+    void runMillis(long duration) {
+        for (long end = millis + duration; millis < end; ) {
+            if (++millis % 100 == 0 && quorum) {
+                sequence.append(RecordKind.TICK, 0, new UnsafeBuffer(new byte[0]));
+            }
+            clients.forEach(client -> client.accept(nanoTime()));
+            gateways.forEach(gateway -> gateway.step(nanoTime()));
+        }
+    }
+
+    long count(RecordKind kind, int sessionId) {
+        return sequence.entries.stream()
+                .filter(entry -> entry.kind() == kind && entry.writerId() == sessionId)
+                .count();
+    }
+
+    @Override
+    public long nanoTime() {
+        return MILLISECONDS.toNanos(millis);
+    }
+
+    @Override
+    public long epochNanos() {
+        return START_EPOCH_NANOS + nanoTime();
+    }
+
+    void openSession(int id) {
+        operate(Messages.of(
+                new OpenSessionEncoder(),
+                session -> session.sessionId(id)
+                        .kind(SessionKind.Trader)
+                        .accountId(1)
+                        .cancelOnDisconnect(id == CAUTIOUS ? Flag.Yes : Flag.No)
+                        .ordersPerSecond(id == LIMITED ? 100 : 0)
+                        .burst(10)
+                        .putCredential(Credential.of(PASSWORD), 0, Credential.LENGTH)));
+    }
+
+    private void openForTrading() {
+        sequence.append(RecordKind.SERVICE, 1, Messages.of(new GenesisEncoder(), genesis -> genesis.rules((short) 1)));
+        operate(Messages.of(
+                new ListAssetEncoder(), asset -> asset.assetId((short) 1).symbol("USD")));
+        operate(Messages.of(
+                new ListAssetEncoder(), asset -> asset.assetId((short) 2).symbol("GOLD")));
+        operate(Messages.of(
+                new ListInstrumentEncoder(),
+                listing -> listing.instrumentId(Messages.BOOK)
+                        .kind(InstrumentKind.Spot)
+                        .baseAssetId((short) 2)
+                        .quoteAssetId((short) 1)
+                        .tickSize(1)
+                        .lotSize(1)
+                        .maxPrice(1_000)
+                        .maxQuantity(1_000)
+                        .maxNotional(1_000_000)
+                        .referencePrice(100)
+                        .bandBps((short) 1_000)));
+        operate(Messages.of(
+                new OpenAccountEncoder(), account -> account.accountId(1).maxOpenOrders(1_000_000)));
+        operate(Messages.of(
+                new DepositEncoder(),
+                deposit -> deposit.accountId(1).assetId((short) 1).amount(1L << 40)));
+        for (int id = ALICE; id <= LAST_OF_CROWD; id++) {
+            openSession(id);
+        }
+    }
+
+    private void operate(UnsafeBuffer request) {
+        request.putLong(Envelope.REQUEST_ID_OFFSET, ++operatorRequests);
+        sequence.append(RecordKind.REQUEST, 1, request);
+    }
+}
