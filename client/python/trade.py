@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""A small trading client that uses only docs/protocol.md and Python's standard library.
+
+    MERIDIAN_PASSWORD=... trade.py SESSION HOST:PORT[,HOST:PORT...]
+
+Each line of input is `buy|sell INSTRUMENT PRICE QUANTITY`, in the instrument's integer units, or `cancel ORDER_REF`.
+Responses are printed as they are read. If a gateway fails, the client moves on and its request still executes once.
+"""
+
+import itertools
+import os
+import socket
+import struct
+import sys
+import time
+
+PATIENCE_S = 0.7
+ORDER_LIFETIME_NS = 1_800_000_000
+FATAL_NOTICES = {"not_authorized", "gone", "in_the_future", "protocol_error"}
+RESPONSES = {  # The fields that follow sequence, time and client order ID.
+    100: ("LoggedIn", "<qii", "nextClientOrderId accountId epoch"),
+    101: ("LoggedOut", "<i", "epoch"),
+    102: ("Rejected", "<Bq", "reason detail"),
+    103: ("OrderAccepted", "<hBqq", "instrumentId side price quantity"),
+    104: ("OrderFilled", "<qqhBBqqqq", "orderRef executionId instrumentId side liquidity price quantity openQuantity fee"),
+    105: ("OrderCancelled", "<qqB", "orderRef quantity reason"),
+}
+
+
+class Session:
+    """Makes one request at a time. It sends no heartbeats, so after a long pause it simply logs in again."""
+
+    def __init__(self, gateways, session_id, password):
+        self.gateways = itertools.cycle(gateways)
+        self.login = f"{session_id:<6}{password:<10}{'':>10}"
+        self.connection = None
+        self.epoch = None
+        self.next_response = 0
+        self.next_id = None
+        self.venue_offset_ns = -(2**63)
+        self.persist(lambda: None)
+
+    def place(self, side, instrument, price, quantity):
+        deadline = time.monotonic_ns() + self.venue_offset_ns + ORDER_LIFETIME_NS
+        limit, good_till_cancel = 1, 1
+        self.request(1, struct.pack("<qhBBBBBqq", deadline, instrument, side, limit, good_till_cancel, 0, 0, price, quantity))
+
+    def cancel(self, order_ref):
+        self.request(2, struct.pack("<q", order_ref))
+
+    def request(self, template, fields):
+        request_id = self.next_id
+        message = struct.pack("<HHHHq", 8 + len(fields), template, 7, 1, request_id) + fields
+
+        def send_if_missing():
+            if self.next_id == request_id:
+                self.send(b"U" + message)
+            while self.next_id == request_id:
+                self.receive()
+
+        self.persist(send_if_missing)
+
+    def persist(self, step):
+        while True:
+            try:
+                if self.connection is None:
+                    self.log_in()
+                return step()
+            except OSError:
+                if self.connection is not None:
+                    self.connection.close()
+                self.connection = None
+                time.sleep(0.02)
+
+    def log_in(self):
+        self.epoch = None
+        self.connection = socket.create_connection(next(self.gateways), PATIENCE_S)
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.send(f"L{self.login}{self.next_response:>20}".encode())
+        while self.receive() != ("LoggedIn", self.epoch):
+            pass
+
+    def send(self, packet):
+        self.connection.sendall(struct.pack(">H", len(packet)) + packet)
+
+    def read(self, count):
+        data = b""
+        while len(data) < count:
+            more = self.connection.recv(count - len(data))
+            if not more:
+                raise ConnectionError("closed by the gateway")
+            data += more
+        return data
+
+    def receive(self):
+        packet = self.read(struct.unpack(">H", self.read(2))[0])
+        kind, payload = packet[:1], packet[1:]
+        if kind == b"A":
+            self.next_response = int(payload[10:])
+        elif kind == b"+":
+            code, number, text = payload.decode().split(" ", 2)
+            if code == "logged_in":
+                self.epoch = int(number)
+            elif code in FATAL_NOTICES:
+                sys.exit(text)
+        elif kind == b"S":
+            return self.on_response(payload)
+        return None
+
+    def on_response(self, message):
+        self.next_response += 1
+        _, template, _, _, _, venue_ns, outcome_id = struct.unpack_from("<HHHHqqq", message)
+        self.venue_offset_ns = max(self.venue_offset_ns, venue_ns - time.monotonic_ns())
+        name, layout, names = RESPONSES.get(template, (f"Template{template}", "", ""))
+        fields = dict(zip(names.split(), struct.unpack_from(layout, message, 32)))
+        print(name, f"clientOrderId={outcome_id}", *(f"{key}={value}" for key, value in fields.items()), flush=True)
+        if outcome_id:
+            self.next_id = outcome_id + 1
+        elif name == "LoggedIn":
+            self.next_id = fields["nextClientOrderId"]
+        return name, fields.get("epoch")
+
+
+def main():
+    gateways = [(host, int(port)) for host, port in (address.split(":") for address in sys.argv[2].split(","))]
+    session = Session(gateways, sys.argv[1], os.environ["MERIDIAN_PASSWORD"])
+    for line in sys.stdin:
+        verb, *numbers = line.split()
+        if verb == "cancel":
+            session.cancel(*map(int, numbers))
+        else:
+            session.place({"buy": 1, "sell": 2}[verb], *map(int, numbers))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,56 @@
+package meridian.client.example;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import meridian.client.Decimals;
+import meridian.client.Order;
+import meridian.client.Response;
+import meridian.client.SessionConfig;
+import meridian.client.TraderClient;
+import meridian.client.query.QueryClient;
+import meridian.client.query.ReferenceData.Instrument;
+import meridian.platform.Clock;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.protocol.sbe.Side;
+
+/** Buys a little bitcoin. Arguments: session ID, gateways, risk replicas; the password is in MERIDIAN_PASSWORD. */
+public final class FirstTrade {
+    private FirstTrade() {}
+
+    public static void main(String[] arguments) {
+        int sessionId = Integer.parseInt(arguments[0]);
+        String password = System.getenv("MERIDIAN_PASSWORD");
+
+        Instrument bitcoin;
+        try (Network network = new NettyNetwork();
+                QueryClient risk =
+                        new QueryClient(network, Clock.SYSTEM, addresses(arguments[2]), sessionId, password)) {
+            bitcoin = risk.reference().instrument("BTC-USD").orElseThrow();
+        }
+
+        SessionConfig config = new SessionConfig(addresses(arguments[1]), sessionId, password);
+        try (TraderClient trader = TraderClient.connect(config, Duration.ofSeconds(10), response -> {
+            if (response instanceof Response.OrderFilled fill) {
+                System.out.println("bought " + Decimals.format(fill.quantity(), bitcoin.quantityDecimals()) + " at "
+                        + Decimals.format(fill.price(), bitcoin.priceDecimals()));
+            }
+        })) {
+            long price = Decimals.parse("60100.00", bitcoin.priceDecimals());
+            long quantity = Decimals.parse("0.01", bitcoin.quantityDecimals());
+            trader.place(Order.limit(bitcoin.id(), Side.Buy, price, quantity)).join();
+            // Whatever did not trade at once. Its outcome comes after the fills.
+            trader.massCancel(bitcoin.id()).join();
+        }
+    }
+
+    /** From {@code host:port,host:port}. */
+    private static List<InetSocketAddress> addresses(String list) {
+        return Arrays.stream(list.split(","))
+                .map(address -> address.split(":"))
+                .map(parts -> new InetSocketAddress(parts[0], Integer.parseInt(parts[1])))
+                .toList();
+    }
+}

@@ -1,0 +1,25 @@
+package meridian.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class VenueTimeTest {
+    private final VenueTime time = new VenueTime();
+
+    @Test
+    void aReplayedResponseDoesNotTurnTheEstimateBack() {
+        time.stampedBefore(1_000, 0);
+        time.stampedBefore(200, 10);
+
+        assertThat(time.at(50)).isEqualTo(1_050);
+    }
+
+    @Test
+    void anOutcomeCorrectsALocalClockThatRunsFast() {
+        time.stampedBefore(1_000, 0);
+        time.stampedAfter(1_090, 100);
+
+        assertThat(time.at(100)).isEqualTo(1_090);
+    }
+}
