@@ -1,6 +1,7 @@
 package meridian.replica.archive;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,7 +91,10 @@ final class ArchiveSearch {
         } catch (NoSuchFileException expiredMeanwhile) {
             return true;
         } catch (ChunkReader.DamagedException damage) {
-            onDamage.accept(chunk, damage.getMessage());
+            // A chunk shrinks while it is being deleted.
+            if (Files.exists(chunk.path(directory))) {
+                onDamage.accept(chunk, damage.getMessage());
+            }
             return true;
         }
     }

@@ -3,12 +3,12 @@ package meridian.replica.archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
-import java.nio.file.Files;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import meridian.platform.disk.SharedDisk;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import org.agrona.DirectBuffer;
@@ -115,7 +115,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             // A long replay may outgrow the archive before any of it is certified.
             while (uncertified.size() > 1
                     && uncertified.stream().mapToLong(Chunk::bytes).sum() > store.maxBytes()) {
-                Files.delete(uncertified.remove().uncertifiedPath(store.directory()));
+                SharedDisk.delete(uncertified.remove().uncertifiedPath(store.directory()));
             }
         } catch (IOException e) {
             closed = true;

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.platform.disk.SharedDisk;
 
 /** The certified chunks of one directory, oldest first, within a size. One thread changes it; any may look. */
 final class ChunkStore {
@@ -56,7 +57,7 @@ final class ChunkStore {
         }
         chunks = List.copyOf(all.subList(expired, all.size()));
         for (Chunk old : all.subList(0, expired)) {
-            Files.deleteIfExists(old.path(directory));
+            SharedDisk.delete(old.path(directory));
         }
     }
 

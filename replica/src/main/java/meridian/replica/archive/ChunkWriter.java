@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import meridian.platform.disk.SharedDisk;
 import net.jpountz.lz4.LZ4Compressor;
 import org.agrona.DirectBuffer;
 
@@ -17,15 +18,13 @@ import org.agrona.DirectBuffer;
 final class ChunkWriter implements AutoCloseable {
     private static final int PAGE_BYTES = 32 << 10;
     private static final int MAX_MESSAGE_BYTES = 0xFFFF;
-    /** Written and forced at a time, so that the disk never has a burst for Raft's fsync to queue behind. */
-    private static final int WRITE_BYTES = 1 << 20;
 
     private final LZ4Compressor compressor = Chunk.LZ4.fastCompressor();
     private final FileChannel file;
     private final ByteBuffer page =
             ByteBuffer.allocate(PAGE_BYTES + Chunk.RUN_HEADER_BYTES + Short.BYTES + MAX_MESSAGE_BYTES);
     private final ByteBuffer unwritten =
-            ByteBuffer.allocate(WRITE_BYTES + compressor.maxCompressedLength(page.capacity()));
+            ByteBuffer.allocate(SharedDisk.BURST_BYTES + compressor.maxCompressedLength(page.capacity()));
     private final ByteArrayOutputStream indexBytes = new ByteArrayOutputStream();
     private final DataOutputStream index = new DataOutputStream(indexBytes);
     private int fileBytes;
@@ -81,7 +80,7 @@ final class ChunkWriter implements AutoCloseable {
         index.writeInt(Chunk.checksum(page, page.position()));
         fileBytes += stored;
         page.clear();
-        if (unwritten.position() >= WRITE_BYTES) {
+        if (unwritten.position() >= SharedDisk.BURST_BYTES) {
             write(unwritten.flip());
             unwritten.clear();
             file.force(false);

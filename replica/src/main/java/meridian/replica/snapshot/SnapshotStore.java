@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import meridian.core.Core;
+import meridian.platform.disk.SharedDisk;
 import meridian.protocol.OutputHandler;
 
 /**
@@ -91,7 +92,7 @@ public final class SnapshotStore {
 
     Path writeDraft(Core core) {
         Path draft = newDraft();
-        try (OutputStream file = new BufferedOutputStream(writingThrough(draft), BUFFER_BYTES)) {
+        try (OutputStream file = new BufferedOutputStream(writingThrough(draft), SharedDisk.BURST_BYTES)) {
             CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
             core.writeSnapshot(checked);
             checked.flush();
@@ -133,10 +134,13 @@ public final class SnapshotStore {
     }
 
     static void delete(Path file) {
-        unchecked(() -> Files.deleteIfExists(file));
+        unchecked(() -> {
+            SharedDisk.delete(file);
+            return null;
+        });
     }
 
-    /** One fsync of a whole snapshot would queue ahead of a sequencer's on a shared disk; a megabyte at a time does not. */
+    /** One fsync of a whole snapshot would queue ahead of a sequencer's on a shared disk; a little at a time does not. */
     private static OutputStream writingThrough(Path draft) throws IOException {
         return Files.newOutputStream(draft, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
     }

@@ -9,13 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.NavigableSet;
+import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
 
 /** The files of one log. Every method may block on the disk, and the caller keeps them from overlapping. */
 final class SegmentWriter implements AutoCloseable {
-    /** Left alone, the kernel writes seconds of the stream in one burst, and Raft's fsync queues behind it. */
-    private static final int FORCE_EVERY_BYTES = 1 << 20;
-
     private final Path directory;
     private final Path archiveDirectory;
     private final long segmentBytes;
@@ -89,7 +87,7 @@ final class SegmentWriter implements AutoCloseable {
         unforcedBytes += length;
         if (fileBytes >= segmentBytes) {
             roll();
-        } else if (unforcedBytes >= FORCE_EVERY_BYTES) {
+        } else if (unforcedBytes >= SharedDisk.BURST_BYTES) {
             force();
         }
     }
@@ -121,7 +119,7 @@ final class SegmentWriter implements AutoCloseable {
     private void retire(long first) throws IOException {
         Path path = Segment.path(directory, first);
         if (archiveDirectory == null || !Files.exists(path)) {
-            Files.deleteIfExists(path);
+            SharedDisk.delete(path);
         } else {
             Files.move(path, Segment.path(archiveDirectory, first), REPLACE_EXISTING);
         }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.platform.Node;
 import meridian.platform.Setting;
+import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
 
 /**
@@ -19,7 +20,6 @@ import meridian.stream.block.Block;
  * <p>One thread at a time appends, truncates or restarts. Any thread may do the rest.
  */
 public final class StreamLog implements AutoCloseable {
-    private static final int WRITE_BYTES = 256 << 10;
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Path directory;
@@ -90,7 +90,7 @@ public final class StreamLog implements AutoCloseable {
         ring.add(block);
         lastDigest = block.digest();
         retainFrom = block.retainFrom();
-        if (ring.bytesFrom(unwrittenSlot) >= WRITE_BYTES) {
+        if (ring.bytesFrom(unwrittenSlot) >= SharedDisk.BURST_BYTES) {
             scheduleWrite();
         }
     }
@@ -208,7 +208,7 @@ public final class StreamLog implements AutoCloseable {
         while (unwrittenSlot < endSlot) {
             long slot = unwrittenSlot;
             int length = 0;
-            while (slot < endSlot && length < WRITE_BYTES) {
+            while (slot < endSlot && length < SharedDisk.BURST_BYTES) {
                 length += ring.lengthAt(slot++);
             }
             long sequence = ring.lastSequenceAt(slot - 1);
@@ -220,7 +220,7 @@ public final class StreamLog implements AutoCloseable {
         }
     }
 
-    /** One at a time, because freeing a file's space holds up other files' fsync. */
+    /** One at a time, so that writing goes on in between. */
     private void retireOneSegment() throws IOException {
         long nextOldest = files.secondOldestSequence();
         if (nextOldest <= retainFrom) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Duty;
 import meridian.platform.Node;
+import meridian.platform.disk.SharedDisk;
 import meridian.platform.net.Network;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentRebuild;
@@ -16,7 +17,6 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** Fetches one damaged segment at a time from the other keepers of the stream, while the log stays in service. */
 final class SegmentRepair implements Duty {
-    private static final int WRITE_BYTES = 1 << 20;
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Node node;
@@ -72,7 +72,7 @@ final class SegmentRepair implements Duty {
         if (reader.nextSequence() > rebuild.lastSequence()) {
             close();
             onDisk(this::install);
-        } else if (fetchedBytes >= WRITE_BYTES) {
+        } else if (fetchedBytes >= SharedDisk.BURST_BYTES) {
             onDisk(this::write);
         } else if (nowNanos - progressNanos > GIVE_UP_NANOS) {
             close();

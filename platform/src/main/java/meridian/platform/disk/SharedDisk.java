@@ -1,0 +1,42 @@
+package meridian.platform.disk;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** How to use a disk on which a sequencer's fsync is waiting. {@code journal/021} has the measurements. */
+public final class SharedDisk {
+    /** The most to write before forcing it. Whatever reaches the disk in one burst, an fsync queues behind. */
+    public static final int BURST_BYTES = 256 << 10;
+
+    private static final int FREED_PER_STEP_BYTES = 1 << 20;
+
+    private SharedDisk() {}
+
+    /**
+     * Deletes a file if it exists, and blocks while its space is given back a little at a time. Freeing tens of
+     * megabytes at once holds up every fsync for tens of milliseconds. Whoever has the file open sees it shrink.
+     */
+    public static void delete(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            boolean lastName = isOnlyName(path);
+            Files.delete(path);
+            for (long left = file.size() - FREED_PER_STEP_BYTES; lastName && left > 0; left -= FREED_PER_STEP_BYTES) {
+                file.truncate(left).force(true);
+            }
+        } catch (NoSuchFileException alreadyGone) {
+            // That is what was wanted.
+        }
+    }
+
+    /** Somebody's backup may be a link to the same bytes. */
+    private static boolean isOnlyName(Path path) throws IOException {
+        return path.getFileSystem().supportedFileAttributeViews().contains("unix")
+                && Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+                && Files.getAttribute(path, "unix:nlink").equals(1);
+    }
+}
