@@ -61,7 +61,8 @@ public final class LocalRelay implements AutoCloseable {
         if (sequence > lastSequence() || sequence < oldestSequence() || nowNanos - filesDueNanos < 0) {
             return false;
         }
-        if (files.read(sequence, into) == SegmentReader.Result.FOUND) {
+        // The block may have arrived since the caller looked. A search of the files for it would take milliseconds.
+        if (readRecent(sequence, into) || files.read(sequence, into) == SegmentReader.Result.FOUND) {
             return true;
         }
         filesDueNanos = nowNanos + RETRY_NANOS;

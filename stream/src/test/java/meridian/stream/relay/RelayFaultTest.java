@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import meridian.platform.NodeConfig;
 import meridian.platform.node.LiveNode;
 import meridian.stream.Disks;
 import meridian.stream.History;
@@ -15,6 +16,7 @@ import meridian.stream.StreamCluster;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
+import meridian.stream.net.RelayConnection;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +106,23 @@ class RelayFaultTest {
             assertThat(cluster.events("relay-1")).contains("stream_damaged", "stream_repaired");
             assertThat(SegmentReader.replay(files, 1, 200_000, new History.Checker(1)))
                     .isEqualTo(200_000);
+        }
+    }
+
+    @Test
+    void aBlockThatHasJustArrivedIsNotSoughtInTheFiles() throws IOException {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.commit(100);
+            cluster.awaitRelay("relay-1");
+            NodeConfig config = cluster.config("relay-1");
+            Files.delete(
+                    Disks.segmentsIn(StreamLog.directoryIn(config.directory())).get(0));
+            var connection = new RelayConnection(cluster.node("matching-1"), cluster.network(), config.peerAddress());
+
+            try (var relay = new LocalRelay(config.directory(), connection, 0)) {
+                relay.upkeep();
+                assertThat(relay.readOld(100, new Block(), 0)).isTrue();
+            }
         }
     }
 
