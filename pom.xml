@@ -16,6 +16,7 @@
     <module>platform</module>
     <module>core</module>
     <module>rules-v2</module>
+    <module>core-tests</module>
     <module>stream</module>
     <module>sequencer</module>
     <module>replica</module>
