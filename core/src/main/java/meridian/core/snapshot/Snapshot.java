@@ -1,6 +1,6 @@
 package meridian.core.snapshot;
 
-import static meridian.core.DamagedStateException.invariant;
+import static meridian.core.store.Invariant.invariant;
 
 import java.io.IOException;
 import java.io.InputStream;

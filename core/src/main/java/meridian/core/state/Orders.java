@@ -1,6 +1,6 @@
 package meridian.core.state;
 
-import static meridian.core.DamagedStateException.invariant;
+import static meridian.core.store.Invariant.invariant;
 
 import java.util.function.IntConsumer;
 import meridian.core.store.Column;

@@ -1,6 +1,6 @@
 package meridian.core.state;
 
-import static meridian.core.DamagedStateException.invariant;
+import static meridian.core.store.Invariant.invariant;
 
 import meridian.core.store.AccountTable;
 import meridian.core.store.Column;

@@ -1,6 +1,6 @@
 package meridian.core.store;
 
-import static meridian.core.DamagedStateException.invariant;
+import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
 /**
