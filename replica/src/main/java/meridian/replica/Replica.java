@@ -37,13 +37,15 @@ public final class Replica implements Duty {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final int CHAINS_KEPT = 1 << 22;
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SNAPSHOTTER_START_NANOS = TimeUnit.SECONDS.toNanos(15);
+ private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long ORDER_PATH_IDLE_NANOS = 50_000;
     private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
     private static final OutputHandler NOBODY = (channel, key, number, message, offset, length) -> {};
 
     private final Node node;
+ private final long startNanos;
     private final Network network;
     private final StreamTail tail;
     private final Ingress ingress;
@@ -64,6 +66,7 @@ public final class Replica implements Duty {
     private Serving serving; // Only while live.
     private DamagedStateException damageFoundByRole;
     private boolean wantsCore = true;
+ private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
     private long nextStatusNanos;
     private long lastFailureAt = -1;
@@ -93,7 +96,8 @@ public final class Replica implements Duty {
         SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
         loader = new SnapshotLoader(node, store, sources);
         snapshotting = is(NodeRole.SNAPSHOTTER) ? new Snapshotting(node, store, sources, ingress, announcer) : null;
-        nextLoadNanos = node.clock().nanoTime();
+        startNanos = node.clock().nanoTime();
+ nextLoadNanos = startNanos;
         nextStatusNanos = nextLoadNanos;
         network.listen(
                 node.config().peerAddress(), Wire.PEER, new PeerServer(store, chains, node.background(), mailbox));
@@ -135,15 +139,27 @@ public final class Replica implements Duty {
             }
             return follow(nowNanos);
         } catch (UnknownRulesException e) {
-            giveUpCore();
-            node.halt(e.getMessage());
+            stopOrAwaitSnapshot(e, nowNanos);
         } catch (DamagedStateException e) {
             fence(e.getMessage(), List.of());
         }
         return 1;
     }
 
-    private int follow(long nowNanos) {
+    /**
+ * Rules that were rolled back stay in history, and only a later snapshot gets an older binary past them. When a whole
+ * cluster starts, the snapshotters may not have been listening yet.
+ */
+private void stopOrAwaitSnapshot(UnknownRulesException unknown, long nowNanos) {
+ if (startedWithoutSnapshot && nowNanos - startNanos < SNAPSHOTTER_START_NANOS && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty()) {
+  rebuild(unknown.getMessage() + "; looking for a snapshot from after a rollback");
+ } else {
+  giveUpCore();
+  node.halt(unknown.getMessage());
+ }
+}
+
+private int follow(long nowNanos) {
         Certifier certifier = follower.certifier();
         boolean witness = attester != null && certifier.isWitness(node.config().id());
         int work = serving != null && recent.halfFullOfHeldOutput() ? 0 : follower.apply();
@@ -227,7 +243,8 @@ public final class Replica implements Duty {
                 return;
             }
             LOG.info("following from {}", core.sequence());
-            recent.restartAfter(core.sequence());
+            startedWithoutSnapshot = core.sequence() == 0;
+ recent.restartAfter(core.sequence());
             if (snapshotting != null) {
                 snapshotting.begin(core);
             }
