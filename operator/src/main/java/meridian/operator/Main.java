@@ -4,9 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.ServiceLoader;
-import meridian.operator.cli.DownCommand;
-import meridian.operator.cli.StatusCommand;
+import meridian.client.RejectedException;
+import meridian.client.SessionException;
+import meridian.client.query.QueryException;
+import meridian.operator.cli.Commands;
 import meridian.platform.config.ConfigException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,7 +31,15 @@ public final class Main {
     /** Makes a process end when its standard input does, which is when its parent ends. */
     public static final String SUPERVISED_OPTION = "--supervised";
 
-    private static final List<Class<?>> COMMANDS = List.of(StatusCommand.class, DownCommand.class);
+    /** Failures whose message says all there is to say. Any other is a bug, and gets its stack trace. */
+    private static final List<Class<? extends Exception>> EXPECTED = List.of(
+            OperatorException.class,
+            ConfigException.class,
+            UncheckedIOException.class,
+            SessionException.class,
+            RejectedException.class,
+            QueryException.class,
+            IllegalArgumentException.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -40,13 +49,12 @@ public final class Main {
     boolean help;
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        System.exit(commandLine(arguments).execute(arguments));
     }
 
-    public static CommandLine commandLine() {
+    public static CommandLine commandLine(String... arguments) {
         CommandLine commandLine = new CommandLine(new Main());
-        COMMANDS.forEach(commandLine::addSubcommand);
-        ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+        Commands.addTo(commandLine, arguments.length == 0 ? "" : arguments[0]);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
     }
 
@@ -72,9 +80,7 @@ public final class Main {
 
     private static int explain(Exception failure, CommandLine command, CommandLine.ParseResult parsed)
             throws Exception {
-        if (failure instanceof OperatorException
-                || failure instanceof ConfigException
-                || failure instanceof UncheckedIOException) {
+        if (EXPECTED.stream().anyMatch(type -> type.isInstance(failure))) {
             command.getErr().println("meridian: " + failure.getMessage());
             return 1;
         }

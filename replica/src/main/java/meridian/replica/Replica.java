@@ -38,14 +38,14 @@ public final class Replica implements Duty {
     private static final int CHAINS_KEPT = 1 << 22;
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long SNAPSHOTTER_START_NANOS = TimeUnit.SECONDS.toNanos(15);
- private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long ORDER_PATH_IDLE_NANOS = 50_000;
     private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
     private static final OutputHandler NOBODY = (channel, key, number, message, offset, length) -> {};
 
     private final Node node;
- private final long startNanos;
+    private final long startNanos;
     private final Network network;
     private final StreamTail tail;
     private final Ingress ingress;
@@ -66,7 +66,7 @@ public final class Replica implements Duty {
     private Serving serving; // Only while live.
     private DamagedStateException damageFoundByRole;
     private boolean wantsCore = true;
- private boolean startedWithoutSnapshot;
+    private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
     private long nextStatusNanos;
     private long lastFailureAt = -1;
@@ -97,7 +97,7 @@ public final class Replica implements Duty {
         loader = new SnapshotLoader(node, store, sources);
         snapshotting = is(NodeRole.SNAPSHOTTER) ? new Snapshotting(node, store, sources, ingress, announcer) : null;
         startNanos = node.clock().nanoTime();
- nextLoadNanos = startNanos;
+        nextLoadNanos = startNanos;
         nextStatusNanos = nextLoadNanos;
         network.listen(
                 node.config().peerAddress(), Wire.PEER, new PeerServer(store, chains, node.background(), mailbox));
@@ -147,19 +147,21 @@ public final class Replica implements Duty {
     }
 
     /**
- * Rules that were rolled back stay in history, and only a later snapshot gets an older binary past them. When a whole
- * cluster starts, the snapshotters may not have been listening yet.
- */
-private void stopOrAwaitSnapshot(UnknownRulesException unknown, long nowNanos) {
- if (startedWithoutSnapshot && nowNanos - startNanos < SNAPSHOTTER_START_NANOS && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty()) {
-  rebuild(unknown.getMessage() + "; looking for a snapshot from after a rollback");
- } else {
-  giveUpCore();
-  node.halt(unknown.getMessage());
- }
-}
+     * Rules that were rolled back stay in history, and only a later snapshot gets an older binary past them. When a whole
+     * cluster starts, the snapshotters may not have been listening yet.
+     */
+    private void stopOrAwaitSnapshot(UnknownRulesException unknown, long nowNanos) {
+        if (startedWithoutSnapshot
+                && nowNanos - startNanos < SNAPSHOTTER_START_NANOS
+                && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty()) {
+            rebuild(unknown.getMessage() + "; looking for a snapshot from after a rollback");
+        } else {
+            giveUpCore();
+            node.halt(unknown.getMessage());
+        }
+    }
 
-private int follow(long nowNanos) {
+    private int follow(long nowNanos) {
         Certifier certifier = follower.certifier();
         boolean witness = attester != null && certifier.isWitness(node.config().id());
         int work = serving != null && recent.halfFullOfHeldOutput() ? 0 : follower.apply();
@@ -244,7 +246,7 @@ private int follow(long nowNanos) {
             }
             LOG.info("following from {}", core.sequence());
             startedWithoutSnapshot = core.sequence() == 0;
- recent.restartAfter(core.sequence());
+            recent.restartAfter(core.sequence());
             if (snapshotting != null) {
                 snapshotting.begin(core);
             }

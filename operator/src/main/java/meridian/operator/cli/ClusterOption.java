@@ -8,6 +8,8 @@ import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.operator.venue.Passwords;
+import meridian.operator.venue.Venue;
 import meridian.platform.config.ClusterFile;
 import picocli.CommandLine.Option;
 
@@ -28,6 +30,10 @@ public final class ClusterOption {
 
     public Cluster cluster() {
         return new Cluster(ClusterFile.read(existingFile()));
+    }
+
+    public Venue venue(int sessionId) {
+        return new Venue(cluster(), Passwords.beside(file()), sessionId);
     }
 
     /** For commands that start and stop processes. */

@@ -41,6 +41,10 @@ public final class Cluster {
     }
 
     public NodeConfig node(String name) {
+        return nodeNamed(config, name);
+    }
+
+    public static NodeConfig nodeNamed(ClusterConfig config, String name) {
         return config.node(name)
                 .orElseThrow(() -> new OperatorException("the cluster has no node '" + name + "'; its nodes are "
                         + String.join(

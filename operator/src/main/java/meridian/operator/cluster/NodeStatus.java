@@ -2,12 +2,22 @@ package meridian.operator.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import meridian.platform.NodeConfig;
 
 /** What a node said about itself. A node that did not answer has a missing {@code json}, and 0 for every number. */
 public record NodeStatus(NodeConfig node, JsonNode json) {
+    /** The witnesses' node IDs, according to the replica that has certified the most. */
+    public static List<Integer> witnessIds(List<NodeStatus> statuses) {
+        return statuses.stream()
+                .max(Comparator.comparingLong(status -> status.number("certified")))
+                .map(status ->
+                        status.texts("witnesses").stream().map(Integer::valueOf).toList())
+                .orElse(List.of());
+    }
+
     public String name() {
         return node.name();
     }
@@ -28,6 +38,12 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
         return json.path(key).asText();
     }
 
+    public List<String> texts(String key) {
+        List<String> texts = new ArrayList<>();
+        json.path(key).forEach(element -> texts.add(element.asText()));
+        return texts;
+    }
+
     public long sequence() {
         return number("sequence");
     }
@@ -44,8 +60,6 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
         if (!answered()) {
             return Optional.of("does not answer");
         }
-        List<String> reasons = new ArrayList<>();
-        json.path("not_ready").forEach(reason -> reasons.add(reason.asText()));
-        return Await.unless(ready(), String.join("; ", reasons));
+        return Await.unless(ready(), String.join("; ", texts("not_ready")));
     }
 }

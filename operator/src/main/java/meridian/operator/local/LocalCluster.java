@@ -19,6 +19,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.keys.KeyMaker;
 import meridian.operator.venue.Passwords;
+import meridian.operator.venue.Venue;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -113,6 +114,11 @@ public final class LocalCluster implements AutoCloseable {
 
     public Passwords passwords() {
         return Passwords.beside(clusterFile());
+    }
+
+    /** Through the first operator's session. */
+    public Venue venue() {
+        return new Venue(cluster, passwords(), Passwords.FIRST_OPERATOR);
     }
 
     /** To kill, stop, pause or resume a node, or find its log and process ID. */

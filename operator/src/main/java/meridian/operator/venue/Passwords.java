@@ -39,13 +39,21 @@ public record Passwords(Path file) {
 
     /** The last line for a session counts. */
     public void put(int sessionId, String password) {
+        append(sessionId + "=" + password);
+    }
+
+    /** As a comment, to be found by hand if the outcome of a change is lost. */
+    public void notePending(int sessionId, String password) {
+        append("# requested: " + sessionId + "=" + password);
+    }
+
+    private void append(String line) {
         try {
             if (!Files.exists(file)) {
                 Files.createFile(
                         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             }
-            Files.writeString(
-                    file, sessionId + "=" + password + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+            Files.writeString(file, line + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
         } catch (IOException e) {
             throw new OperatorException("cannot write " + file + ": " + e, e);
         }

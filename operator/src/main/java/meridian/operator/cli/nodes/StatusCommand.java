@@ -1,10 +1,12 @@
-package meridian.operator.cli;
+package meridian.operator.cli.nodes;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cli.Table;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeRole;

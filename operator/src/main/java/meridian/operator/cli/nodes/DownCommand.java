@@ -1,5 +1,6 @@
-package meridian.operator.cli;
+package meridian.operator.cli.nodes;
 
+import meridian.operator.cli.ClusterCommand;
 import meridian.operator.local.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,0 +1,109 @@
+package meridian.operator.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import meridian.operator.Subcommand;
+import meridian.operator.cli.nodes.CredentialCommand;
+import meridian.operator.cli.nodes.DownCommand;
+import meridian.operator.cli.nodes.KeysCommand;
+import meridian.operator.cli.nodes.SequencerCommands;
+import meridian.operator.cli.nodes.StatusCommand;
+import meridian.operator.cli.nodes.UpCommand;
+import meridian.operator.cli.nodes.UpgradeCommands;
+import meridian.operator.cli.nodes.WitnessCommand;
+import meridian.operator.cli.trading.AccountCommand;
+import meridian.operator.cli.trading.BookCommand;
+import meridian.operator.cli.trading.CancelCommand;
+import meridian.operator.cli.trading.OrderCommand;
+import meridian.operator.cli.venue.AccountCommands;
+import meridian.operator.cli.venue.IndexFeedCommand;
+import meridian.operator.cli.venue.ListingCommands;
+import meridian.operator.cli.venue.MarketCommands;
+import meridian.operator.cli.venue.RulesCommands;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** Every command, under the heading that {@code --help} shows it. */
+public final class Commands {
+    private static final List<Group> GROUPS = List.of(
+            new Group("Try it", List.of(DemoCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class)),
+            new Group(
+                    "Trade", List.of(OrderCommand.class, CancelCommand.class, BookCommand.class, AccountCommand.class)),
+            new Group(
+                    "Run the venue",
+                    List.of(
+                            ListingCommands.ListAsset.class,
+                            ListingCommands.ListInstrument.class,
+                            AccountCommands.OpenAccount.class,
+                            AccountCommands.OpenSession.class,
+                            AccountCommands.ChangePassword.class,
+                            AccountCommands.Deposit.class,
+                            AccountCommands.Withdraw.class,
+                            AccountCommands.FundInsurance.class,
+                            AccountCommands.KillSwitch.class,
+                            MarketCommands.Halt.class,
+                            MarketCommands.CancelOnly.class,
+                            MarketCommands.Resume.class,
+                            MarketCommands.Delist.class,
+                            IndexFeedCommand.class)),
+            new Group(
+                    "Upgrade",
+                    List.of(
+                            UpgradeCommands.Upgrade.class,
+                            UpgradeCommands.Drain.class,
+                            UpgradeCommands.ReadyToStop.class,
+                            UpgradeCommands.AwaitReady.class,
+                            RulesCommands.Activate.class,
+                            RulesCommands.Rollback.class)),
+            new Group(
+                    "Run the cluster",
+                    List.of(
+                            CredentialCommand.class,
+                            KeysCommand.class,
+                            UpgradeCommands.Snapshot.class,
+                            WitnessCommand.class,
+                            SequencerCommands.Transfer.class,
+                            SequencerCommands.Members.class,
+                            SequencerCommands.OverrideGuard.class)),
+            new Group("Measure and check", fromOtherModules()));
+
+    private Commands() {}
+
+    /** Picocli takes a while to inspect each command, so a call that names one gets only that one. */
+    public static void addTo(CommandLine meridian, String firstArgument) {
+        List<Class<?>> all =
+                GROUPS.stream().flatMap(group -> group.commands().stream()).toList();
+        List<Class<?>> named = all.stream()
+                .filter(type -> describe(type).name().equals(firstArgument))
+                .toList();
+        (named.isEmpty() ? all : named).forEach(meridian::addSubcommand);
+        meridian.getHelpSectionMap().remove(CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
+        meridian.getHelpSectionMap()
+                .put(CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> overview());
+    }
+
+    private static String overview() {
+        StringBuilder text = new StringBuilder();
+        for (Group group : GROUPS) {
+            text.append(group.commands().isEmpty() ? "" : "%n%s%n".formatted(group.heading()));
+            for (Class<?> type : group.commands()) {
+                text.append("  %-16s %s%n"
+                        .formatted(describe(type).name(), describe(type).description()[0]));
+            }
+        }
+        return text.toString();
+    }
+
+    private static Command describe(Class<?> type) {
+        return type.getAnnotation(Command.class);
+    }
+
+    private static List<Class<?>> fromOtherModules() {
+        List<Class<?>> types = new ArrayList<>();
+        ServiceLoader.load(Subcommand.class).stream().forEach(provider -> types.add(provider.type()));
+        return types;
+    }
+
+    private record Group(String heading, List<Class<?>> commands) {}
+}

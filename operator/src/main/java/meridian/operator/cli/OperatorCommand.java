@@ -1,0 +1,35 @@
+package meridian.operator.cli;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import meridian.client.OperatorClient;
+import meridian.client.Response;
+import meridian.operator.venue.Passwords;
+import meridian.operator.venue.Venue;
+import picocli.CommandLine.Option;
+
+/** A command that goes through an operator's session, so that the sequence records who gave it. */
+public abstract class OperatorCommand extends ClusterCommand {
+    @Option(
+            names = "--as",
+            paramLabel = "SESSION",
+            defaultValue = "${env:MERIDIAN_OPERATOR_SESSION:-" + Passwords.FIRST_OPERATOR + "}",
+            description = "The operator's session. Default: $MERIDIAN_OPERATOR_SESSION, else 1.")
+    private int sessionId;
+
+    private Venue venue;
+
+    protected Venue venue() {
+        if (venue == null) {
+            venue = target.venue(sessionId);
+        }
+        return venue;
+    }
+
+    /** Makes the request and, if the venue accepts it, says so. */
+    protected int request(String achievement, Function<OperatorClient, CompletableFuture<Response.Done>> request) {
+        long sequence = venue().request(request);
+        out().printf("%s (sequence %d).%n", achievement, sequence);
+        return 0;
+    }
+}

@@ -1,0 +1,93 @@
+package meridian.operator.cli.nodes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import meridian.operator.OperatorException;
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Leadership and membership of the sequencers. */
+public final class SequencerCommands {
+    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
+
+    private SequencerCommands() {}
+
+    @Command(name = "transfer", description = "Hand leadership to another sequencer.")
+    public static final class Transfer extends ClusterCommand {
+        @Parameters(arity = "0..1", paramLabel = "SEQUENCER", description = "Default: the leader chooses.")
+        private String successor;
+
+        @Override
+        public Integer call() {
+            Cluster cluster = target.cluster();
+            NodeStatus leader = cluster.awaitLeader(ELECTION_PATIENCE);
+            JsonNode result =
+                    cluster.action(leader.node(), "transfer", successor == null ? Map.of() : Map.of("to", successor));
+            out().printf(
+                            "%s handed over to %s.%n",
+                            leader.name(), result.path("leader").asText());
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "members",
+            description = "Show the sequencers that vote, or change them while trading.",
+            footer = {"", "A new member must be running, without --new-cluster, and be in every node's cluster file."})
+    public static final class Members extends ClusterCommand {
+        @Option(names = "--set", split = ",", paramLabel = "SEQUENCER", description = "All the members from now on.")
+        private List<String> members;
+
+        @Override
+        public Integer call() {
+            Cluster cluster = target.cluster();
+            NodeStatus leader = cluster.awaitLeader(ELECTION_PATIENCE);
+            NodeStatus answer = members == null
+                    ? leader
+                    : new NodeStatus(
+                            leader.node(),
+                            cluster.action(leader.node(), "members", Map.of("set", String.join(",", members))));
+            out().println("Members: " + String.join(", ", answer.texts("members")));
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "override",
+            description = "Let a waiting sequencer rejoin although nobody can vouch for its disk.",
+            footer = {"", "This can lose acknowledged orders. 'meridian status' says what the sequencer is waiting for."
+            })
+    public static final class OverrideGuard extends ClusterCommand {
+        @Parameters(paramLabel = "SEQUENCER", description = "The one that waits.")
+        private String name;
+
+        @Option(names = "--reason", required = true, description = "For the audit trail.")
+        private String reason;
+
+        @Option(names = "--accept-data-loss", description = "Required.")
+        private boolean accepted;
+
+        @Override
+        public Integer call() {
+            Cluster cluster = target.cluster();
+            if (!accepted) {
+                String state =
+                        cluster.status(cluster.node(name)).whyNotReady().orElse("is ready, and needs no override");
+                throw new OperatorException(name + ": " + state
+                        + ". An override can lose acknowledged orders; if you mean it, add --accept-data-loss");
+            }
+            JsonNode result = cluster.action(cluster.node(name), "override", Map.of("reason", reason));
+            out().printf(
+                            "History is taken to end at %s: %s.%n",
+                            result.path("history_ends_at").asText(),
+                            result.path("warning").asText());
+            return 0;
+        }
+    }
+}

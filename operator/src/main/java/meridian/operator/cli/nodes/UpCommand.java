@@ -1,0 +1,144 @@
+package meridian.operator.cli.nodes;
+
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.config.FreePorts;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        description = {
+            "Start a local cluster with an example venue in it.",
+            "If the cluster exists, start whatever is not running; the other options are then ignored."
+        })
+public final class UpCommand extends ClusterCommand {
+    private static final int USUAL_BASE_PORT = 7400;
+    private static final int USUAL_PORTS = 256;
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+    @Option(
+            names = "--nodes",
+            split = ",",
+            paramLabel = "ROLE=N",
+            description = "Default: 3 sequencer, 3 matching, 2 of each other role.")
+    private Map<NodeRole, Integer> counts = new LinkedHashMap<>();
+
+    @Option(
+            names = "--set",
+            split = ",",
+            paramLabel = "SETTING=N",
+            description = "A key of the cluster file's [settings].")
+    private Map<Setting, Long> settings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "0 finds free ports. Default: " + USUAL_BASE_PORT + " if free.")
+    private Integer basePort;
+
+    @Option(
+            names = "--distribution",
+            paramLabel = "NAME",
+            description = "current (the default), previous, or an unpacked release.")
+    private String distribution = "current";
+
+    @Option(names = "--tls", description = "Make keys, and speak TLS on every port.")
+    private boolean tls;
+
+    @Option(names = "--fault-injection", description = "Let the admin ports corrupt and isolate nodes.")
+    private boolean faultInjection;
+
+    @Option(names = "--empty", description = "Leave out the example venue.")
+    private boolean empty;
+
+    @Override
+    public Integer call() {
+        try (LocalCluster cluster = Files.exists(target.file()) ? resume() : create()) {
+            if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()
+                    && !cluster.indexFeed().isAlive()) {
+                cluster.indexFeed()
+                        .start(
+                                new Launch(
+                                        Distribution.current(), List.of("-XX:+UseSerialGC", "-Xmx128m"), false, true),
+                                List.of());
+            }
+            describe(cluster);
+        }
+        return 0;
+    }
+
+    private LocalCluster resume() {
+        LocalCluster cluster = target.localCluster();
+        List<NodeConfig> running = cluster.running();
+        List<NodeConfig> stopped = cluster.config().nodes().stream()
+                .filter(node -> !running.contains(node))
+                .toList();
+        out().printf("%d nodes are running; starting %d.%n", running.size(), stopped.size());
+        stopped.forEach(node -> cluster.start(node.name()));
+        cluster.awaitReady(START_TIMEOUT);
+        return cluster;
+    }
+
+    private LocalCluster create() {
+        Launch launch = new Launch(Distribution.named(distribution), Jvm.nodeFlags(), faultInjection, true);
+        LocalCluster cluster = LocalCluster.create(layout(), node -> launch);
+        try {
+            out().printf("Starting %d nodes in %s%n", cluster.config().nodes().size(), cluster.directory());
+            cluster.form(Set.of());
+            cluster.awaitReady(START_TIMEOUT);
+            if (!empty) {
+                ExampleVenue.seed(cluster.venue());
+            }
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.erase(); // Nobody has traded on it, and half a venue would only puzzle the next 'up'.
+            throw e;
+        }
+    }
+
+    private ClusterLayout layout() {
+        ClusterLayout layout = LocalCluster.standardLayout(target.file().getParent());
+        counts.forEach(layout::nodes);
+        settings.forEach(layout::set);
+        if (tls) {
+            layout.withKeys();
+        }
+        if (basePort != null) {
+            return layout.basePort(basePort);
+        }
+        return layout.basePort(FreePorts.areFree(USUAL_BASE_PORT, USUAL_PORTS) ? USUAL_BASE_PORT : 0);
+    }
+
+    private void describe(LocalCluster cluster) {
+        out().println("Meridian is up.");
+        for (NodeRole role : Arrays.asList(NodeRole.GATEWAY, NodeRole.MARKETDATA, NodeRole.RISK, NodeRole.DROPCOPY)) {
+            String addresses = cluster.cluster().addresses(role).stream()
+                    .map(address -> address.getHostString() + ":" + address.getPort())
+                    .collect(Collectors.joining(" "));
+            out().printf("  %-11s %s%n", role.label(), addresses);
+        }
+        out().printf("  %-11s %s%n", "passwords", cluster.passwords().file());
+        if (cluster.passwords().find(ExampleVenue.ALICE).isPresent()) {
+            out().printf("%nSessions %d and %d are funded traders. Try:%n", ExampleVenue.ALICE, ExampleVenue.BOB);
+            out().println("  ./meridian order buy 0.01 BTC-USD");
+            out().println("  ./meridian book BTC-USD");
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package meridian.operator.cli.nodes;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.operator.OperatorException;
+import meridian.operator.cli.OperatorCommand;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "witness", description = "Show the witnesses, or change them. Give both options to replace one.")
+public final class WitnessCommand extends OperatorCommand {
+    private static final int MAX_WITNESSES = 5;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    @Option(names = "--add", paramLabel = "NODE", description = "A matching replica that is ready.")
+    private String added;
+
+    @Option(names = "--remove", paramLabel = "NODE", description = "A witness, running or not.")
+    private String removed;
+
+    @Override
+    public Integer call() {
+        Cluster cluster = venue().cluster();
+        List<Change> changes = new ArrayList<>();
+        if (added != null) {
+            changes.add(new Change(cluster.node(added), true));
+        }
+        if (removed != null) {
+            changes.add(
+                    witnessIds().size() == MAX_WITNESSES ? 0 : changes.size(),
+                    new Change(cluster.node(removed), false));
+        }
+        changes.forEach(this::apply);
+        List<String> names = witnessIds().stream()
+                .map(id -> cluster.config().node(id).map(NodeConfig::name).orElse("node " + id))
+                .toList();
+        out().println("Witnesses: " + String.join(", ", names));
+        return 0;
+    }
+
+    /** The core cannot know who is running, and a set without a working majority would stop all output. */
+    private void apply(Change change) {
+        int id = change.node().id();
+        List<Integer> after = new ArrayList<>(witnessIds());
+        after.remove(Integer.valueOf(id));
+        if (change.witness()) {
+            after.add(id);
+        }
+        List<Integer> ready = matching().stream()
+                .filter(NodeStatus::ready)
+                .map(status -> status.node().id())
+                .toList();
+        if (change.witness() && !ready.contains(id)) {
+            throw new OperatorException(change.node().name() + " is not a matching replica that is ready");
+        }
+        long working = after.stream().filter(ready::contains).count();
+        if (working <= after.size() / 2) {
+            throw new OperatorException("only " + working + " of the " + after.size() + " witnesses would be ready");
+        }
+        request(
+                change.node().name() + (change.witness() ? " is a witness" : " is no longer a witness"),
+                operator -> operator.setWitness(id, change.witness()));
+        Await.until(
+                "the change to show",
+                PATIENCE,
+                () -> Await.unless(witnessIds().contains(id) == change.witness(), "the witnesses are " + witnessIds()));
+    }
+
+    private List<Integer> witnessIds() {
+        return NodeStatus.witnessIds(matching());
+    }
+
+    private List<NodeStatus> matching() {
+        Cluster cluster = venue().cluster();
+        return cluster.statuses(cluster.config().nodes(NodeRole.MATCHING));
+    }
+
+    private record Change(NodeConfig node, boolean witness) {}
+}

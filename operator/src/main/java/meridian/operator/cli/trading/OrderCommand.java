@@ -1,0 +1,128 @@
+package meridian.operator.cli.trading;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
+import meridian.client.Decimals;
+import meridian.client.Order;
+import meridian.client.Response;
+import meridian.client.TraderClient;
+import meridian.client.query.ReferenceData.Instrument;
+import meridian.operator.venue.Catalogue;
+import meridian.operator.venue.Venue;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "order",
+        description = "Place an order and show its fills.",
+        footer = {
+            "",
+            "  ./meridian order buy 0.01 BTC-USD",
+            "  ./meridian order sell 2 ETH-PERP 3010.50 --tif post --session 12"
+        })
+public final class OrderCommand extends TraderCommand {
+    @Parameters(index = "0", paramLabel = "buy|sell", description = "The side.")
+    private Side side;
+
+    @Parameters(index = "1", paramLabel = "QUANTITY", description = "In the base asset, such as 0.01.")
+    private String quantity;
+
+    @Parameters(index = "2", paramLabel = "INSTRUMENT", description = "A symbol or an ID.")
+    private String symbol;
+
+    @Parameters(index = "3", arity = "0..1", paramLabel = "PRICE", description = "Without it, a market order.")
+    private String price;
+
+    @Option(names = "--tif", paramLabel = "gtc|ioc|fok|post", description = "Default: gtc, or ioc for a market order.")
+    private Life life;
+
+    @Option(names = "--reduce-only", description = "Only close a position.")
+    private boolean reduceOnly;
+
+    @Option(names = "--display", paramLabel = "QUANTITY", description = "An iceberg that shows only this much.")
+    private String display;
+
+    @Override
+    public Integer call() {
+        Venue venue = venue();
+        Catalogue catalogue = Catalogue.of(venue);
+        Instrument instrument = catalogue.instrument(symbol);
+        Order order = order(instrument);
+        List<Response> responses = new CopyOnWriteArrayList<>();
+        Response.OrderAccepted accepted;
+        try (TraderClient trader = venue.trader(responses::add)) {
+            accepted = Venue.outcome(trader.place(order));
+            out().printf(
+                            "Order %d accepted at sequence %d: %s %s %s at %s%n",
+                            accepted.orderRef(),
+                            accepted.sequence(),
+                            side.name().toLowerCase(Locale.ROOT),
+                            Catalogue.quantity(instrument, accepted.quantity()),
+                            instrument.symbol(),
+                            price == null ? "market" : Catalogue.price(instrument, accepted.price()));
+            awaitEarlierResponses(trader);
+        }
+        describeFate(accepted, responses, instrument, catalogue);
+        return 0;
+    }
+
+    /** Nothing marks an order's last fill, but responses keep their order: so cancel an order that cannot exist. */
+    private static void awaitEarlierResponses(TraderClient trader) {
+        Venue.outcome(trader.cancel(0).handle((cancelled, rejection) -> 0));
+    }
+
+    private Order order(Instrument instrument) {
+        long units = Decimals.parse(quantity, instrument.quantityDecimals());
+        Order order = price == null
+                ? Order.market(instrument.id(), side, units)
+                : Order.limit(instrument.id(), side, Decimals.parse(price, instrument.priceDecimals()), units);
+        if (life != null) {
+            order = order.timeInForce(life.timeInForce);
+        }
+        if (display != null) {
+            order = order.displaying(Decimals.parse(display, instrument.quantityDecimals()));
+        }
+        return reduceOnly ? order.reduceOnly() : order;
+    }
+
+    private void describeFate(
+            Response.OrderAccepted order, List<Response> responses, Instrument instrument, Catalogue catalogue) {
+        long open = order.quantity();
+        for (Response response : responses) {
+            if (response instanceof Response.OrderFilled fill && fill.orderRef() == order.orderRef()) {
+                open = fill.openQuantity();
+                out().printf(
+                                "  filled %s at %s, fee %s (execution %d)%n",
+                                Catalogue.quantity(instrument, fill.quantity()),
+                                Catalogue.price(instrument, fill.price()),
+                                catalogue.money(instrument.quoteAssetId(), fill.fee()),
+                                fill.executionId());
+            } else if (response instanceof Response.OrderCancelled cancel && cancel.orderRef() == order.orderRef()) {
+                open = 0;
+                out().printf(
+                                "  cancelled %s: %s%n",
+                                Catalogue.quantity(instrument, cancel.quantity()), cancel.reason());
+            }
+        }
+        if (open > 0) {
+            out().printf("  %s rests in the book%n", Catalogue.quantity(instrument, open));
+        }
+    }
+
+    private enum Life {
+        GTC(TimeInForce.GoodTillCancel),
+        IOC(TimeInForce.ImmediateOrCancel),
+        FOK(TimeInForce.FillOrKill),
+        POST(TimeInForce.PostOnly);
+
+        private final TimeInForce timeInForce;
+
+        Life(TimeInForce timeInForce) {
+            this.timeInForce = timeInForce;
+        }
+    }
+}

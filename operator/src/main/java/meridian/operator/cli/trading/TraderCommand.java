@@ -1,0 +1,20 @@
+package meridian.operator.cli.trading;
+
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.Venue;
+import picocli.CommandLine.Option;
+
+/** A command that any trader may give. */
+abstract class TraderCommand extends ClusterCommand {
+    @Option(
+            names = {"-s", "--session"},
+            paramLabel = "ID",
+            defaultValue = "${env:MERIDIAN_SESSION:-" + ExampleVenue.ALICE + "}",
+            description = "Whose session. Default: $MERIDIAN_SESSION, else 11, the first of the example's traders.")
+    private int sessionId;
+
+    Venue venue() {
+        return target.venue(sessionId);
+    }
+}

@@ -1,0 +1,63 @@
+package meridian.operator.cli.venue;
+
+import meridian.operator.cli.OperatorCommand;
+import meridian.operator.venue.Catalogue;
+import meridian.operator.venue.ListingTerms;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Adding assets and markets while trading. */
+public final class ListingCommands {
+    private ListingCommands() {}
+
+    @Command(name = "list-asset", description = "List an asset. The first one is the margin asset.")
+    public static final class ListAsset extends OperatorCommand {
+        @Parameters(index = "0", paramLabel = "SYMBOL", description = "At most 16 characters.")
+        private String symbol;
+
+        @Parameters(index = "1", paramLabel = "DECIMALS", description = "Of its smallest unit; at most 12.")
+        private int decimals;
+
+        @Override
+        public Integer call() {
+            int id = Catalogue.of(venue()).nextAssetId();
+            return request(
+                    "Listed " + symbol + " as asset " + id, operator -> operator.listAsset(id, symbol, decimals));
+        }
+    }
+
+    @Command(
+            name = "list-instrument",
+            description = "List a spot market or a perpetual.",
+            sortOptions = false,
+            footer = {"", "  ./meridian list-instrument SOL-USD --base SOL --price 150 --tick 0.01 --lot 0.01"})
+    public static final class ListInstrument extends OperatorCommand {
+        @Parameters(paramLabel = "SYMBOL", description = "At most 16 characters.")
+        private String symbol;
+
+        @Option(
+                names = "--base",
+                paramLabel = "ASSET",
+                description = "What a spot market trades. Without it, a perpetual.")
+        private String base;
+
+        @Option(names = "--quote", paramLabel = "ASSET", description = "Default: the margin asset.")
+        private String quote = Integer.toString(Catalogue.MARGIN_ASSET);
+
+        @Mixin
+        private ListingTerms terms;
+
+        @Override
+        public Integer call() {
+            Catalogue catalogue = Catalogue.of(venue());
+            int id = catalogue.nextInstrumentId();
+            int baseId = base == null ? 0 : catalogue.asset(base).id();
+            return request(
+                    "Listed " + symbol + " as instrument " + id,
+                    operator -> operator.listInstrument(
+                            listing -> terms.encode(listing, id, symbol, baseId, catalogue.asset(quote))));
+        }
+    }
+}

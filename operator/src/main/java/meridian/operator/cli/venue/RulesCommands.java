@@ -1,0 +1,99 @@
+package meridian.operator.cli.venue;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import meridian.client.RejectedException;
+import meridian.client.query.QueryClient;
+import meridian.client.query.ReferenceData.Instrument;
+import meridian.operator.OperatorException;
+import meridian.operator.cli.OperatorCommand;
+import meridian.operator.venue.Catalogue;
+import meridian.platform.NodeConfig;
+import meridian.protocol.sbe.RejectReason;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Switching the matching rules at one sequence number. */
+public final class RulesCommands {
+    private RulesCommands() {}
+
+    abstract static class Switch extends OperatorCommand {
+        @Option(
+                names = "--books",
+                split = ",",
+                paramLabel = "INSTRUMENT",
+                description = "Only these. Default: all, and future listings.")
+        List<String> books = List.of();
+
+        int[] bookIds() {
+            return books.stream()
+                    .mapToInt(book -> Catalogue.instrumentId(venue(), book))
+                    .toArray();
+        }
+
+        int switchTo(int rules) {
+            int[] ids = bookIds();
+            String which = books.isEmpty() ? "All books" : String.join(", ", books);
+            try {
+                return request(which + " switched to rules " + rules, operator -> operator.activate(rules, ids));
+            } catch (RejectedException e) {
+                if (e.rejection().reason() != RejectReason.ReplicaLacksRules) {
+                    throw e;
+                }
+                throw new OperatorException(
+                        "refused at sequence " + e.rejection().sequence() + ": these live replicas lack rules " + rules
+                                + ": " + replicasLacking(rules) + ". Run 'meridian upgrade' first");
+            }
+        }
+
+        private String replicasLacking(int rules) {
+            return venue().query(QueryClient::venue).nodes().stream()
+                    .filter(node -> node.live() && (rules < node.oldestRules() || rules > node.newestRules()))
+                    .map(node -> venue().cluster()
+                            .config()
+                            .node(node.id())
+                            .map(NodeConfig::name)
+                            .orElse("node " + node.id()))
+                    .collect(Collectors.joining(", "));
+        }
+    }
+
+    @Command(name = "activate", description = "Switch books to a rule version. Refused while a live replica lacks it.")
+    public static final class Activate extends Switch {
+        @Parameters(paramLabel = "VERSION", description = "See docs/rules.md.")
+        private int rules;
+
+        @Override
+        public Integer call() {
+            return switchTo(rules);
+        }
+    }
+
+    @Command(
+            name = "rollback",
+            description = "Switch books back to an older rule version. Going back to 1 cancels icebergs.")
+    public static final class Rollback extends Switch {
+        @Parameters(arity = "0..1", paramLabel = "VERSION", description = "Default: the one before the newest in use.")
+        private Integer rules;
+
+        @Override
+        public Integer call() {
+            return switchTo(rules == null ? newestInUse() - 1 : rules);
+        }
+
+        private int newestInUse() {
+            Catalogue catalogue = Catalogue.of(venue());
+            List<Instrument> chosen = books.isEmpty()
+                    ? catalogue.reference().instruments()
+                    : books.stream().map(catalogue::instrument).toList();
+            int forNewListings =
+                    books.isEmpty() ? venue().query(QueryClient::venue).rules() : 1;
+            int newest = chosen.stream().mapToInt(Instrument::rules).reduce(forNewListings, Math::max);
+            if (newest <= 1) {
+                throw new OperatorException("these books are on the first rules; there is nothing to roll back");
+            }
+            return newest;
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package meridian.operator.demo;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.client.Order;
+import meridian.client.TraderClient;
+import meridian.operator.cluster.Await;
+import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.Venue;
+import meridian.protocol.sbe.Side;
+
+/** Alice sells and Bob buys the same small amount at one price, over and over, without waiting for outcomes. */
+final class Burst {
+    static final int ORDERS_EACH = 5_000;
+
+    private static final int ORDERS_PER_STEP = 10;
+    private static final Duration STEP = Duration.ofMillis(10);
+    private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(60);
+
+    final Tally seller = new Tally();
+    final Tally buyer = new Tally();
+    private final AtomicLong worstWaitNanos = new AtomicLong();
+
+    /** Returns the sequence number by which all is over: every order answered, and any left over cancelled. */
+    long run(Venue venue, int instrumentId, long price, long quantity, Runnable halfway) {
+        try (TraderClient alice = venue.as(ExampleVenue.ALICE).trader(seller);
+                TraderClient bob = venue.as(ExampleVenue.BOB).trader(buyer)) {
+            for (int sent = 1; sent <= ORDERS_EACH; sent++) {
+                place(alice, Order.limit(instrumentId, Side.Sell, price, quantity));
+                place(bob, Order.limit(instrumentId, Side.Buy, price, quantity));
+                if (sent == ORDERS_EACH / 2) {
+                    halfway.run();
+                } else if (sent % ORDERS_PER_STEP == 0) {
+                    Await.pause(STEP);
+                }
+            }
+            alice.awaitOutcomes(OUTCOME_TIMEOUT);
+            bob.awaitOutcomes(OUTCOME_TIMEOUT);
+            Venue.outcome(alice.massCancel(instrumentId));
+            return Venue.outcome(bob.massCancel(instrumentId)).sequence();
+        }
+    }
+
+    Duration worstWait() {
+        return Duration.ofNanos(worstWaitNanos.get());
+    }
+
+    private void place(TraderClient trader, Order order) {
+        long sentNanos = System.nanoTime();
+        trader.place(order)
+                .whenComplete((accepted, rejected) ->
+                        worstWaitNanos.accumulateAndGet(System.nanoTime() - sentNanos, Math::max));
+    }
+}

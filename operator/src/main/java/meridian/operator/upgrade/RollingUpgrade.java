@@ -1,0 +1,139 @@
+package meridian.operator.upgrade;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.local.LocalProcess;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+
+/**
+ * Replaces a local cluster's processes one at a time, while it trades. It keeps no state of its own: the nodes say which
+ * build they run, so running it again carries on from wherever it was interrupted.
+ */
+public final class RollingUpgrade {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    /** Beyond this many messages, a restarted replica spends longer replaying than a new snapshot takes. */
+    private static final long SNAPSHOT_AGE_MESSAGES = 500_000;
+    /** A bad binary shows itself first where no order depends on it. */
+    private static final List<NodeRole> ORDER = List.of(
+            NodeRole.RISK,
+            NodeRole.MARKETDATA,
+            NodeRole.DROPCOPY,
+            NodeRole.SNAPSHOTTER,
+            NodeRole.MATCHING,
+            NodeRole.GATEWAY,
+            NodeRole.RELAY,
+            NodeRole.SEQUENCER);
+
+    private final LocalCluster local;
+    private final Cluster cluster;
+    private final Maintenance maintenance;
+    private final Distribution target;
+    private final String targetBuild;
+    private final Consumer<String> progress;
+    private long snapshotRequestedAt;
+
+    public RollingUpgrade(LocalCluster local, Distribution target, Consumer<String> progress) {
+        this.local = local;
+        this.cluster = local.cluster();
+        this.maintenance = new Maintenance(cluster, PATIENCE);
+        this.target = target;
+        this.targetBuild = target.buildId();
+        this.progress = progress;
+    }
+
+    /** Returns how many processes it replaced. If one fails on the new build, it gets its old one back and this throws. */
+    public int run() {
+        List<NodeConfig> plan = plan();
+        if (plan.stream().anyMatch(node -> node.role().isReplica())) {
+            snapshotPastLastSwitch();
+        }
+        for (int i = 0; i < plan.size(); i++) {
+            long startNanos = System.nanoTime();
+            replace(plan.get(i));
+            progress.accept("[%d/%d] %s runs %s, caught up and agreeing (%.1f s)"
+                    .formatted(
+                            i + 1,
+                            plan.size(),
+                            plan.get(i).name(),
+                            targetBuild,
+                            (System.nanoTime() - startNanos) / 1e9));
+        }
+        return plan.size();
+    }
+
+    /** Nodes in trouble go first, since the others cannot stop without them. The leader goes last: one handover. */
+    private List<NodeConfig> plan() {
+        List<NodeConfig> everStarted = cluster.config().nodes().stream()
+                .filter(node -> local.process(node.name()).launch().isPresent())
+                .toList();
+        return cluster.statuses(everStarted).stream()
+                .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
+                .sorted(Comparator.comparing(NodeStatus::ready)
+                        .thenComparing(status -> ORDER.indexOf(status.node().role()))
+                        .thenComparing(NodeStatus::leads))
+                .map(NodeStatus::node)
+                .toList();
+    }
+
+    /** After a rollback, an older binary can start only from a snapshot that spares it the newer rules' history. */
+    private void snapshotPastLastSwitch() {
+        List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
+        long lastSwitch = snapshotters.stream()
+                .filter(NodeStatus::ready)
+                .mapToLong(status -> status.number("last_switch"))
+                .max()
+                .orElse(0);
+        if (maintenance.newestSnapshot() < lastSwitch) {
+            progress.accept("Taking a snapshot after the last rule switch, at " + lastSwitch);
+            snapshotRequestedAt = maintenance.takeSnapshot();
+        }
+    }
+
+    private void replace(NodeConfig node) {
+        LocalProcess process = local.process(node.name());
+        Distribution before = process.launch().orElseThrow().distribution();
+        NodeStatus status = cluster.status(node);
+        if (process.isAlive() && before.equals(target)) {
+            local.awaitReady(List.of(node), PATIENCE); // An interrupted run had started it already.
+            return;
+        }
+        if (status.ready()) {
+            keepSnapshotFresh(status);
+        }
+        // A node that answers but is not ready may still be what a quorum hangs on.
+        if (process.isAlive()) {
+            maintenance.drain(node);
+        }
+        process.stop();
+        try {
+            startAndAwait(node, target);
+        } catch (OperatorException failure) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw failure;
+            }
+            progress.accept(node.name() + " failed on " + targetBuild + "; giving it its old build back");
+            process.kill();
+            startAndAwait(node, before);
+            throw new OperatorException("the upgrade stopped: " + failure.getMessage(), failure);
+        }
+    }
+
+    private void startAndAwait(NodeConfig node, Distribution distribution) {
+        local.start(node.name(), distribution);
+        local.awaitReady(List.of(node), PATIENCE);
+    }
+
+    private void keepSnapshotFresh(NodeStatus next) {
+        if (next.node().role().isReplica() && next.sequence() - snapshotRequestedAt > SNAPSHOT_AGE_MESSAGES) {
+            snapshotRequestedAt = maintenance.requestSnapshot();
+        }
+    }
+}

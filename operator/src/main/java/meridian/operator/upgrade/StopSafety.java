@@ -1,0 +1,99 @@
+package meridian.operator.upgrade;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+
+/** Whether the venue keeps trading without one node, judged from what all nodes say about themselves. */
+public record StopSafety(List<NodeStatus> statuses) {
+    /** Why the others could not carry on, even if the node were drained. */
+    public Optional<String> whyNeeded(NodeConfig node) {
+        Predicate<NodeStatus> lost = lostWith(node);
+        return whyQuorumBreaks("sequencers", sequencers(), lost)
+                .or(() -> whyQuorumBreaks("witnesses", witnesses(), lost))
+                .or(() -> whyARoleEnds(lost));
+    }
+
+    /** Why it should not be stopped this moment. */
+    public Optional<String> whyNotReadyToStop(NodeConfig node) {
+        NodeStatus own = statuses.stream()
+                .filter(status -> status.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+        long sessions = node.role() == NodeRole.GATEWAY ? own.number("sessions") : 0;
+        return whyNeeded(node)
+                .or(() -> Await.unless(!own.leads(), "it is the leader; drain it first"))
+                .or(() -> Await.unless(sessions == 0, "it has " + sessions + " sessions; drain it first"));
+    }
+
+    /** The last working relay of a machine takes that machine's replicas with it. */
+    private Predicate<NodeStatus> lostWith(NodeConfig node) {
+        Predicate<NodeStatus> itself = status -> status.node().equals(node);
+        Predicate<NodeStatus> neighbour = status -> status.node().host().equals(node.host());
+        boolean lastRelay = node.role() == NodeRole.RELAY
+                && ofRole(NodeRole.RELAY).stream()
+                        .noneMatch(neighbour.and(itself.negate()).and(NodeStatus::ready));
+        return lastRelay
+                ? itself.or(neighbour.and(status -> status.node().role().isReplica()))
+                : itself;
+    }
+
+    /** The cluster file may list sequencers that are not members yet, or no longer. Only the leader knows for sure. */
+    private List<NodeStatus> sequencers() {
+        List<NodeStatus> listed = ofRole(NodeRole.SEQUENCER);
+        return listed.stream()
+                .filter(NodeStatus::leads)
+                .max(Comparator.comparingLong(status -> status.number("term")))
+                .map(leader -> listed.stream()
+                        .filter(status -> leader.texts("members").contains(status.name()))
+                        .toList())
+                .orElse(listed);
+    }
+
+    /** A witness that is down cannot say that it is one, so the replica that is furthest on is asked. */
+    private List<NodeStatus> witnesses() {
+        List<Integer> ids = NodeStatus.witnessIds(statuses);
+        return statuses.stream()
+                .filter(status -> ids.contains(status.node().id()))
+                .toList();
+    }
+
+    private static Optional<String> whyQuorumBreaks(String kind, List<NodeStatus> members, Predicate<NodeStatus> lost) {
+        long left =
+                members.stream().filter(lost.negate()).filter(NodeStatus::ready).count();
+        return Await.unless(
+                members.stream().noneMatch(lost) || left > members.size() / 2,
+                "only " + left + " of " + members.size() + " " + kind + " would be ready" + troubles(members, lost));
+    }
+
+    /** A role that runs only once has no stand-in to wait for. Orders do not depend on it, unless it is the gateway. */
+    private Optional<String> whyARoleEnds(Predicate<NodeStatus> lost) {
+        for (NodeRole role : NodeRole.values()) {
+            List<NodeStatus> nodes = ofRole(role);
+            boolean expendable = nodes.size() == 1 && role != NodeRole.GATEWAY;
+            if (!expendable
+                    && nodes.stream().anyMatch(lost)
+                    && nodes.stream().noneMatch(lost.negate().and(NodeStatus::ready))) {
+                return Optional.of("no " + role.label() + " would be ready" + troubles(nodes, lost));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static String troubles(List<NodeStatus> nodes, Predicate<NodeStatus> lost) {
+        return nodes.stream()
+                .filter(lost.negate())
+                .flatMap(status -> status.whyNotReady().map(reason -> "; " + status.name() + ": " + reason).stream())
+                .collect(Collectors.joining());
+    }
+
+    private List<NodeStatus> ofRole(NodeRole role) {
+        return statuses.stream().filter(status -> status.node().role() == role).toList();
+    }
+}

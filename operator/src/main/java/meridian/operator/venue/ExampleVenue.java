@@ -1,0 +1,107 @@
+package meridian.operator.venue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Decimals;
+import meridian.client.OperatorClient;
+import meridian.client.Order;
+import meridian.client.TraderClient;
+import meridian.client.query.ReferenceData;
+import meridian.client.query.ReferenceData.Asset;
+import meridian.client.query.ReferenceData.Instrument;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.Side;
+
+/** Four markets, two funded traders, and a market maker's orders for them to trade with. */
+public final class ExampleVenue {
+    public static final int PRICE_FEED = 2;
+    public static final int CLEARING = 3;
+    // Each trader has an account and a session of the same number.
+    public static final int MARKET_MAKER = 10;
+    public static final int ALICE = 11;
+    public static final int BOB = 12;
+
+    private static final Asset USD = new Asset(Catalogue.MARGIN_ASSET, "USD", 6);
+    private static final Asset BTC = new Asset(2, "BTC", 8);
+    private static final Asset ETH = new Asset(3, "ETH", 8);
+    private static final int MAX_OPEN_ORDERS = 100_000;
+    private static final int QUOTED_LEVELS = 10;
+    private static final int LEVEL_SPACING_BPS = 5;
+
+    private final Venue venue;
+    private final OperatorClient operator;
+    private final List<CompletableFuture<?>> requests = new ArrayList<>();
+
+    private ExampleVenue(Venue venue, OperatorClient operator) {
+        this.venue = venue;
+        this.operator = operator;
+    }
+
+    /** Sets up an empty venue, and saves the new sessions' passwords. */
+    public static void seed(Venue venue) {
+        try (OperatorClient operator = venue.operator()) {
+            new ExampleVenue(venue, operator).seed();
+        }
+    }
+
+    private void seed() {
+        for (Asset asset : List.of(USD, BTC, ETH)) {
+            requests.add(operator.listAsset(asset.id(), asset.symbol(), asset.decimals()));
+        }
+        ListingTerms bitcoin = ListingTerms.of("60000", "0.01", "0.0001");
+        ListingTerms ether = ListingTerms.of("3000", "0.01", "0.001");
+        list(1, "BTC-USD", BTC.id(), bitcoin);
+        list(2, "ETH-USD", ETH.id(), ether);
+        list(3, "BTC-PERP", 0, bitcoin);
+        list(4, "ETH-PERP", 0, ether);
+        openSession(PRICE_FEED, SessionKind.PriceFeed, 0);
+        openSession(CLEARING, SessionKind.Clearing, 0);
+        openTrader(MARKET_MAKER, "100000000", "1000", "10000");
+        openTrader(ALICE, "1000000", "10", "100");
+        openTrader(BOB, "1000000", "10", "100");
+        long listed = Venue.outcome(operator.fundInsurance(Decimals.parse("1000000", USD.decimals())))
+                .sequence();
+        requests.forEach(Venue::outcome);
+        quote(venue.query(client -> {
+            client.atLeast(listed);
+            return client.reference();
+        }));
+    }
+
+    private void list(int instrumentId, String symbol, int baseAssetId, ListingTerms terms) {
+        requests.add(operator.listInstrument(listing -> terms.encode(listing, instrumentId, symbol, baseAssetId, USD)));
+    }
+
+    private void openTrader(int id, String dollars, String bitcoins, String ethers) {
+        requests.add(operator.openAccount(id, CLEARING, MAX_OPEN_ORDERS));
+        openSession(id, SessionKind.Trader, id);
+        requests.add(operator.deposit(id, USD.id(), Decimals.parse(dollars, USD.decimals())));
+        requests.add(operator.deposit(id, BTC.id(), Decimals.parse(bitcoins, BTC.decimals())));
+        requests.add(operator.deposit(id, ETH.id(), Decimals.parse(ethers, ETH.decimals())));
+    }
+
+    private void openSession(int sessionId, SessionKind kind, int accountId) {
+        String password = Credential.newPassword();
+        venue.passwords().put(sessionId, password);
+        requests.add(operator.openSession(sessionId, kind, accountId, false, 0, 1, Credential.of(password)));
+    }
+
+    /** One coin at the best price, two at the next, and so on. */
+    private void quote(ReferenceData reference) {
+        try (TraderClient maker = venue.as(MARKET_MAKER).trader(response -> {})) {
+            for (Instrument instrument : reference.instruments()) {
+                for (int level = 1; level <= QUOTED_LEVELS; level++) {
+                    long distance = instrument.referencePrice() * level * LEVEL_SPACING_BPS / 10_000;
+                    long quantity = Decimals.parse(Integer.toString(level), instrument.quantityDecimals());
+                    requests.add(maker.place(
+                            Order.limit(instrument.id(), Side.Buy, instrument.referencePrice() - distance, quantity)));
+                    requests.add(maker.place(
+                            Order.limit(instrument.id(), Side.Sell, instrument.referencePrice() + distance, quantity)));
+                }
+            }
+            requests.forEach(Venue::outcome);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package meridian.operator.venue;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.client.OperatorClient;
+import meridian.client.Response;
+import meridian.client.SessionConfig;
+import meridian.client.TraderClient;
+import meridian.client.marketdata.LocalBook;
+import meridian.client.marketdata.MarketDataClient;
+import meridian.client.query.QueryClient;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Cluster;
+import meridian.platform.Clock;
+import meridian.platform.NodeRole;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.platform.net.Tls;
+import meridian.protocol.sbe.BookView;
+
+/** A running cluster as its clients see it, through one session. */
+public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    public Venue as(int otherSessionId) {
+        return new Venue(cluster, passwords, otherSessionId);
+    }
+
+    public OperatorClient operator() {
+        return OperatorClient.connect(session(), PATIENCE);
+    }
+
+    public TraderClient trader(Consumer<Response> listener) {
+        return TraderClient.connect(session(), PATIENCE, listener);
+    }
+
+    /** Logs in, makes one operator's request, and returns its sequence number. */
+    public long request(Function<OperatorClient, CompletableFuture<Response.Done>> request) {
+        try (OperatorClient operator = operator()) {
+            return outcome(request.apply(operator)).sequence();
+        }
+    }
+
+    public <T> T query(Function<QueryClient, T> question) {
+        try (Network network = newNetwork();
+                QueryClient client = new QueryClient(
+                        network, Clock.SYSTEM, cluster.addresses(NodeRole.RISK), sessionId, password())) {
+            return question.apply(client);
+        }
+    }
+
+    /** The book as market data shows it now. */
+    public LocalBook book(int instrumentId) {
+        LocalBook book = new LocalBook();
+        try (Network network = newNetwork();
+                MarketDataClient client = new MarketDataClient(
+                        network,
+                        Clock.SYSTEM,
+                        cluster.addresses(NodeRole.MARKETDATA),
+                        sessionId,
+                        password(),
+                        (instrument, message, offset, length) -> book.apply(message, offset, length))) {
+            client.subscribe(instrumentId, BookView.Levels, 0);
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+            while (!book.complete()) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new OperatorException("no market data replica sent the book; see 'meridian status'");
+                }
+                client.doWork(System.nanoTime());
+                network.poll(client.idleNanos());
+            }
+        }
+        return book;
+    }
+
+    /** Waits for an outcome. A rejection is thrown as the client library's exception. */
+    public static <T> T outcome(CompletableFuture<T> request) {
+        try {
+            return request.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        } catch (TimeoutException e) {
+            throw new OperatorException("no outcome after " + PATIENCE.toSeconds()
+                    + " s. The request may still execute: look before you repeat it");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new OperatorException("interrupted; the request may still execute", e);
+        }
+    }
+
+    private SessionConfig session() {
+        return new SessionConfig(cluster.addresses(NodeRole.GATEWAY), sessionId, password()).over(this::newNetwork);
+    }
+
+    private String password() {
+        return passwords.of(sessionId);
+    }
+
+    private Network newNetwork() {
+        return new NettyNetwork(Tls.forClient(cluster.config()));
+    }
+}

@@ -1,0 +1,94 @@
+package meridian.operator.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterFile;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** On the three-machine cluster that ships in deploy/. */
+class StopSafetyTest {
+    private final ClusterConfig cluster = ClusterFile.read(Path.of("../deploy/cluster.toml"));
+    private final Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+
+    @BeforeEach
+    void everyNodeIsReady() {
+        for (NodeConfig node : cluster.nodes()) {
+            ObjectNode json = JsonNodeFactory.instance.objectNode().put("ready", true);
+            if (node.role().isReplica()) {
+                var witnesses = json.put("certified", 100).putArray("witnesses");
+                cluster.nodes(NodeRole.MATCHING).forEach(witness -> witnesses.add(witness.id()));
+            }
+            statuses.put(node.name(), new NodeStatus(node, json));
+        }
+    }
+
+    @Test
+    void aHealthyClusterCanDoWithoutAnyOneNode() {
+        assertThat(statuses.keySet())
+                .allSatisfy(name -> assertThat(verdict(name)).isEqualTo("may stop"));
+    }
+
+    @Test
+    void theLeaderAndABusyGatewayMustBeDrained() {
+        json("sequencer-a")
+                .put("leader", 1)
+                .putArray("members")
+                .add("sequencer-a")
+                .add("sequencer-b")
+                .add("sequencer-c");
+        json("gateway-b").put("sessions", 12);
+        assertThat(verdict("sequencer-a")).contains("it is the leader");
+        assertThat(verdict("gateway-b")).contains("it has 12 sessions");
+    }
+
+    @Test
+    void aQuorumIsNeverBroken() {
+        json("sequencer-b").put("ready", false).putArray("not_ready").add("rejoining");
+        takeDown("matching-c");
+        assertThat(verdict("sequencer-a")).isEqualTo("only 1 of 3 sequencers would be ready; sequencer-b: rejoining");
+        assertThat(verdict("matching-a"))
+                .isEqualTo("only 1 of 3 witnesses would be ready; matching-c: does not answer");
+        assertThat(verdict("sequencer-b")).isEqualTo("may stop");
+        assertThat(verdict("matching-c")).isEqualTo("may stop");
+    }
+
+    @Test
+    void theLastOfARoleStays() {
+        takeDown("dropcopy-c");
+        assertThat(verdict("dropcopy-a")).startsWith("no dropcopy would be ready");
+    }
+
+    @Test
+    void aMachinesLastRelayCountsForAllItsReplicas() {
+        takeDown("matching-b");
+        assertThat(verdict("relay-a1")).isEqualTo("may stop");
+        takeDown("relay-a2");
+        assertThat(verdict("relay-a1")).startsWith("only 1 of 3 witnesses would be ready");
+    }
+
+    private ObjectNode json(String name) {
+        return (ObjectNode) statuses.get(name).json();
+    }
+
+    private void takeDown(String name) {
+        statuses.put(name, new NodeStatus(statuses.get(name).node(), MissingNode.getInstance()));
+    }
+
+    private String verdict(String name) {
+        return new StopSafety(List.copyOf(statuses.values()))
+                .whyNotReadyToStop(statuses.get(name).node())
+                .orElse("may stop");
+    }
+}
