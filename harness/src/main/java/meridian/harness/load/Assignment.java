@@ -1,0 +1,31 @@
+package meridian.harness.load;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import meridian.harness.traffic.Passwords;
+import meridian.harness.traffic.Share;
+import meridian.harness.workload.Workload;
+import meridian.platform.NodeRole;
+
+/**
+ * All that a load process needs to know.
+ *
+ * @param share null for the process that subscribes to market data and drop copy
+ * @param recording where to record; null for a process on another machine, which sends its recording at the end
+ */
+record Assignment(
+        Workload workload, Passwords passwords, Map<NodeRole, List<Address>> services, Share share, String recording) {
+
+    record Address(String host, int port) {}
+
+    /** Starting at a different node for each client, which spreads them evenly. */
+    List<InetSocketAddress> addresses(NodeRole role, int client) {
+        List<Address> nodes = services.get(role);
+        return IntStream.range(0, nodes.size())
+                .mapToObj(place -> nodes.get((client + place) % nodes.size()))
+                .map(node -> new InetSocketAddress(node.host(), node.port()))
+                .toList();
+    }
+}

@@ -1,0 +1,116 @@
+package meridian.harness.load;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.AbstractHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * What load processes measured, by name, in a form that can be sent and added up.
+ *
+ * @param histograms of microseconds, compressed; one for each process that has it
+ * @param worstWaitsMicros the longest wait that ended in each {@link #WAIT_SLOT_NANOS} from the first phase's start
+ */
+public record Measurements(Map<String, Long> counts, Map<String, List<byte[]>> histograms, List<Long> worstWaitsMicros) {
+    public static final long WAIT_SLOT_NANOS = 100_000_000;
+
+    public static final String SESSIONS_CONNECTED = "sessions_connected";
+    public static final String UNANSWERED = "unanswered";
+    public static final String RESTING_ORDERS = "resting_orders";
+    public static final String SEND_LATENESS = "send_lateness";
+    public static final String MARKETDATA_LAG = "marketdata_lag";
+    public static final String DROPCOPY_LAG = "dropcopy_lag";
+    /** The prefix of counts whose names describe something that should never have happened. */
+    public static final String PROBLEM = "problem.";
+
+    private static final long HIGHEST_MICROS = 1L << 32;
+    private static final int SIGNIFICANT_DIGITS = 2;
+
+    public Measurements() {
+        this(new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
+    }
+
+    public static Histogram newHistogram() {
+        return new Histogram(HIGHEST_MICROS, SIGNIFICANT_DIGITS);
+    }
+
+    /** Clocks on different machines can put an effect before its cause. */
+    static void record(Histogram histogram, long nanos) {
+        histogram.recordValue(Math.max(0, Math.min(nanos / 1_000, HIGHEST_MICROS)));
+    }
+
+    public static String latencyIn(int phase, int second) {
+        return "latency." + phase + "." + second;
+    }
+
+    public static String answeredIn(int phase) {
+        return "answered." + phase;
+    }
+
+    public static String shedIn(int phase) {
+        return "shed." + phase;
+    }
+
+    public long count(String name) {
+        return counts.getOrDefault(name, 0L);
+    }
+
+    /** The counts whose names start with the prefix, without it. */
+    public Map<String, Long> countsUnder(String prefix) {
+        return counts.entrySet().stream()
+                .filter(count -> count.getKey().startsWith(prefix))
+                .collect(Collectors.toMap(
+                        count -> count.getKey().substring(prefix.length()), Map.Entry::getValue, Long::sum, TreeMap::new));
+    }
+
+    public long sumUnder(String prefix) {
+        return countsUnder(prefix).values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public Histogram histogram(String name) {
+        Histogram sum = newHistogram();
+        for (byte[] encoded : histograms.getOrDefault(name, List.of())) {
+            try {
+                sum.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded), 0));
+            } catch (DataFormatException e) {
+                throw new IllegalStateException("a load process sent a damaged histogram", e);
+            }
+        }
+        return sum;
+    }
+
+    /** The longest of the waits that ended between two times, counted from the first phase's start. */
+    public long worstWaitMicros(long fromNanos, long toNanos) {
+        int first = (int) Math.max(0, fromNanos / WAIT_SLOT_NANOS);
+        long slots = Math.max(0, toNanos / WAIT_SLOT_NANOS + 1 - first);
+        return worstWaitsMicros.stream().skip(first).limit(slots).max(Long::compare).orElse(0L);
+    }
+
+    public void add(String name, long count) {
+        counts.merge(name, count, Long::sum);
+    }
+
+    public void add(String name, AbstractHistogram histogram) {
+        ByteBuffer encoded = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+        int length = histogram.encodeIntoCompressedByteBuffer(encoded);
+        histograms.computeIfAbsent(name, absent -> new ArrayList<>()).add(Arrays.copyOf(encoded.array(), length));
+    }
+
+    public void add(Measurements other) {
+        other.counts.forEach(this::add);
+        other.histograms.forEach((name, parts) ->
+                histograms.computeIfAbsent(name, absent -> new ArrayList<>()).addAll(parts));
+        for (int slot = 0; slot < other.worstWaitsMicros.size(); slot++) {
+            if (slot == worstWaitsMicros.size()) {
+                worstWaitsMicros.add(0L);
+            }
+            worstWaitsMicros.set(slot, Math.max(worstWaitsMicros.get(slot), other.worstWaitsMicros.get(slot)));
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package meridian.harness.load;
+
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
+
+/** Nanoseconds since the Unix epoch that never jump: the one clock that all processes of a run share. */
+public final class RunClock {
+    private static final long OFFSET_NANOS = offset();
+
+    private RunClock() {}
+
+    public static long now() {
+        return System.nanoTime() + OFFSET_NANOS;
+    }
+
+    public static void sleepUntil(long nanos) throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(nanos - now());
+    }
+
+    /** A delay between the two readings can only make the offset too small, so the largest of several is the best. */
+    private static long offset() {
+        long best = Long.MIN_VALUE;
+        for (int attempt = 0; attempt < 100; attempt++) {
+            best = Math.max(best, Clock.SYSTEM.epochNanos() - System.nanoTime());
+        }
+        return best;
+    }
+}

@@ -1,0 +1,65 @@
+package meridian.harness.load;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+import meridian.harness.traffic.Timeline;
+import org.HdrHistogram.Histogram;
+
+/** Times scheduled requests, from when they were due. Times are on the {@link Timeline}. */
+final class Stopwatch {
+    private static final long SECOND_NANOS = 1_000_000_000;
+    private static final long DRAIN_ALLOWANCE_NANOS = 120 * SECOND_NANOS;
+
+    private final Timeline timeline;
+    private final Histogram[][] latencies;
+    private final Histogram sendLateness = Measurements.newHistogram();
+    private final long[] worstWaitsNanos;
+    private final long[] answered;
+    private final long[] shed;
+
+    Stopwatch(Timeline timeline) {
+        this.timeline = timeline;
+        latencies = new Histogram[timeline.phaseCount()][];
+        Arrays.setAll(latencies, phase -> Stream.generate(Measurements::newHistogram)
+                .limit(timeline.phase(phase).startedSeconds())
+                .toArray(Histogram[]::new));
+        worstWaitsNanos = new long[(int) ((timeline.endNanos() + DRAIN_ALLOWANCE_NANOS) / Measurements.WAIT_SLOT_NANOS)];
+        answered = new long[timeline.phaseCount()];
+        shed = new long[timeline.phaseCount()];
+    }
+
+    void onSend(int phase, long dueNanos, long nowNanos) {
+        if (timeline.phase(phase).measured()) {
+            Measurements.record(sendLateness, nowNanos - dueNanos);
+        }
+    }
+
+    /** An outcome counts towards the rate of the phase in which it arrives, so a venue that falls behind shows it. */
+    void onOutcome(long dueNanos, long nowNanos, boolean timed, boolean wasShed) {
+        int phase = timeline.phaseAt(dueNanos);
+        if (nowNanos < timeline.endNanos()) {
+            answered[timeline.phaseAt(nowNanos)]++;
+        }
+        if (wasShed) {
+            shed[phase]++;
+        }
+        if (timed) {
+            int second = (int) ((dueNanos - timeline.startNanos(phase)) / SECOND_NANOS);
+            Measurements.record(latencies[phase][second], nowNanos - dueNanos);
+            int slot = (int) Math.min(nowNanos / Measurements.WAIT_SLOT_NANOS, worstWaitsNanos.length - 1);
+            worstWaitsNanos[slot] = Math.max(worstWaitsNanos[slot], nowNanos - dueNanos);
+        }
+    }
+
+    void addTo(Measurements measurements) {
+        for (int phase = 0; phase < latencies.length; phase++) {
+            measurements.add(Measurements.answeredIn(phase), answered[phase]);
+            measurements.add(Measurements.shedIn(phase), shed[phase]);
+            for (int second = 0; second < latencies[phase].length; second++) {
+                measurements.add(Measurements.latencyIn(phase, second), latencies[phase][second]);
+            }
+        }
+        measurements.add(Measurements.SEND_LATENESS, sendLateness);
+        Arrays.stream(worstWaitsNanos).forEach(nanos -> measurements.worstWaitsMicros().add(nanos / 1_000));
+    }
+}

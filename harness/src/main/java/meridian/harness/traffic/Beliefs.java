@@ -1,0 +1,102 @@
+package meridian.harness.traffic;
+
+import java.util.Map;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.OrderAcceptedDecoder;
+import meridian.protocol.sbe.OrderCancelledDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.RejectedDecoder;
+import org.agrona.DirectBuffer;
+
+/** Keeps a share's traders' pictures of their own orders in step with the responses. */
+final class Beliefs {
+    private final OrderFilledDecoder fill = new OrderFilledDecoder();
+    private final OrderCancelledDecoder cancellation = new OrderCancelledDecoder();
+    private final RejectedDecoder rejection = new RejectedDecoder();
+    private final SweepSize sweepSize;
+    private final long[] rejections = new long[256];
+    private long openOrders;
+    private long sweeps;
+    private long levelsCrossed;
+
+    Beliefs(SweepSize sweepSize) {
+        this.sweepSize = sweepSize;
+    }
+
+    long openOrders() {
+        return openOrders;
+    }
+
+    void opened() {
+        openOrders++;
+    }
+
+    void closed() {
+        openOrders--;
+    }
+
+    void onResponse(Trader trader, DirectBuffer response, int offset) {
+        long outcomeId = Envelope.outcomeId(response, offset);
+        boolean aggressive = trader.aggressors.peekLong() == outcomeId;
+        if (aggressive) {
+            trader.aggressors.pollLong();
+        }
+        int body = offset + Envelope.HEADER_BYTES;
+        switch (Envelope.templateId(response, offset)) {
+            case OrderAcceptedDecoder.TEMPLATE_ID -> {
+                if (aggressive) {
+                    beginSweep(trader, outcomeId);
+                }
+            }
+            case OrderFilledDecoder.TEMPLATE_ID -> {
+                fill.wrap(response, body, fill.sbeBlockLength(), fill.sbeSchemaVersion());
+                onFill(trader);
+            }
+            case OrderCancelledDecoder.TEMPLATE_ID -> {
+                cancellation.wrap(response, body, cancellation.sbeBlockLength(), cancellation.sbeSchemaVersion());
+                forget(trader, cancellation.orderRef());
+            }
+            case RejectedDecoder.TEMPLATE_ID -> {
+                rejection.wrap(response, body, rejection.sbeBlockLength(), rejection.sbeSchemaVersion());
+                rejections[rejection.reasonRaw()]++;
+                forget(trader, outcomeId);
+            }
+            default -> {}
+        }
+    }
+
+    private void beginSweep(Trader trader, long orderRef) {
+        trader.sweepingRef = orderRef;
+        trader.sweptPrice = 0;
+        sweeps++;
+        sweepSize.onSweep();
+    }
+
+    private void onFill(Trader trader) {
+        if (fill.orderRef() == trader.sweepingRef && fill.price() != trader.sweptPrice) {
+            trader.sweptPrice = fill.price();
+            levelsCrossed++;
+            sweepSize.onLevel();
+        }
+        if (fill.openQuantity() == 0) {
+            forget(trader, fill.orderRef());
+        }
+    }
+
+    private void forget(Trader trader, long orderRef) {
+        if (trader.openOrders.remove(orderRef)) {
+            openOrders--;
+        }
+    }
+
+    void addCountsTo(Map<String, Long> counts) {
+        counts.put("sweeps", sweeps);
+        counts.put("levels_crossed", levelsCrossed);
+        for (RejectReason reason : RejectReason.values()) {
+            if (rejections[reason.value()] > 0) {
+                counts.put("rejected." + reason, rejections[reason.value()]);
+            }
+        }
+    }
+}

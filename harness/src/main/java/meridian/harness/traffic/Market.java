@@ -1,0 +1,98 @@
+package meridian.harness.traffic;
+
+import java.util.stream.IntStream;
+import meridian.harness.workload.Workload;
+
+/** The venue that a workload implies: who trades what, at which prices and with how much money. */
+public final class Market {
+    public static final int OPERATOR_SESSION = 1;
+    public static final int PRICE_FEED_SESSION = 2;
+    public static final int CLEARING_SESSIONS = 4;
+
+    static final int MARGIN_ASSET = 1;
+    /** Not the margin asset, so that an account without margin to spare can still trade spot. */
+    static final int SPOT_QUOTE_ASSET = 2;
+
+    static final long TICK = 5;
+    static final long LOT = 10;
+    static final int MEAN_ORDER_LOTS = 10;
+    static final int INITIAL_MARGIN_BPS = 500;
+    static final int LEVERAGED_POSITION_LOTS = 100 * MEAN_ORDER_LOTS;
+
+    private static final int FIRST_CLEARING_SESSION = 3;
+    private static final int FIRST_TRADER_SESSION = 101;
+    /** Books share base assets, because every account needs a deposit of each. */
+    private static final int MAX_BASE_ASSETS = 6;
+
+    private static final int LEVERAGED_ONE_IN = 10;
+    private static final int CANCEL_ON_DISCONNECT_ONE_IN = 5;
+    private static final long LOWEST_MID_TICKS = 10_000;
+    private static final int MID_IN_BOOK_DEPTHS = 50;
+
+    private final Workload workload;
+    private final int[] perpetualIds;
+
+    public Market(Workload workload) {
+        this.workload = workload;
+        perpetualIds = IntStream.rangeClosed(1, workload.instruments()).filter(this::isPerpetual).toArray();
+    }
+
+    public static int sessionId(int trader) {
+        return FIRST_TRADER_SESSION + trader;
+    }
+
+    public static int clearingSessionId(int index) {
+        return FIRST_CLEARING_SESSION + index % CLEARING_SESSIONS;
+    }
+
+    public long mid(int instrumentId, double priceFactor) {
+        long lowestTicks = Math.max(LOWEST_MID_TICKS, (long) MID_IN_BOOK_DEPTHS * workload.bookLevels());
+        long openingTicks = lowestTicks + instrumentId * 37L % 100 * lowestTicks / 100;
+        return Math.max(2, Math.round(openingTicks * priceFactor)) * TICK;
+    }
+
+    /** Perpetuals are spread evenly over the busy and the quiet books. */
+    boolean isPerpetual(int instrumentId) {
+        double share = workload.perpetualShare();
+        return Math.round(instrumentId * share) > Math.round((instrumentId - 1) * share);
+    }
+
+    int baseAssets() {
+        return Math.min(MAX_BASE_ASSETS, workload.instruments() - perpetualIds.length);
+    }
+
+    int baseAssetId(int instrumentId) {
+        return isPerpetual(instrumentId) ? 0 : SPOT_QUOTE_ASSET + 1 + instrumentId % baseAssets();
+    }
+
+    int accountId(int trader) {
+        return trader % workload.accounts() + 1;
+    }
+
+    boolean cancelsOnDisconnect(int trader) {
+        return trader % CANCEL_ON_DISCONNECT_ONE_IN == CANCEL_ON_DISCONNECT_ONE_IN - 2;
+    }
+
+    boolean isLeveraged(int accountId) {
+        return perpetualIds.length > 0 && accountId % LEVERAGED_ONE_IN == 0;
+    }
+
+    /** Leveraged accounts come in pairs, one long and one short, that open their positions against each other. */
+    boolean isLong(int leveragedAccountId) {
+        return leveragedAccountId / LEVERAGED_ONE_IN % 2 == 1;
+    }
+
+    int leveragedInstrumentId(int leveragedAccountId) {
+        return perpetualIds[pair(leveragedAccountId) % perpetualIds.length];
+    }
+
+    /** From 5.5% to 8% of the position, so that moves of 3% to 5.5% reach the maintenance margin. */
+    long leveragedDeposit(int leveragedAccountId) {
+        long notional = mid(leveragedInstrumentId(leveragedAccountId), 1) * LEVERAGED_POSITION_LOTS * LOT;
+        return notional * (INITIAL_MARGIN_BPS + 50 + pair(leveragedAccountId) % 11 * 25) / 10_000;
+    }
+
+    private static int pair(int leveragedAccountId) {
+        return (leveragedAccountId / LEVERAGED_ONE_IN - 1) / 2;
+    }
+}

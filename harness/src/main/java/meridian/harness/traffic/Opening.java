@@ -1,0 +1,119 @@
+package meridian.harness.traffic;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import meridian.client.OperatorClient;
+import meridian.harness.workload.Workload;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.SessionKind;
+
+/** Opens a {@link Market} on an empty venue, with the requests that any operator would send. */
+public final class Opening {
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final int QUOTE_DECIMALS = 6;
+    private static final int BASE_DECIMALS = 8;
+    private static final int MAX_OPEN_ORDERS = 1_000_000;
+    /** The limiter does its work on every order, but no schedule reaches it. */
+    private static final int ORDERS_PER_SECOND = 2_000_000;
+
+    private static final long MONEY_SUPPLY = 800_000_000_000_000_000L;
+    private static final long INSURANCE_FUND = 1_000_000_000L;
+    private static final long MAX_NOTIONAL = 900_000_000_000_000L;
+    private static final int PRICE_HEADROOM = 20;
+
+    private final Workload workload;
+    private final Market market;
+    private final Passwords passwords;
+    private final OperatorClient operator;
+    private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
+
+    public Opening(Workload workload, Passwords passwords, OperatorClient operator) {
+        this.workload = workload;
+        this.market = new Market(workload);
+        this.passwords = passwords;
+        this.operator = operator;
+    }
+
+    public void open() {
+        int assets = Market.SPOT_QUOTE_ASSET + market.baseAssets();
+        expect(operator.listAsset(Market.MARGIN_ASSET, "USD", QUOTE_DECIMALS));
+        expect(operator.listAsset(Market.SPOT_QUOTE_ASSET, "EUR", QUOTE_DECIMALS));
+        for (int assetId = Market.SPOT_QUOTE_ASSET + 1; assetId <= assets; assetId++) {
+            expect(operator.listAsset(assetId, "COIN" + assetId, BASE_DECIMALS));
+        }
+        expect(operator.fundInsurance(INSURANCE_FUND));
+        openSession(Market.PRICE_FEED_SESSION, SessionKind.PriceFeed, 0, false);
+        for (int index = 0; index < Market.CLEARING_SESSIONS; index++) {
+            openSession(Market.clearingSessionId(index), SessionKind.Clearing, 0, false);
+        }
+        for (int accountId = 1; accountId <= workload.accounts(); accountId++) {
+            openAccount(accountId, assets);
+        }
+        for (int trader = 0; trader < workload.sessions(); trader++) {
+            int sessionId = Market.sessionId(trader);
+            openSession(sessionId, SessionKind.Trader, market.accountId(trader), market.cancelsOnDisconnect(trader));
+        }
+        // Last, so that no index grows stale before its feed starts.
+        double highestPriceFactor = new Timeline(workload.phases()).highestPriceFactor();
+        for (int id = 1; id <= workload.instruments(); id++) {
+            int instrumentId = id;
+            expect(operator.listInstrument(listing -> describe(listing, instrumentId, highestPriceFactor)));
+        }
+        operator.awaitOutcomes(PATIENCE);
+        if (firstFailure.get() != null) {
+            throw new IllegalStateException("the venue refused to open the market", firstFailure.get());
+        }
+    }
+
+    private void openAccount(int accountId, int assets) {
+        long plenty = MONEY_SUPPLY / workload.accounts();
+        long margin = market.isLeveraged(accountId) ? market.leveragedDeposit(accountId) : plenty;
+        expect(operator.openAccount(accountId, Market.clearingSessionId(accountId), MAX_OPEN_ORDERS));
+        for (int assetId = 1; assetId <= assets; assetId++) {
+            expect(operator.deposit(accountId, assetId, assetId == Market.MARGIN_ASSET ? margin : plenty));
+        }
+    }
+
+    private void openSession(int sessionId, SessionKind kind, int accountId, boolean cancelOnDisconnect) {
+        byte[] credential = Credential.of(passwords.of(sessionId));
+        expect(operator.openSession(
+                sessionId, kind, accountId, cancelOnDisconnect, ORDERS_PER_SECOND, ORDERS_PER_SECOND, credential));
+    }
+
+    private void describe(ListInstrumentEncoder listing, int instrumentId, double highestPriceFactor) {
+        boolean perpetual = market.isPerpetual(instrumentId);
+        long maxPrice = market.mid(instrumentId, highestPriceFactor) * PRICE_HEADROOM;
+        listing.instrumentId((short) instrumentId)
+                .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
+                .symbol("B" + instrumentId + (perpetual ? "-PERP" : "-EUR"))
+                .baseAssetId((short) market.baseAssetId(instrumentId))
+                .quoteAssetId((short) (perpetual ? Market.MARGIN_ASSET : Market.SPOT_QUOTE_ASSET))
+                .priceDecimals((short) 2)
+                .quantityDecimals((short) 4)
+                .tickSize(Market.TICK)
+                .lotSize(Market.LOT)
+                .maxPrice(maxPrice)
+                .maxQuantity(MAX_NOTIONAL / maxPrice)
+                .minNotional(1)
+                .maxNotional(MAX_NOTIONAL)
+                .referencePrice(market.mid(instrumentId, 1))
+                .bandBps((short) 2_500)
+                .makerFeeBps((short) -1)
+                .takerFeeBps((short) 3)
+                .initialMarginBps((short) Market.INITIAL_MARGIN_BPS)
+                .maintenanceMarginBps((short) (Market.INITIAL_MARGIN_BPS / 2))
+                .liquidationFeeBps((short) 50)
+                .fundingIntervalSeconds(30)
+                .indexTimeoutMillis(15_000);
+    }
+
+    private void expect(CompletableFuture<?> outcome) {
+        outcome.exceptionally(failure -> {
+            firstFailure.compareAndSet(null, failure);
+            return null;
+        });
+    }
+}

@@ -1,0 +1,229 @@
+package meridian.harness.traffic;
+
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import meridian.harness.workload.Fault;
+import meridian.harness.workload.Mix;
+import meridian.harness.workload.Mix.Kind;
+import meridian.harness.workload.Phase;
+import meridian.harness.workload.Workload;
+import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.agrona.DirectBuffer;
+
+/** Turns what a share's traders intend into requests, given the orders that each believes it has. */
+public final class OrderFlow {
+    private static final double POST_ONLY_SHARE = 0.2;
+    private static final double MAX_ICEBERG_SHARE = 0.01;
+    /** A quarter of the venue's limit. */
+    private static final double RESTING_ICEBERGS = 5_000;
+
+    private static final double QUANTITY_ONLY_REPLACE_SHARE = 1 / 3.0;
+    private static final double OTHER_SELF_TRADE_RULE_SHARE = 0.1;
+    private static final double YOUNG_SHARE = 0.85;
+    private static final int YOUNG_ORDERS = 3;
+    private static final int MAX_ORDER_LOTS = 80;
+    private static final double BOOK_SIZE_TOLERANCE = 0.02;
+    private static final double MIN_TOLERANCE_ORDERS = 10;
+    private static final int SEVERE_DRIFT_TOLERANCES = 5;
+
+    private final Requests request = new Requests();
+    private final SweepSize sweepSize = new SweepSize();
+    private final Beliefs beliefs = new Beliefs(sweepSize);
+    private final long[] sent = new long[Kind.values().length];
+    private final Market market;
+    private final SplittableRandom random;
+    private final Odds openingOdds;
+    private final int bookLevels;
+    private final long wantedOrders;
+    private final double toleranceOrders;
+    private final double icebergShare;
+    private final double tradedAwayShare;
+    private double marketableShare;
+    private double priceFactor = 1;
+    private long invalidSent;
+
+    public OrderFlow(Workload workload, Share share) {
+        Phase first = workload.phases().get(0);
+        market = new Market(workload);
+        random = new SplittableRandom(share.seed(workload.seed(), 2));
+        openingOdds = new Odds(workload, first, share);
+        bookLevels = workload.bookLevels();
+        wantedOrders = Math.round((double) workload.restingOrders() * share.size(workload.sessions()) / workload.sessions());
+        toleranceOrders = Math.max(MIN_TOLERANCE_ORDERS, wantedOrders * BOOK_SIZE_TOLERANCE);
+        icebergShare = Math.min(MAX_ICEBERG_SHARE, RESTING_ICEBERGS / workload.restingOrders());
+        Mix mix = first.mix();
+        boolean trades = mix.ioc() + mix.fok() + mix.market() > 0 && mix.limit() > mix.cancel();
+        tradedAwayShare = trades ? Math.min(0.25, (mix.limit() - mix.cancel()) / (mix.limit() + mix.replace())) : 0;
+        enter(first);
+    }
+
+    /** Holds the result of the newest call that writes a request. */
+    public Requests request() {
+        return request;
+    }
+
+    public void enter(Phase phase) {
+        sweepSize.aimAt(phase.sweepLevels());
+        marketableShare = phase.sweepLevels();
+    }
+
+    public void movePrices(double factor) {
+        priceFactor = factor;
+    }
+
+    public long wantedOrders() {
+        return wantedOrders;
+    }
+
+    public long openOrders() {
+        return beliefs.openOrders();
+    }
+
+    public void onResponse(Trader trader, DirectBuffer response, int offset) {
+        beliefs.onResponse(trader, response, offset);
+    }
+
+    /** Writes the order that takes a leveraged account to its position. False if that is not this trader's job. */
+    public boolean writePosition(Trader trader, long clientOrderId) {
+        int accountId = market.accountId(trader.number);
+        if (!market.isLeveraged(accountId) || accountId != trader.number + 1) {
+            return false;
+        }
+        int instrumentId = market.leveragedInstrumentId(accountId);
+        Side side = market.isLong(accountId) ? Side.Buy : Side.Sell;
+        request.order(clientOrderId, instrumentId, side, market.mid(instrumentId, 1), Market.LEVERAGED_POSITION_LOTS);
+        return true;
+    }
+
+    /** Opening books look like books that have been traded: what lay nearest to the mid is gone. */
+    public void writeOpeningOrder(Trader trader, long clientOrderId) {
+        passive(trader, clientOrderId, openingOdds.instrumentId(random), tradedAwayShare);
+    }
+
+    /** History is the first phase's traffic without its clock. */
+    public void writeHistory(Trader trader, long clientOrderId) {
+        write(trader, clientOrderId, openingOdds.kind(random), openingOdds.instrumentId(random));
+    }
+
+    public void write(Trader trader, long clientOrderId, Kind intended, int instrumentId) {
+        Kind kind = holdingBookSize(intended, trader.openOrders.size() > 0);
+        sent[kind.ordinal()]++;
+        switch (kind) {
+            case LIMIT -> passive(trader, clientOrderId, instrumentId, 0);
+            case CANCEL -> cancel(trader.openOrders, clientOrderId);
+            case REPLACE -> replace(trader.openOrders, clientOrderId);
+            case IOC, FOK, MARKET -> aggressive(trader, clientOrderId, instrumentId, kind);
+            case MASS_CANCEL -> request.massCancel(clientOrderId, instrumentId);
+        }
+    }
+
+    public void writeInvalid(long clientOrderId, int instrumentId) {
+        long price = market.mid(instrumentId, priceFactor);
+        NewOrderEncoder order = request.order(clientOrderId, instrumentId, Side.Buy, price, 1);
+        switch ((int) (invalidSent++ % 5)) {
+            case 0 -> order.price(price + 1);
+            case 1 -> order.quantity(Market.LOT + 1);
+            case 2 -> order.instrumentId((short) 0);
+            case 3 -> order.side(Side.NULL_VAL);
+            default -> order.price(price * 10);
+        }
+    }
+
+    /** The mix gives way only when it cannot be followed, or the books have drifted from their size. */
+    private Kind holdingBookSize(Kind intended, boolean hasOrders) {
+        double drift = (beliefs.openOrders() - wantedOrders) / toleranceOrders;
+        if (drift < -SEVERE_DRIFT_TOLERANCES && random.nextBoolean()) {
+            return Kind.LIMIT;
+        }
+        return switch (intended) {
+            case LIMIT -> drift > 1 && hasOrders ? Kind.CANCEL : intended;
+            case CANCEL -> drift < -1 || !hasOrders ? Kind.LIMIT : intended;
+            case REPLACE -> hasOrders ? intended : Kind.LIMIT;
+            default -> intended;
+        };
+    }
+
+    private void passive(Trader trader, long clientOrderId, int instrumentId, double nearestShareLeftOut) {
+        Side side = random.nextBoolean() ? Side.Buy : Side.Sell;
+        long price = passivePrice(instrumentId, side, nearestShareLeftOut);
+        int lots = restingLots();
+        NewOrderEncoder order = request.order(clientOrderId, instrumentId, side, price, lots);
+        if (random.nextDouble() < POST_ONLY_SHARE) {
+            order.timeInForce(TimeInForce.PostOnly);
+        }
+        if (random.nextDouble() < icebergShare && lots > 1) {
+            order.displayQuantity(Math.max(1, lots / 4) * Market.LOT);
+        }
+        trader.openOrders.add(clientOrderId, instrumentId, side, price, lots);
+        beliefs.opened();
+    }
+
+    private void cancel(OpenOrders orders, long clientOrderId) {
+        int index = mostlyYoung(orders);
+        request.cancel(clientOrderId, orders.ref(index));
+        orders.removeAt(index);
+        beliefs.closed();
+    }
+
+    private void replace(OpenOrders orders, long clientOrderId) {
+        int index = mostlyYoung(orders);
+        if (orders.lots(index) > 1 && random.nextDouble() < QUANTITY_ONLY_REPLACE_SHARE) {
+            orders.amend(index, orders.price(index), orders.lots(index) - 1);
+        } else {
+            orders.amend(index, passivePrice(orders.instrumentId(index), orders.side(index), 0), restingLots());
+        }
+        request.replace(clientOrderId, orders.ref(index), orders.price(index), orders.lots(index));
+    }
+
+    /** Its price reaches through the whole book, so that its size decides how far it goes. */
+    private void aggressive(Trader trader, long clientOrderId, int instrumentId, Kind kind) {
+        Side side = random.nextBoolean() ? Side.Buy : Side.Sell;
+        int ticksFromMid = random.nextDouble() < marketableShare ? -bookLevels : bookLevels;
+        int lots = (int) Math.max(1, Math.round(sweepSize.meanLots() * (0.5 + random.nextDouble())));
+        NewOrderEncoder order = request.order(clientOrderId, instrumentId, side, price(instrumentId, side, ticksFromMid), lots)
+                .timeInForce(kind == Kind.FOK ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel);
+        if (kind == Kind.MARKET) {
+            order.type(OrderType.Market).price(0);
+        }
+        if (random.nextDouble() < OTHER_SELF_TRADE_RULE_SHARE) {
+            order.selfTradeRule(random.nextBoolean() ? SelfTradeRule.CancelIncoming : SelfTradeRule.CancelBoth);
+        }
+        trader.aggressors.addLong(clientOrderId);
+    }
+
+    /** The density falls in a straight line from the mid to the edge of the book. */
+    private long passivePrice(int instrumentId, Side side, double nearestShareLeftOut) {
+        double fartherShare = (1 - nearestShareLeftOut) * random.nextDouble();
+        return price(instrumentId, side, bookLevels - (int) (bookLevels * Math.sqrt(fartherShare)));
+    }
+
+    private long price(int instrumentId, Side side, int ticksFromMid) {
+        long offset = (side == Side.Buy ? -ticksFromMid : ticksFromMid) * Market.TICK;
+        return Math.max(Market.TICK, market.mid(instrumentId, priceFactor) + offset);
+    }
+
+    private int restingLots() {
+        return (int) Math.min(MAX_ORDER_LOTS, 1 + (Market.MEAN_ORDER_LOTS - 0.5) * random.nextExponential());
+    }
+
+    private int mostlyYoung(OpenOrders orders) {
+        int candidates = random.nextDouble() < YOUNG_SHARE ? Math.min(YOUNG_ORDERS, orders.size()) : orders.size();
+        return orders.size() - 1 - random.nextInt(candidates);
+    }
+
+    /** Running totals of what was really sent and what came of it. */
+    public Map<String, Long> counts() {
+        Map<String, Long> counts = new TreeMap<>();
+        for (Kind kind : Kind.values()) {
+            counts.put("sent." + Fault.label(kind), sent[kind.ordinal()]);
+        }
+        counts.put("sent.invalid", invalidSent);
+        beliefs.addCountsTo(counts);
+        return counts;
+    }
+}

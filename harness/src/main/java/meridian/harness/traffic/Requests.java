@@ -1,0 +1,71 @@
+package meridian.harness.traffic;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.ReplaceOrderEncoder;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One reused buffer that holds the newest request. The session stamps the deadline. */
+public final class Requests {
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + NewOrderEncoder.BLOCK_LENGTH]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final NewOrderEncoder newOrder = new NewOrderEncoder();
+    private final CancelOrderEncoder cancel = new CancelOrderEncoder();
+    private final ReplaceOrderEncoder replace = new ReplaceOrderEncoder();
+    private final MassCancelEncoder massCancel = new MassCancelEncoder();
+    private int blockLength;
+
+    public MutableDirectBuffer buffer() {
+        return buffer;
+    }
+
+    public int length() {
+        return Envelope.HEADER_BYTES + blockLength;
+    }
+
+    /** A plain limit order, which the caller may amend through the result. */
+    NewOrderEncoder order(long clientOrderId, int instrumentId, Side side, long price, int lots) {
+        blockLength = NewOrderEncoder.BLOCK_LENGTH;
+        return newOrder.wrapAndApplyHeader(buffer, 0, header)
+                .clientOrderId(clientOrderId)
+                .deadline(0)
+                .instrumentId((short) instrumentId)
+                .side(side)
+                .type(OrderType.Limit)
+                .timeInForce(TimeInForce.GoodTillCancel)
+                .selfTradeRule(SelfTradeRule.CancelResting)
+                .reduceOnly(Flag.No)
+                .price(price)
+                .quantity(lots * Market.LOT)
+                .displayQuantity(0);
+    }
+
+    void cancel(long clientOrderId, long orderRef) {
+        blockLength = CancelOrderEncoder.BLOCK_LENGTH;
+        cancel.wrapAndApplyHeader(buffer, 0, header).clientOrderId(clientOrderId).orderRef(orderRef);
+    }
+
+    void replace(long clientOrderId, long orderRef, long price, int lots) {
+        blockLength = ReplaceOrderEncoder.BLOCK_LENGTH;
+        replace.wrapAndApplyHeader(buffer, 0, header)
+                .clientOrderId(clientOrderId)
+                .deadline(0)
+                .orderRef(orderRef)
+                .price(price)
+                .quantity(lots * Market.LOT);
+    }
+
+    void massCancel(long clientOrderId, int instrumentId) {
+        blockLength = MassCancelEncoder.BLOCK_LENGTH;
+        massCancel.wrapAndApplyHeader(buffer, 0, header).clientOrderId(clientOrderId).instrumentId((short) instrumentId);
+    }
+}

@@ -1,0 +1,60 @@
+package meridian.harness.workload;
+
+import static meridian.harness.workload.WorkloadException.require;
+
+import java.util.Locale;
+
+/** @param forS null if the process is never restarted, resumed or reconnected */
+public record Fault(double atS, Action action, Target target, Double forS) {
+
+    public enum Action {
+        KILL,
+        PAUSE,
+        ISOLATE,
+        WIPE,
+        STALE_DISK,
+        CORRUPT_STATE,
+        TRANSFER,
+        UPGRADE,
+        ROLLBACK,
+        ROLL,
+        DOWN_FROM_START
+    }
+
+    public enum Target {
+        LEADER,
+        FOLLOWER,
+        GATEWAY,
+        RISK,
+        MATCHING,
+        MARKETDATA,
+        DROPCOPY,
+        RELAY,
+        ALL
+    }
+
+    public Fault {
+        require(action != null && target != null, "a fault needs an action and a target");
+        require(atS >= 0 && (forS == null || forS >= 0), "at_s and for_s cannot be negative");
+        String refusal = label(action) + " cannot have the target " + label(target);
+        switch (action) {
+            case WIPE, STALE_DISK -> require(target != Target.ALL, refusal + ": only a minority may lose its data");
+            case CORRUPT_STATE -> require(target != Target.ALL && target != Target.RELAY, refusal);
+            case UPGRADE, ROLLBACK -> require(target == Target.MATCHING, refusal + "; use matching");
+            case ROLL -> require(target == Target.ALL, refusal + "; use all");
+            case TRANSFER -> require(target == Target.LEADER || target == Target.FOLLOWER, refusal + "; use leader");
+            case DOWN_FROM_START -> require(target != Target.ALL && target != Target.LEADER, refusal);
+            case KILL, PAUSE, ISOLATE -> {}
+        }
+    }
+
+    /** The spelling in workloads and reports. */
+    public static String label(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public String toString() {
+        return label(action) + " " + label(target) + " at " + atS + " s" + (forS == null ? "" : " for " + forS + " s");
+    }
+}

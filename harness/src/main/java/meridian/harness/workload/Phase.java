@@ -1,0 +1,57 @@
+package meridian.harness.workload;
+
+import static meridian.harness.workload.WorkloadException.require;
+
+/** A stretch of steady traffic. Keys that are left out are 0, except that a phase is measured and Poisson. */
+public record Phase(
+        double seconds,
+        double rate,
+        Boolean measured,
+        Arrivals arrivals,
+        double burstPeriodMs,
+        double burstMs,
+        double instrumentZipf,
+        double sessionZipf,
+        Mix mix,
+        double sweepLevels,
+        double priceMovePct,
+        double resendShare,
+        double invalidShare,
+        double reconnectsPerS,
+        double slowReaderShare) {
+
+    public enum Arrivals {
+        POISSON,
+        BURSTS
+    }
+
+    public Phase {
+        measured = measured == null || measured;
+        arrivals = arrivals == null ? Arrivals.POISSON : arrivals;
+        require(seconds > 0, "seconds must be above 0");
+        require(rate >= 0, "rate cannot be negative");
+        require(
+                arrivals == Arrivals.POISSON || burstPeriodMs > 0 && burstMs >= 0 && burstMs <= burstPeriodMs,
+                "bursts need burst_period_ms above 0 and burst_ms no longer than that");
+        require(instrumentZipf >= 0 && sessionZipf >= 0, "instrument_zipf and session_zipf cannot be negative");
+        require(mix != null, "mix is missing");
+        require(sweepLevels >= 0, "sweep_levels cannot be negative");
+        require(priceMovePct > -100, "price_move_pct must be above -100");
+        require(reconnectsPerS >= 0, "reconnects_per_s cannot be negative");
+        require(isShare(resendShare), "resend_share must be from 0 to 1");
+        require(isShare(invalidShare), "invalid_share must be from 0 to 1");
+        require(isShare(slowReaderShare), "slow_reader_share must be from 0 to 1");
+    }
+
+    public long nanos() {
+        return Math.round(seconds * 1e9);
+    }
+
+    public int startedSeconds() {
+        return (int) Math.ceil(seconds);
+    }
+
+    private static boolean isShare(double value) {
+        return value >= 0 && value <= 1;
+    }
+}

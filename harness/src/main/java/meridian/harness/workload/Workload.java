@@ -1,0 +1,56 @@
+package meridian.harness.workload;
+
+import static meridian.harness.workload.WorkloadException.require;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+
+/** A workload file. The keys are explained in {@code docs/bench.md}. */
+public record Workload(
+        String name,
+        long seed,
+        int sessions,
+        int accounts,
+        int instruments,
+        double perpetualShare,
+        long restingOrders,
+        int bookLevels,
+        int replicas,
+        long historyMessages,
+        @JsonProperty("phase") List<Phase> phases,
+        @JsonProperty("fault") List<Fault> faults) {
+    private static final int MAX_SESSIONS = 990_000;
+    private static final int MAX_INSTRUMENTS = 1_023;
+    private static final int MAX_BOOK_LEVELS = 100_000;
+    private static final int MAX_REPLICAS = 1_000;
+
+    public Workload {
+        require(name != null, "name is missing");
+        require(sessions >= 1 && sessions <= MAX_SESSIONS, "sessions must be from 1 to " + MAX_SESSIONS);
+        require(accounts >= 1 && accounts <= MAX_SESSIONS, "accounts must be from 1 to " + MAX_SESSIONS);
+        require(instruments >= 1 && instruments <= MAX_INSTRUMENTS, "instruments must be from 1 to " + MAX_INSTRUMENTS);
+        require(perpetualShare >= 0 && perpetualShare <= 1, "perpetual_share must be from 0 to 1");
+        require(restingOrders >= 0, "resting_orders cannot be negative");
+        require(bookLevels >= 1 && bookLevels <= MAX_BOOK_LEVELS, "book_levels must be from 1 to " + MAX_BOOK_LEVELS);
+        require(replicas >= 0 && replicas <= MAX_REPLICAS, "replicas must be from 0 to " + MAX_REPLICAS);
+        require(historyMessages >= 0, "history_messages cannot be negative");
+        require(phases != null && !phases.isEmpty(), "there must be at least one [[phase]]");
+        faults = faults == null ? List.of() : faults;
+    }
+
+    public double seconds() {
+        return phases.stream().mapToDouble(Phase::seconds).sum();
+    }
+
+    public double highestRate() {
+        return phases.stream().mapToDouble(Phase::rate).max().orElseThrow();
+    }
+
+    public long phaseMessages() {
+        return (long) phases.stream().mapToDouble(phase -> phase.rate() * phase.seconds()).sum();
+    }
+
+    public boolean has(Fault.Action action) {
+        return faults.stream().anyMatch(fault -> fault.action() == action);
+    }
+}
