@@ -82,6 +82,10 @@ final class GatewayConnection implements LinkHandler {
         heardNanos = nowNanos;
     }
 
+    void pauseReading(boolean paused) {
+        link.pauseReading(paused);
+    }
+
     void logOut() {
         if (accepted) {
             send(LOGOUT);
@@ -114,6 +118,7 @@ final class GatewayConnection implements LinkHandler {
     }
 
     private void onAccepted(LoginAccepted answer) throws MalformedPacketException {
+        session.listener().onLoginAccepted(login.nextNumber(), answer.nextNumber());
         if (accepted || (login.nextNumber() != 0 && answer.nextNumber() != login.nextNumber())) {
             throw new MalformedPacketException("the gateway would not resume from response " + login.nextNumber());
         }
@@ -122,6 +127,7 @@ final class GatewayConnection implements LinkHandler {
     }
 
     private void onResponse(DirectBuffer message, int offset, int length) throws MalformedPacketException {
+        session.listener().onReceived(message, offset, length);
         if (!accepted || length < Envelope.MIN_RESPONSE_BYTES) {
             throw new MalformedPacketException("a response is too short, or came before Login Accepted");
         }
@@ -141,7 +147,7 @@ final class GatewayConnection implements LinkHandler {
         end(reason);
     }
 
-    private void end(String reason) {
+    void end(String reason) {
         if (!ended) {
             ended = true;
             link.close();

@@ -45,6 +45,7 @@ public final class Session implements Duty {
     private GatewayConnection connection;
     private boolean ready;
     private boolean closed;
+    private boolean paused;
     /** Whether the newest {@code LoggedIn} among the responses so far began a connection on which we could send. */
     private boolean inOwnEpoch;
 
@@ -70,6 +71,10 @@ public final class Session implements Duty {
         return nextClientOrderId != 0 && !closed;
     }
 
+    public long nextClientOrderId() {
+        return nextClientOrderId;
+    }
+
     public int unanswered() {
         return unanswered.size();
     }
@@ -93,10 +98,36 @@ public final class Session implements Duty {
             Envelope.setDeadline(packet, 1, venueTime.at(nowNanos) + OrderEntry.ORDER_LIFETIME_NANOS);
         }
         unanswered.add(new Request(nextClientOrderId, nowNanos, packet));
+        listener.onRequest(packet, 1, length);
         if (ready) {
             connection.send(packet);
         }
         return nextClientOrderId++;
+    }
+
+    /** Sends a copy of an earlier request, which the venue will drop. Does nothing between connections. */
+    public void sendAgain(DirectBuffer request, int offset, int length) {
+        if (ready) {
+            UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + length]);
+            Soup.data(packet, Soup.UNSEQUENCED_DATA, request, offset, length);
+            resend(packet);
+        }
+    }
+
+    /** While paused, responses wait in TCP and a failed gateway may go unnoticed. A login is still read to its end. */
+    public void pauseReading(boolean pause) {
+        paused = pause;
+        if (ready) {
+            connection.excuseSilence(clock.nanoTime());
+            connection.pauseReading(pause);
+        }
+    }
+
+    /** Drops the connection without a logout, and carries on at the next gateway. */
+    public void changeGateway() {
+        if (ready) {
+            connection.end("left by choice");
+        }
     }
 
     @Override
@@ -104,7 +135,7 @@ public final class Session implements Duty {
         boolean stalled = nowNanos - cycleNanos > OWN_STALL_NANOS;
         cycleNanos = nowNanos;
         if (connection != null) {
-            if (stalled) {
+            if (stalled || (paused && ready)) {
                 connection.excuseSilence(nowNanos);
             }
             connection.keepAlive(nowNanos, !ready || !unanswered.isEmpty());
@@ -132,6 +163,10 @@ public final class Session implements Duty {
             connection.logOut();
             connection = null;
         }
+    }
+
+    SessionListener listener() {
+        return listener;
     }
 
     void onResponse(long number, DirectBuffer message, int offset, int length, long nowNanos) {
@@ -169,9 +204,15 @@ public final class Session implements Duty {
             fail("the venue expects client order ID " + firstMissingId + ", which contradicts its responses");
             return;
         }
-        unanswered.forEach(request -> connection.send(request.packet()));
+        unanswered.forEach(request -> resend(request.packet()));
         ready = true;
         rota.succeeded();
+        connection.pauseReading(paused);
+    }
+
+    private void resend(DirectBuffer packet) {
+        listener.onRequest(packet, 1, packet.capacity() - 1);
+        connection.send(packet);
     }
 
     void onNotice(Notice notice, long nowNanos) {
