@@ -20,11 +20,11 @@ record Assignment(
 
     record Address(String host, int port) {}
 
-    /** Starting at a different node for each client, which spreads them evenly. */
-    List<InetSocketAddress> addresses(NodeRole role, int client) {
+    /** Starting at the given place, so that subscribers can spread themselves evenly. */
+    List<InetSocketAddress> addresses(NodeRole role, int first) {
         List<Address> nodes = services.get(role);
         return IntStream.range(0, nodes.size())
-                .mapToObj(place -> nodes.get((client + place) % nodes.size()))
+                .mapToObj(place -> nodes.get((first + place) % nodes.size()))
                 .map(node -> new InetSocketAddress(node.host(), node.port()))
                 .toList();
     }

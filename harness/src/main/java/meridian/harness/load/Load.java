@@ -3,7 +3,7 @@ package meridian.harness.load;
 /** The clients of one load process, on its one thread. Times are on the {@link RunClock}. */
 interface Load {
     /** How long a step that waits for the venue goes on once nothing arrives any more. */
-    long DRAIN_PATIENCE_NANOS = 20_000_000_000L;
+    long PATIENCE_NANOS = 20_000_000_000L;
 
     void begin(Step step, long argument);
 

@@ -6,10 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import meridian.harness.load.ControlLink.Command;
+import meridian.operator.Subcommand;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.reference.record.Recorder;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @CommandLine.Command(
         name = "load",
         description = "Run one load process for a 'bench --load-port' that waits on another machine.")
-public final class LoadProcess implements Callable<Integer> {
+public final class LoadProcess implements Subcommand {
     private final Queue<Command> commands = new ConcurrentLinkedQueue<>();
 
     @Parameters(index = "0", description = "The benchmark's machine.")

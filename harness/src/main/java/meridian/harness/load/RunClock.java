@@ -5,6 +5,18 @@ import meridian.platform.Clock;
 
 /** Nanoseconds since the Unix epoch that never jump: the one clock that all processes of a run share. */
 public final class RunClock {
+    public static final Clock CLOCK = new Clock() {
+        @Override
+        public long nanoTime() {
+            return now();
+        }
+
+        @Override
+        public long epochNanos() {
+            return now();
+        }
+    };
+
     private static final long OFFSET_NANOS = offset();
 
     private RunClock() {}

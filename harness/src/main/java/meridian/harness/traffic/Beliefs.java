@@ -5,7 +5,6 @@ import meridian.protocol.Envelope;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
-import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import org.agrona.DirectBuffer;
 
@@ -13,9 +12,7 @@ import org.agrona.DirectBuffer;
 final class Beliefs {
     private final OrderFilledDecoder fill = new OrderFilledDecoder();
     private final OrderCancelledDecoder cancellation = new OrderCancelledDecoder();
-    private final RejectedDecoder rejection = new RejectedDecoder();
     private final SweepSize sweepSize;
-    private final long[] rejections = new long[256];
     private long openOrders;
     private long sweeps;
     private long levelsCrossed;
@@ -57,11 +54,7 @@ final class Beliefs {
                 cancellation.wrap(response, body, cancellation.sbeBlockLength(), cancellation.sbeSchemaVersion());
                 forget(trader, cancellation.orderRef());
             }
-            case RejectedDecoder.TEMPLATE_ID -> {
-                rejection.wrap(response, body, rejection.sbeBlockLength(), rejection.sbeSchemaVersion());
-                rejections[rejection.reasonRaw()]++;
-                forget(trader, outcomeId);
-            }
+            case RejectedDecoder.TEMPLATE_ID -> forget(trader, outcomeId);
             default -> {}
         }
     }
@@ -93,10 +86,5 @@ final class Beliefs {
     void addCountsTo(Map<String, Long> counts) {
         counts.put("sweeps", sweeps);
         counts.put("levels_crossed", levelsCrossed);
-        for (RejectReason reason : RejectReason.values()) {
-            if (rejections[reason.value()] > 0) {
-                counts.put("rejected." + reason, rejections[reason.value()]);
-            }
-        }
     }
 }

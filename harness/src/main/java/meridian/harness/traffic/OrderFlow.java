@@ -122,6 +122,11 @@ public final class OrderFlow {
         }
     }
 
+    /** Asks for an outcome and changes nothing. */
+    public void writeIdleCancel(long clientOrderId) {
+        request.cancel(clientOrderId, 0);
+    }
+
     public void writeInvalid(long clientOrderId, int instrumentId) {
         long price = market.mid(instrumentId, priceFactor);
         NewOrderEncoder order = request.order(clientOrderId, instrumentId, Side.Buy, price, 1);

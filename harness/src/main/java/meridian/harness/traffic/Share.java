@@ -11,7 +11,7 @@ public record Share(int index, int count) {
         return index + nth * count;
     }
 
-    long seed(long workloadSeed, int purpose) {
+    public long seed(long workloadSeed, int purpose) {
         return (workloadSeed * 1_009 + index) * 1_013 + purpose;
     }
 }

@@ -50,6 +50,10 @@ public final class Timeline {
         return index;
     }
 
+    public boolean isMeasured(long nanos) {
+        return nanos >= 0 && nanos < endNanos() && phases.get(phaseAt(nanos)).measured();
+    }
+
     /** Every mid as a multiple of its opening value. */
     public double priceFactor(long nanos) {
         int index = phaseAt(nanos);

@@ -18,7 +18,11 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         UPGRADE,
         ROLLBACK,
         ROLL,
-        DOWN_FROM_START
+        DOWN_FROM_START;
+
+        public boolean losesData() {
+            return this == WIPE || this == STALE_DISK || this == CORRUPT_STATE;
+        }
     }
 
     public enum Target {
@@ -30,7 +34,11 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         MARKETDATA,
         DROPCOPY,
         RELAY,
-        ALL
+        ALL;
+
+        public boolean isSequencer() {
+            return this == LEADER || this == FOLLOWER;
+        }
     }
 
     public Fault {
@@ -42,10 +50,14 @@ public record Fault(double atS, Action action, Target target, Double forS) {
             case CORRUPT_STATE -> require(target != Target.ALL && target != Target.RELAY, refusal);
             case UPGRADE, ROLLBACK -> require(target == Target.MATCHING, refusal + "; use matching");
             case ROLL -> require(target == Target.ALL, refusal + "; use all");
-            case TRANSFER -> require(target == Target.LEADER || target == Target.FOLLOWER, refusal + "; use leader");
+            case TRANSFER -> require(target.isSequencer(), refusal + "; use leader");
             case DOWN_FROM_START -> require(target != Target.ALL && target != Target.LEADER, refusal);
             case KILL, PAUSE, ISOLATE -> {}
         }
+    }
+
+    public boolean losesSequencerData() {
+        return action.losesData() && target.isSequencer();
     }
 
     /** The spelling in workloads and reports. */

@@ -1,0 +1,96 @@
+package meridian.harness.bench;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.util.Set;
+import meridian.harness.load.LoadGenerator;
+import meridian.harness.report.HtmlReport;
+import meridian.harness.report.Report;
+import meridian.harness.report.Summary;
+import meridian.harness.traffic.Market;
+import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Workload;
+import meridian.harness.workload.WorkloadFile;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.venue.Passwords;
+import meridian.platform.config.ClusterFile;
+import meridian.platform.config.ClusterLayout;
+
+/** Provides a {@link Run} with a cluster and load processes, and publishes its report. */
+public final class Bench {
+    private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+
+    private final Workload workload;
+    private final BenchOptions options;
+    private final PrintStream out;
+    private final Sizing sizing;
+
+    public Bench(Workload workload, BenchOptions options, PrintStream out) {
+        this.workload = workload;
+        this.options = options;
+        this.out = out;
+        sizing = new Sizing(workload, Runtime.getRuntime().availableProcessors());
+    }
+
+    public Report run() throws Exception {
+        try (Workspace workspace = new Workspace(options.data, workload)) {
+            progress("running " + workload.name() + "; the logs are in " + workspace.logs());
+            Files.writeString(workspace.logs().resolve("workload.toml"), WorkloadFile.format(workload));
+            Path clusterFile = options.cluster;
+            Testbed testbed;
+            if (clusterFile == null) {
+                LocalCluster local = startCluster(workspace);
+                clusterFile = local.clusterFile();
+                testbed = new Testbed(local.cluster(), local);
+            } else {
+                testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
+            }
+            int shares = options.loadProcesses == 0 ? sizing.loadProcesses() : Math.min(options.loadProcesses, workload.sessions());
+            LoadGenerator load = workspace.hosts(new LoadGenerator(shares, options.loadPort, workspace.evidence(), workspace.logs()));
+            String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
+            Report report = new Run(workload, workspace, testbed, load, this::progress).perform(operatorPassword);
+            publish(report, workspace);
+            return report;
+        }
+    }
+
+    private LocalCluster startCluster(Workspace workspace) {
+        ClusterLayout layout = sizing.layout(workspace.directory(), options.gateways == 0 ? sizing.gateways() : options.gateways)
+                .basePort(options.basePort);
+        options.settings.forEach(layout::set);
+        LocalCluster local = workspace.hosts(LocalCluster.create(layout, node -> sizing.launch()));
+        progress("starting " + local.config().nodes().size() + " nodes");
+        local.form(Set.of());
+        local.awaitReady(START_PATIENCE);
+        return local;
+    }
+
+    private void publish(Report report, Workspace workspace) throws IOException {
+        if (report.passed() && !options.keep) {
+            workspace.dropLogs();
+        } else {
+            write(report, workspace.logs().resolve("report.json"));
+            progress("the logs are kept in " + workspace.logs());
+        }
+        if (options.report != null) {
+            write(report, options.report.toAbsolutePath());
+        }
+        out.println();
+        out.println(Summary.of(report));
+    }
+
+    private static void write(Report report, Path json) throws IOException {
+        Files.createDirectories(json.getParent());
+        report.writeJson(json);
+        HtmlReport.write(report, json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".html"));
+    }
+
+    private void progress(String news) {
+        out.printf("%tT.%<tL  %s%n", LocalTime.now(), news);
+    }
+}

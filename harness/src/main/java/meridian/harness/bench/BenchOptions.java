@@ -1,0 +1,37 @@
+package meridian.harness.bench;
+
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import meridian.platform.Setting;
+import picocli.CommandLine.Option;
+
+/** Where and on what a workload runs. */
+public final class BenchOptions {
+    @Option(names = "--report", paramLabel = "OUT.json", description = "Write the report here, and as HTML beside it.")
+    public Path report;
+
+    @Option(names = "--data", paramLabel = "DIR", description = "Make the run's directory in here; it must be a real disk. Default: ${DEFAULT-VALUE}")
+    public Path data = Path.of("data");
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "The first of the cluster's ports. Default: free ones.")
+    int basePort;
+
+    @Option(names = "--keep", description = "Keep the nodes' logs even if the run passes.")
+    boolean keep;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Default: by the workload's sessions and rate.")
+    int gateways;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the cluster file.")
+    public Map<Setting, Long> settings = new LinkedHashMap<>();
+
+    @Option(names = "--cluster", paramLabel = "FILE", description = "Use this running, empty cluster, with its passwords file beside it, instead of starting one.")
+    Path cluster;
+
+    @Option(names = "--load-processes", paramLabel = "N", description = "Processes of traders. Default: by the workload's sessions and rate.")
+    int loadProcesses;
+
+    @Option(names = "--load-port", paramLabel = "PORT", description = "Start no load here, but wait for N + 1 times 'meridian load HOST PORT'. The port is open to all, and hands out the run's passwords.")
+    int loadPort;
+}

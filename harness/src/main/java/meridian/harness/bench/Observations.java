@@ -1,0 +1,70 @@
+package meridian.harness.bench;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import meridian.harness.fault.FaultOutcome;
+import meridian.harness.fault.Faults;
+import meridian.harness.load.Measurements;
+import meridian.harness.report.Figures;
+import meridian.harness.report.Report;
+import meridian.harness.traffic.Timeline;
+import meridian.harness.watch.Monitor;
+import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Workload;
+import meridian.reference.check.Evidence;
+import meridian.reference.check.Verdict;
+
+/** All that a run has seen by the time its cluster is stopped. */
+record Observations(
+        Evidence evidence, Measurements measurements, Monitor monitor, Faults faults, List<FaultOutcome> outcomes, long startNanos) {
+
+    Report report(Workload workload, Testbed testbed, Verdict verdict) {
+        List<String> violations = new ArrayList<>(testbed.violations());
+        violations.addAll(measurements.countsUnder(Measurements.PROBLEM).keySet());
+        List<Report.Fenced> fenced = fenced(violations);
+        violations.addAll(verdict.violations());
+        Figures figures = new Figures(new Timeline(workload.phases()), measurements);
+        return new Report(
+                workload.name(),
+                workload.seed(),
+                violations,
+                figures.sent(),
+                Math.max(measurements.count(Measurements.UNANSWERED), verdict.unanswered()),
+                figures.shed(),
+                figures.rejected(),
+                verdict.fills(),
+                verdict.liquidations(),
+                measurements.count(Measurements.SESSIONS_CONNECTED),
+                (int) testbed.cluster().config().nodes().stream().filter(node -> node.role().isReplica()).count(),
+                figures.measuredRate(),
+                monitor.elections(),
+                figures.measuredLatency(),
+                figures.lag(Measurements.MARKETDATA_LAG),
+                figures.lag(Measurements.DROPCOPY_LAG),
+                figures.lag(Measurements.SEND_LATENESS),
+                figures.phases(),
+                outcomes.stream().map(outcome -> figures.fault(outcome, startNanos)).toList(),
+                fenced,
+                faults.switches().stream()
+                        .map(change -> new Report.Switch(change.sequence(), change.version(), change.replicasAgreeing()))
+                        .toList(),
+                monitor.cpuCores(),
+                monitor.maxRssMb(),
+                figures.traffic(),
+                figures.seconds());
+    }
+
+    private List<Report.Fenced> fenced(List<String> violations) {
+        List<Report.Fenced> fenced = new ArrayList<>();
+        for (Monitor.Fence fence : monitor.fences()) {
+            OptionalLong detectedMillis = faults.detectionMillis(fence);
+            if (detectedMillis.isEmpty()) {
+                violations.add(fence.replica() + " was fenced at " + fence.firstDivergentSequence()
+                        + " without having been corrupted: " + fence.reason());
+            }
+            fenced.add(new Report.Fenced(fence.replica(), fence.firstDivergentSequence(), detectedMillis.orElse(0), fence.reason()));
+        }
+        return fenced;
+    }
+}

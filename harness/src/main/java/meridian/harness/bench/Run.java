@@ -1,0 +1,156 @@
+package meridian.harness.bench;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import meridian.client.OperatorClient;
+import meridian.client.SessionConfig;
+import meridian.harness.fault.FaultOutcome;
+import meridian.harness.fault.Faults;
+import meridian.harness.load.IndexFeed;
+import meridian.harness.load.LoadGenerator;
+import meridian.harness.load.Measurements;
+import meridian.harness.load.RunClock;
+import meridian.harness.load.Step;
+import meridian.harness.report.Report;
+import meridian.harness.traffic.Market;
+import meridian.harness.traffic.Opening;
+import meridian.harness.traffic.Passwords;
+import meridian.harness.traffic.Timeline;
+import meridian.harness.watch.Monitor;
+import meridian.harness.watch.SequenceCopy;
+import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Workload;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.platform.net.Tls;
+import meridian.reference.check.Checker;
+import meridian.reference.check.Evidence;
+import meridian.reference.check.Evidence.HashReport;
+import meridian.reference.check.Verdict;
+
+/** One workload on one ready, empty cluster: open the market, fill it, trade through the faults, drain, and judge. */
+final class Run {
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    /** For steps that give up by themselves when the venue stalls. */
+    private static final Duration UNLIMITED = Duration.ZERO;
+
+    private static final long STARTING_SIGNAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    private final Workload workload;
+    private final Timeline timeline;
+    private final Workspace workspace;
+    private final Testbed testbed;
+    private final LoadGenerator load;
+    private final Consumer<String> progress;
+    private final Passwords passwords = Passwords.random();
+
+    Run(Workload workload, Workspace workspace, Testbed testbed, LoadGenerator load, Consumer<String> progress) {
+        this.workload = workload;
+        this.workspace = workspace;
+        this.testbed = testbed;
+        this.load = load;
+        this.progress = progress;
+        timeline = new Timeline(workload.phases());
+    }
+
+    Report perform(String operatorPassword) throws Exception {
+        try (Checker checker = new Checker(workspace.evidence());
+                SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.evidence(), checker)) {
+            Observations seen = trade(operatorPassword, sequence);
+            workspace.stopProcesses();
+            progress.accept(String.format("checking %,d records", seen.evidence().drainedThrough()));
+            sequence.finishChecking();
+            Verdict verdict = checker.judge(seen.evidence());
+            return seen.report(workload, testbed, verdict);
+        }
+    }
+
+    private Observations trade(String operatorPassword, SequenceCopy sequence) throws Exception {
+        try (Monitor monitor = new Monitor(testbed, load.processes());
+                OperatorClient operator = connect(Market.OPERATOR_SESSION, operatorPassword);
+                Faults faults = new Faults(workload, testbed, monitor, operator, progress)) {
+            progress.accept("opening the market");
+            new Opening(workload, passwords, operator).open();
+            try (IndexFeed index = new IndexFeed(workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)))) {
+                long recordedAfter = prepare(faults);
+
+                sequence.suspendChecking();
+                long startNanos = RunClock.now() + STARTING_SIGNAL_NANOS;
+                progress.accept("trading for " + workload.seconds() + " s");
+                index.startTimeline(startNanos);
+                monitor.startCounting(nanos -> timeline.isMeasured(nanos - startNanos));
+                faults.schedule(startNanos, startNanos + timeline.endNanos());
+                load.perform(Step.RUN, startNanos, PATIENCE.plusNanos(10 * timeline.endNanos()));
+                List<FaultOutcome> outcomes = faults.outcomes();
+
+                long drainedThrough = drain();
+                List<HashReport> hashes = finalHashes();
+                faults.switches().forEach(change -> hashes.addAll(change.hashes()));
+                monitor.lookOnceMore();
+                Measurements measurements = load.finish();
+                sequence.copyThrough(testbed.head());
+                Set<Integer> unrecorded = Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION);
+                var evidence = new Evidence(load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, faults.outages());
+                return new Observations(evidence, measurements, monitor, faults, outcomes, startNanos);
+            }
+        }
+    }
+
+    /** Returns the number up to which the sequence is unrecorded history. */
+    private long prepare(Faults faults) throws Exception {
+        faults.copyDisks();
+        progress.accept(String.format("connecting %,d sessions", workload.sessions()));
+        load.assign(workload, passwords, testbed.cluster().config());
+        load.perform(Step.CONNECT, 0, PATIENCE);
+        progress.accept(String.format("placing %,d orders", workload.restingOrders()));
+        load.perform(Step.OPEN_POSITIONS, 0, UNLIMITED);
+        load.perform(Step.FILL_BOOKS, 0, UNLIMITED);
+        faults.stopThoseDownFromStart();
+        if (workload.historyMessages() > 0) {
+            progress.accept(String.format("sequencing %,d messages of history", workload.historyMessages()));
+            load.perform(Step.MAKE_HISTORY, 0, UNLIMITED);
+        }
+        load.perform(Step.WATCH, testbed.head(), UNLIMITED);
+        return workload.historyMessages() == 0 ? 0 : testbed.head();
+    }
+
+    private long drain() {
+        progress.accept("draining");
+        load.perform(Step.AWAIT_OUTCOMES, 0, UNLIMITED);
+        long head = testbed.head();
+        load.perform(Step.DRAIN, head, UNLIMITED);
+        return head;
+    }
+
+    /** Every replica that no fault still holds down must by now be live. */
+    private List<HashReport> finalHashes() {
+        List<HashReport> hashes = new ArrayList<>(testbed.hashesOfLiveReplicas(testbed.head()));
+        for (NodeStatus replica : testbed.cluster().statuses(testbed.enabledReplicas())) {
+            if (hashes.stream().noneMatch(hash -> hash.replica().equals(replica.name()))) {
+                testbed.violation(replica.name() + " gave no hash at the end: " + replica.whyNotReady().orElse("it is behind"));
+            }
+        }
+        return hashes;
+    }
+
+    private OperatorClient connect(int sessionId, String password) {
+        Tls tls = Tls.forClient(testbed.cluster().config());
+        var config = new SessionConfig(testbed.cluster().addresses(NodeRole.GATEWAY), sessionId, password);
+        return OperatorClient.connect(config.over(() -> new NettyNetwork(tls)), PATIENCE);
+    }
+
+    private Network peerNetwork() {
+        return new NettyNetwork();
+    }
+
+    private List<InetSocketAddress> relays() {
+        return testbed.cluster().config().nodes(NodeRole.RELAY).stream().map(NodeConfig::peerAddress).toList();
+    }
+}

@@ -1,0 +1,77 @@
+package meridian.harness.bench;
+
+import java.nio.file.Path;
+import meridian.core.Core;
+import meridian.harness.workload.Fault;
+import meridian.harness.workload.Workload;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+
+/** How large a cluster and a load generator a workload needs on a machine with so many cores. */
+record Sizing(Workload workload, int cores) {
+    private static final int SESSIONS_PER_PROCESS = 7_500;
+    /** Under a process's 20,000 open files. */
+    private static final int MAX_SESSIONS_PER_PROCESS = 16_000;
+
+    private static final int RATE_PER_PROCESS = 40_000;
+    private static final int CORES_PER_BUSY_PROCESS = 4;
+    private static final int WITNESSES = 3;
+    /** Two each of risk, market data, drop copy and snapshotter. */
+    private static final int OTHER_REPLICAS = 8;
+
+    private static final long RETAINED_MESSAGES = 5_000_000;
+    private static final long RESTING_ORDERS_PER_GB = 1_000_000;
+
+    int loadProcesses() {
+        return Math.min(workload.sessions(), busyProcesses());
+    }
+
+    /** Enough that the others can take the sessions of one that fails. */
+    int gateways() {
+        int fewest = ceilDiv(workload.sessions(), MAX_SESSIONS_PER_PROCESS) + 1;
+        int allowed = workload.replicas() == 0 ? Integer.MAX_VALUE : workload.replicas() - WITNESSES - OTHER_REPLICAS;
+        return Math.max(fewest, Math.min(allowed, busyProcesses()));
+    }
+
+    ClusterLayout layout(Path directory, int gateways) {
+        long spares = workload.faults().stream()
+                .filter(fault -> fault.action() == Fault.Action.DOWN_FROM_START && fault.target() == Fault.Target.MATCHING)
+                .count();
+        int matching = Math.max(WITNESSES + (int) spares, workload.replicas() - gateways - OTHER_REPLICAS);
+        ClusterLayout layout = LocalCluster.standardLayout(directory)
+                .nodes(NodeRole.GATEWAY, gateways)
+                .nodes(NodeRole.MATCHING, matching)
+                .set(Setting.RETAIN_MESSAGES, retainedMessages());
+        return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;
+    }
+
+    Launch launch() {
+        long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
+        Launch launch = extraGb == 0
+                ? Launch.supervised()
+                : Launch.supervised().withFlags("-Xmx" + (4 + extraGb) + "g", "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
+        return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
+    }
+
+    /** Short, except that a slow reader must find its responses still there when it reads again. */
+    private long retainedMessages() {
+        double unread = workload.phases().stream()
+                .filter(phase -> phase.slowReaderShare() > 0)
+                .mapToDouble(phase -> phase.rate() * phase.seconds())
+                .sum();
+        return RETAINED_MESSAGES + (long) unread;
+    }
+
+    private int busyProcesses() {
+        int forRate = Math.min(ceilDiv(workload.highestRate(), RATE_PER_PROCESS), cores / CORES_PER_BUSY_PROCESS);
+        return Math.max(forRate, ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS));
+    }
+
+    private static int ceilDiv(double total, int each) {
+        return (int) Math.ceil(total / each);
+    }
+}

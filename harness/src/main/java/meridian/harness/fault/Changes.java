@@ -1,0 +1,97 @@
+package meridian.harness.fault;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import meridian.client.OperatorClient;
+import meridian.core.Core;
+import meridian.harness.load.RunClock;
+import meridian.harness.watch.Monitor;
+import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Fault;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.local.Distribution;
+import meridian.operator.upgrade.RollingUpgrade;
+import meridian.platform.NodeConfig;
+
+/** What operators do on purpose: hand over the lead, replace the binaries, switch the rules. */
+final class Changes {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final Testbed testbed;
+    private final Monitor monitor;
+    private final OperatorClient operator;
+    private final Consumer<String> progress;
+    /** Rules wait for the binaries that hold them, and a rollback for its upgrade. */
+    private final Lock oneVersionChangeAtATime = new ReentrantLock(true);
+
+    private final List<RuleSwitch> switches = new CopyOnWriteArrayList<>();
+
+    Changes(Testbed testbed, Monitor monitor, OperatorClient operator, Consumer<String> progress) {
+        this.testbed = testbed;
+        this.monitor = monitor;
+        this.operator = operator;
+        this.progress = progress;
+    }
+
+    List<RuleSwitch> switches() {
+        return switches;
+    }
+
+    FaultOutcome transfer(Fault fault) {
+        NodeStatus before = monitor.note(testbed.awaitLeader(PATIENCE));
+        long beganNanos = RunClock.now();
+        testbed.cluster().action(before.node(), "transfer", Map.of());
+        if (monitor.note(testbed.awaitLeader(PATIENCE)).node().equals(before.node())) {
+            throw new OperatorException(before.name() + " still leads");
+        }
+        return over(fault, List.of(before.node()), beganNanos);
+    }
+
+    FaultOutcome roll(Fault fault) {
+        oneVersionChangeAtATime.lock();
+        try {
+            long beganNanos = RunClock.now();
+            List<NodeConfig> nodes = testbed.enabled();
+            nodes.forEach(testbed::doom);
+            new RollingUpgrade(testbed.processes(), Distribution.current(), progress).run();
+            String build = Distribution.current().buildId();
+            for (NodeStatus status : testbed.cluster().statuses(testbed.enabled())) {
+                if (status.answered() && !status.text("build").equals(build)) {
+                    throw new OperatorException(status.name() + " still runs the older binary");
+                }
+            }
+            return over(fault, nodes, beganNanos);
+        } finally {
+            oneVersionChangeAtATime.unlock();
+        }
+    }
+
+    FaultOutcome switchRules(Fault fault) throws InterruptedException, ExecutionException, TimeoutException {
+        int version = fault.action() == Fault.Action.UPGRADE ? Core.newestRules() : Core.newestRules() - 1;
+        oneVersionChangeAtATime.lock();
+        try {
+            long beganNanos = RunClock.now();
+            long sequence = operator.activate(version).get(PATIENCE.toSeconds(), TimeUnit.SECONDS).sequence();
+            FaultOutcome outcome = over(fault, List.of(), beganNanos);
+            switches.add(new RuleSwitch(sequence, version, testbed.hashesOfLiveReplicas(sequence)));
+            return outcome;
+        } finally {
+            oneVersionChangeAtATime.unlock();
+        }
+    }
+
+    private static FaultOutcome over(Fault fault, List<NodeConfig> nodes, long beganNanos) {
+        long overNanos = RunClock.now();
+        List<String> names = nodes.stream().map(NodeConfig::name).toList();
+        return new FaultOutcome(fault, names, true, beganNanos, overNanos, Duration.ofNanos(overNanos - beganNanos).toMillis(), 0);
+    }
+}

@@ -1,0 +1,78 @@
+package meridian.harness.fault;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import meridian.harness.load.RunClock;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.reference.check.Evidence.Outage;
+
+/**
+ * Which nodes are hurt, from the start of a fault until they have caught up again, and so when the venue was excused
+ * from answering: when a majority of sequencers or of witnesses was hurt, or every relay, or every gateway.
+ */
+final class Health {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final ClusterConfig cluster;
+    private final List<NodeConfig> witnesses;
+    private final Map<NodeConfig, Integer> injuries = new HashMap<>();
+    private final List<Outage> outages = new ArrayList<>();
+    private long outageSinceNanos = NEVER;
+
+    Health(ClusterConfig cluster, List<NodeConfig> witnesses) {
+        this.cluster = cluster;
+        this.witnesses = witnesses;
+    }
+
+    synchronized void hurt(NodeConfig node) {
+        injuries.merge(node, 1, Integer::sum);
+        if (outageSinceNanos == NEVER && isOutage()) {
+            outageSinceNanos = RunClock.now();
+        }
+    }
+
+    synchronized void healed(NodeConfig node) {
+        injuries.computeIfPresent(node, (same, count) -> count == 1 ? null : count - 1);
+        if (outageSinceNanos != NEVER && !isOutage()) {
+            outages.add(new Outage(outageSinceNanos, RunClock.now()));
+            outageSinceNanos = NEVER;
+        }
+    }
+
+    synchronized boolean isHurt(NodeConfig node) {
+        return injuries.containsKey(node);
+    }
+
+    /** Whether some client has nobody to turn to. */
+    synchronized boolean lacksAService() {
+        return isOutage() || lacksAll(NodeRole.MARKETDATA) || lacksAll(NodeRole.DROPCOPY);
+    }
+
+    private boolean isOutage() {
+        return lacksMajority(cluster.nodes(NodeRole.SEQUENCER))
+                || lacksMajority(witnesses)
+                || lacksAll(NodeRole.RELAY)
+                || lacksAll(NodeRole.GATEWAY);
+    }
+
+    private boolean lacksAll(NodeRole role) {
+        return injuries.keySet().containsAll(cluster.nodes(role));
+    }
+
+    synchronized List<Outage> outages() {
+        List<Outage> all = new ArrayList<>(outages);
+        if (outageSinceNanos != NEVER) {
+            all.add(new Outage(outageSinceNanos, NEVER));
+        }
+        return all;
+    }
+
+    private boolean lacksMajority(Collection<NodeConfig> members) {
+        return members.stream().filter(member -> !injuries.containsKey(member)).count() <= members.size() / 2;
+    }
+}

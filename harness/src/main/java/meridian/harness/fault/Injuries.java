@@ -1,0 +1,82 @@
+package meridian.harness.fault;
+
+import java.time.Duration;
+import java.util.Map;
+import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Fault.Action;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.local.LocalProcess;
+import meridian.platform.NodeConfig;
+import meridian.platform.admin.AdminClient;
+
+/** The ways to take a node out of service and to bring it back. Each throws unless it is seen to have worked. */
+final class Injuries {
+    private static final Duration SILENCE = Duration.ofMillis(50);
+    private static final Duration START_PATIENCE = Duration.ofSeconds(60);
+
+    private final Testbed testbed;
+    private final OldDisks oldDisks;
+
+    Injuries(Testbed testbed, OldDisks oldDisks) {
+        this.testbed = testbed;
+        this.oldDisks = oldDisks;
+    }
+
+    /** Returns the newest sequence number that the node is left with. */
+    long inflict(Action action, NodeStatus victim) {
+        NodeConfig node = victim.node();
+        switch (action) {
+            case PAUSE -> pause(node);
+            case ISOLATE -> isolate(node, true);
+            case WIPE -> {
+                kill(node);
+                testbed.processes().wipe(node.name());
+                return 0;
+            }
+            case STALE_DISK -> {
+                kill(node);
+                return oldDisks.restore(node);
+            }
+            default -> kill(node);
+        }
+        return victim.sequence();
+    }
+
+    void undo(Action action, NodeConfig node) {
+        switch (action) {
+            case PAUSE -> running(node).resume();
+            case ISOLATE -> isolate(node, false);
+            default -> testbed.processes().start(node.name());
+        }
+    }
+
+    private void kill(NodeConfig node) {
+        testbed.doom(node);
+        running(node).kill();
+    }
+
+    private void pause(NodeConfig node) {
+        running(node).pause();
+        if (new AdminClient().status(node, SILENCE).isPresent()) {
+            throw new OperatorException(node.name() + " still answers");
+        }
+    }
+
+    private void isolate(NodeConfig node, boolean on) {
+        Await.until(node.name() + " to start", START_PATIENCE, () -> Await.unless(testbed.cluster().status(node).answered(), "no answer"));
+        testbed.cluster().fault(node, "isolate", Map.of("on", on));
+        if (testbed.cluster().status(node).json().path("isolated").asBoolean(!on) != on) {
+            throw new OperatorException(node.name() + " does not say that it is " + (on ? "isolated" : "connected"));
+        }
+    }
+
+    private LocalProcess running(NodeConfig node) {
+        LocalProcess process = testbed.processes().process(node.name());
+        if (!process.isAlive()) {
+            throw new OperatorException(node.name() + " is not running");
+        }
+        return process;
+    }
+}

@@ -1,0 +1,102 @@
+package meridian.harness.fault;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import meridian.harness.watch.Monitor;
+import meridian.harness.watch.Testbed;
+import meridian.harness.workload.Fault;
+import meridian.harness.workload.Fault.Action;
+import meridian.harness.workload.Fault.Target;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+
+/** Chooses the nodes that a fault falls on, and keeps overlapping faults from choosing the same ones. */
+final class Victims {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final Testbed testbed;
+    private final Monitor monitor;
+    private final Health health;
+    private final Random random;
+    private final Set<NodeConfig> sequencersWithoutData = new HashSet<>();
+
+    Victims(Testbed testbed, Monitor monitor, Health health, long seed) {
+        this.testbed = testbed;
+        this.monitor = monitor;
+        this.health = health;
+        random = new Random(seed);
+    }
+
+    static NodeRole role(Target target) {
+        return target.isSequencer() ? NodeRole.SEQUENCER : NodeRole.valueOf(target.name());
+    }
+
+    /** Waits, if need be, for a node that fits. The result is disabled and hurt, and holds each node's last status. */
+    List<NodeStatus> claim(Fault fault) {
+        AtomicReference<List<NodeStatus>> claimed = new AtomicReference<>();
+        Await.until("a " + Fault.label(fault.target()) + " to aim at", PATIENCE, () -> {
+            List<NodeConfig> running = fault.target() == Target.ALL ? testbed.enabled() : testbed.enabled(role(fault.target()));
+            List<NodeStatus> statuses = testbed.cluster().statuses(running);
+            statuses.forEach(monitor::note);
+            claimed.set(claim(fault, statuses));
+            return Await.unless(!claimed.get().isEmpty(), "none fits");
+        });
+        return claimed.get();
+    }
+
+    synchronized void release(NodeConfig node, Fault fault) {
+        if (fault.losesSequencerData()) {
+            sequencersWithoutData.remove(node);
+        }
+        health.healed(node);
+    }
+
+    private synchronized List<NodeStatus> claim(Fault fault, List<NodeStatus> statuses) {
+        List<NodeStatus> chosen = fault.target() == Target.ALL ? statuses : choose(fault, statuses).stream().toList();
+        List<NodeStatus> claimed = new ArrayList<>();
+        for (NodeStatus status : chosen) {
+            if (testbed.disable(status.node())) {
+                health.hurt(status.node());
+                claimed.add(status);
+                if (fault.losesSequencerData()) {
+                    sequencersWithoutData.add(status.node());
+                }
+            }
+        }
+        return claimed;
+    }
+
+    private Optional<NodeStatus> choose(Fault fault, List<NodeStatus> statuses) {
+        int minority = (testbed.cluster().config().nodes(NodeRole.SEQUENCER).size() - 1) / 2;
+        if (fault.losesSequencerData() && sequencersWithoutData.size() >= minority) {
+            return Optional.empty();
+        }
+        if (fault.target() == Target.LEADER) {
+            return Testbed.leaderAmong(statuses);
+        }
+        List<NodeStatus> candidates = new ArrayList<>(statuses);
+        candidates.removeIf(status -> status.leads() || (fault.action() == Action.CORRUPT_STATE && !isHealthy(status)));
+        Collections.shuffle(candidates, random);
+        // A node that is off from the start is a spare; any other fault goes where it hurts.
+        boolean wantsBusy = fault.action() != Action.DOWN_FROM_START;
+        return candidates.stream().max(Comparator.comparing(this::isHealthy).thenComparing(status -> isBusy(status) == wantsBusy));
+    }
+
+    private boolean isHealthy(NodeStatus status) {
+        return status.ready() && !health.isHurt(status.node());
+    }
+
+    private static boolean isBusy(NodeStatus status) {
+        return status.witnesses() || status.number("sessions") > 0 || status.number("clients") > 0;
+    }
+}

@@ -1,0 +1,124 @@
+package meridian.harness.load;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import meridian.harness.traffic.OrderFlow;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.RejectedDecoder;
+import meridian.reference.record.Recorder;
+import org.agrona.DirectBuffer;
+
+/** What the trader sessions of one process share: the recorder, the tallies, and the queue for a turn on the thread. */
+final class Floor {
+    private static final int FAILURES_DESCRIBED = 3;
+
+    private final OrderFlow flow;
+    private final Recorder recorder;
+    private final Stopwatch stopwatch;
+    private final Measurements measurements = new Measurements();
+    private final Queue<TraderSession> awaitingTurn = new ArrayDeque<>();
+    private final RejectedDecoder rejection = new RejectedDecoder();
+    private final long[] rejections = new long[256];
+
+    private boolean records;
+    private long startNanos;
+    private long outstanding;
+    private long abandoned;
+    private long lastOutcomeNanos;
+    private int failures;
+
+    Floor(OrderFlow flow, Recorder recorder, Stopwatch stopwatch, boolean records) {
+        this.flow = flow;
+        this.recorder = recorder;
+        this.stopwatch = stopwatch;
+        this.records = records;
+    }
+
+    OrderFlow flow() {
+        return flow;
+    }
+
+    Recorder recorder() {
+        return recorder;
+    }
+
+    boolean records() {
+        return records;
+    }
+
+    void startRecording() {
+        records = true;
+    }
+
+    void startTimeline(long nanos) {
+        startNanos = nanos;
+    }
+
+    /** Requests whose outcome may yet come. */
+    long outstanding() {
+        return outstanding;
+    }
+
+    long lastOutcomeNanos() {
+        return lastOutcomeNanos;
+    }
+
+    void giveTurnSoon(TraderSession session) {
+        awaitingTurn.add(session);
+    }
+
+    void giveTurns(long nowNanos) {
+        for (int waiting = awaitingTurn.size(); waiting > 0; waiting--) {
+            awaitingTurn.remove().takeTurn(nowNanos);
+        }
+    }
+
+    void onSend(boolean sessionHasFailed) {
+        if (sessionHasFailed) {
+            abandoned++;
+        } else {
+            outstanding++;
+        }
+    }
+
+    void onOutcome(long dueNanos, long readingSinceNanos, DirectBuffer outcome, int offset) {
+        outstanding--;
+        lastOutcomeNanos = RunClock.now();
+        if (dueNanos == TraderSession.UNSCHEDULED) {
+            return;
+        }
+        boolean shed = false;
+        if (Envelope.templateId(outcome, offset) == RejectedDecoder.TEMPLATE_ID) {
+            short reason = rejection
+                    .wrap(outcome, offset + Envelope.HEADER_BYTES, RejectedDecoder.BLOCK_LENGTH, 0)
+                    .reasonRaw();
+            rejections[reason]++;
+            shed = reason == RejectReason.DeadlinePassed.value() || reason == RejectReason.RateLimit.value();
+        }
+        stopwatch.onOutcome(dueNanos, lastOutcomeNanos - startNanos, startNanos + dueNanos >= readingSinceNanos, shed);
+    }
+
+    void onFailure(int sessionId, String reason, int unanswered) {
+        outstanding -= unanswered;
+        abandoned += unanswered;
+        boolean describe = failures++ < FAILURES_DESCRIBED;
+        count(Measurements.PROBLEM + (describe ? "session " + sessionId + " gave up: " + reason : "more sessions gave up"));
+    }
+
+    /** For what is rare enough to be counted by name. */
+    void count(String name) {
+        measurements.add(name, 1);
+    }
+
+    Measurements finish() {
+        stopwatch.addTo(measurements);
+        measurements.add(Measurements.UNANSWERED, outstanding + abandoned);
+        for (RejectReason reason : RejectReason.values()) {
+            if (rejections[reason.value()] > 0) {
+                measurements.add("rejected." + reason, rejections[reason.value()]);
+            }
+        }
+        return measurements;
+    }
+}

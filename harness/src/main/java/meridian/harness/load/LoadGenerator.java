@@ -1,0 +1,123 @@
+package meridian.harness.load;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import meridian.harness.traffic.Passwords;
+import meridian.harness.traffic.Share;
+import meridian.harness.workload.Workload;
+import meridian.operator.OperatorException;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+
+/** The load processes of a run, as its benchmark sees them: one for the subscribers, and one for each share of traders. */
+public final class LoadGenerator implements AutoCloseable {
+    /** A collector without pauses, since a pause here would be reported as the venue's latency. */
+    private static final List<String> JVM_FLAGS = List.of("-XX:+UseZGC", "-Xms256m", "-XX:MaxRAMPercentage=25");
+
+    private static final Duration ARRIVAL_PATIENCE = Duration.ofMinutes(5);
+    private static final Duration RESULT_PATIENCE = Duration.ofMinutes(2);
+
+    private final Path evidence;
+    private final int remotePort;
+    private final List<Process> processes = new ArrayList<>();
+    private final List<ControlLink> links = new ArrayList<>();
+    private final ServerSocket door;
+    private final int shares;
+
+    /** @param remotePort where processes started by hand on other machines report; 0 to start them here */
+    public LoadGenerator(int shares, int remotePort, Path evidence, Path logs) throws IOException {
+        this.shares = shares;
+        this.remotePort = remotePort;
+        this.evidence = evidence;
+        door = new ServerSocket(remotePort, shares + 1, remotePort == 0 ? InetAddress.getLoopbackAddress() : null);
+        door.setSoTimeout((int) ARRIVAL_PATIENCE.toMillis());
+        List<String> arguments = List.of(door.getInetAddress().getHostAddress(), Integer.toString(door.getLocalPort()));
+        for (int number = 0; number <= shares && remotePort == 0; number++) {
+            processes.add(Jvm.process(Distribution.current(), JVM_FLAGS, LoadProcess.class, arguments)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(logs.resolve("load.log").toFile()))
+                    .start());
+        }
+    }
+
+    public void assign(Workload workload, Passwords passwords, ClusterConfig cluster) throws IOException {
+        Map<NodeRole, List<Assignment.Address>> services = new EnumMap<>(NodeRole.class);
+        Arrays.stream(NodeRole.values())
+                .forEach(role -> services.put(
+                        role,
+                        cluster.nodes(role).stream()
+                                .map(node -> new Assignment.Address(node.host(), node.serviceAddress().getPort()))
+                                .toList()));
+        for (int number = 0; number <= shares; number++) {
+            links.add(new ControlLink(door.accept()));
+            Share share = number == shares ? null : new Share(number, shares);
+            String recording = remotePort == 0 ? recording(number).toString() : null;
+            links.get(number).send(new Assignment(workload, passwords, services, share, recording));
+        }
+        door.close();
+    }
+
+    public List<ProcessHandle> processes() {
+        return processes.stream().map(Process::toHandle).toList();
+    }
+
+    /** Returns once every process has finished the step. */
+    public void perform(Step step, long argument, Duration patience) {
+        try {
+            tellAll(step, argument);
+            for (ControlLink link : links) {
+                link.receive(Step.class, patience);
+            }
+        } catch (IOException e) {
+            throw new OperatorException("a load process did not finish " + step + ": " + e, e);
+        }
+    }
+
+    public Measurements finish() throws IOException {
+        tellAll(Step.FINISH, 0);
+        Measurements total = new Measurements();
+        for (int number = 0; number < links.size(); number++) {
+            total.add(links.get(number).receive(Measurements.class, RESULT_PATIENCE));
+            if (remotePort != 0) {
+                links.get(number).receiveFile(recording(number));
+            }
+        }
+        return total;
+    }
+
+    /** Complete after {@link #finish}. */
+    public List<Path> recordings() {
+        return IntStream.rangeClosed(0, shares).mapToObj(this::recording).toList();
+    }
+
+    private Path recording(int number) {
+        return evidence.resolve("load-" + number + ".recording");
+    }
+
+    private void tellAll(Step step, long argument) throws IOException {
+        for (ControlLink link : links) {
+            link.send(new ControlLink.Command(step, argument));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        processes.forEach(Process::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+        door.close();
+        for (ControlLink link : links) {
+            link.close();
+        }
+    }
+}

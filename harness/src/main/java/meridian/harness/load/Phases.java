@@ -1,0 +1,112 @@
+package meridian.harness.load;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import meridian.harness.traffic.OrderFlow;
+import meridian.harness.traffic.Schedule;
+import meridian.harness.traffic.Share;
+import meridian.harness.traffic.Timeline;
+import meridian.harness.workload.Phase;
+import meridian.harness.workload.Workload;
+import org.agrona.DirectBuffer;
+
+/** The open loop: sends each request when it is due, whatever has become of the ones before. */
+final class Phases {
+    /** When behind, the thread still stops this often to read, so that outcomes are timed when they arrive. */
+    private static final int SENDS_PER_CYCLE = 64;
+
+    private static final long LATEST_RESEND_NANOS = 15_000_000_000L;
+
+    private record Resend(long dueNanos, TraderSession session, DirectBuffer request) {}
+
+    private final Timeline timeline;
+    private final Schedule schedule;
+    private final Floor floor;
+    private final OrderFlow flow;
+    private final Stopwatch stopwatch;
+    private final List<TraderSession> sessions;
+    private final double shareOfSessions;
+    private final SplittableRandom resendRandom;
+    private final SplittableRandom sessionRandom;
+    private final Queue<Resend> resends = new PriorityQueue<>(Comparator.comparingLong(Resend::dueNanos));
+
+    private int phaseIndex = -1;
+    private long nextReconnectNanos = Long.MAX_VALUE;
+
+    Phases(Workload workload, Share share, Floor floor, Stopwatch stopwatch, List<TraderSession> sessions) {
+        timeline = new Timeline(workload.phases());
+        schedule = new Schedule(workload, share);
+        this.floor = floor;
+        this.stopwatch = stopwatch;
+        this.sessions = sessions;
+        flow = floor.flow();
+        shareOfSessions = (double) share.size(workload.sessions()) / workload.sessions();
+        resendRandom = new SplittableRandom(share.seed(workload.seed(), 3));
+        sessionRandom = new SplittableRandom(share.seed(workload.seed(), 4));
+    }
+
+    /** Takes the time on the timeline, and returns how long it is until the next request is due. */
+    long doWork(long nanos) {
+        if (nanos < 0) {
+            return -nanos;
+        }
+        while (phaseIndex < timeline.phaseAt(Math.min(nanos, schedule.dueNanos()))) {
+            enter(++phaseIndex);
+        }
+        flow.movePrices(timeline.priceFactor(nanos));
+        for (int sent = 0; sent < SENDS_PER_CYCLE && schedule.dueNanos() <= nanos; sent++) {
+            send(nanos);
+            schedule.advance();
+        }
+        while (!resends.isEmpty() && resends.element().dueNanos <= nanos) {
+            Resend resend = resends.remove();
+            resend.session.sendAgain(resend.request);
+            floor.count("resent");
+        }
+        while (nextReconnectNanos <= nanos) {
+            sessions.get(sessionRandom.nextInt(sessions.size())).changeGateway();
+            planReconnect(nextReconnectNanos);
+        }
+        return Math.max(0, schedule.dueNanos() - nanos);
+    }
+
+    boolean areOver(long nanos) {
+        return nanos >= timeline.endNanos() && schedule.dueNanos() == Long.MAX_VALUE;
+    }
+
+    private void enter(int index) {
+        Phase phase = timeline.phase(index);
+        flow.enter(phase);
+        planReconnect(timeline.startNanos(index));
+        if (phase.slowReaderShare() > 0 || (index > 0 && timeline.phase(index - 1).slowReaderShare() > 0)) {
+            for (TraderSession session : sessions) {
+                session.setReading(sessionRandom.nextDouble() >= phase.slowReaderShare(), RunClock.now());
+            }
+        }
+    }
+
+    private void planReconnect(long afterNanos) {
+        double perSecond = timeline.phase(phaseIndex).reconnectsPerS() * shareOfSessions;
+        double dueNanos = afterNanos + sessionRandom.nextExponential() * 1e9 / perSecond;
+        nextReconnectNanos = dueNanos < timeline.startNanos(phaseIndex + 1) ? (long) dueNanos : Long.MAX_VALUE;
+    }
+
+    private void send(long nanos) {
+        TraderSession session = sessions.get(schedule.trader());
+        if (schedule.invalid()) {
+            flow.writeInvalid(session.nextClientOrderId(), schedule.instrumentId());
+        } else {
+            flow.write(session.trader(), session.nextClientOrderId(), schedule.kind(), schedule.instrumentId());
+        }
+        boolean resent = schedule.resent() && !session.hasFailed();
+        DirectBuffer copy = session.send(flow.request(), schedule.dueNanos(), schedule.invalid(), resent);
+        stopwatch.onSend(phaseIndex, schedule.dueNanos(), nanos);
+        if (resent) {
+            long delayNanos = resendRandom.nextBoolean() ? 0 : resendRandom.nextLong(LATEST_RESEND_NANOS);
+            resends.add(new Resend(schedule.dueNanos() + delayNanos, session, copy));
+        }
+    }
+}

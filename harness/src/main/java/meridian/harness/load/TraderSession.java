@@ -1,0 +1,181 @@
+package meridian.harness.load;
+
+import java.net.InetSocketAddress;
+import meridian.client.SessionConfig;
+import meridian.client.session.Session;
+import meridian.client.session.SessionListener;
+import meridian.harness.traffic.Requests;
+import meridian.harness.traffic.Trader;
+import meridian.platform.net.Network;
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.Notice;
+import meridian.reference.record.Recorder;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One trader on the client library's own session, with everything that passes recorded. */
+final class TraderSession implements SessionListener {
+    /** In place of a due time, for requests outside the phases. */
+    static final long UNSCHEDULED = -1;
+
+    private final Floor floor;
+    private final Trader trader;
+    private final int sessionId;
+    private final Session session;
+    private final LongArrayQueue dueTimes = new LongArrayQueue();
+
+    private boolean connected;
+    private boolean failed;
+    private boolean awaitsTurn;
+    private boolean sendingInvalid;
+    private UnsafeBuffer copy;
+    private long nextResponse;
+    private long readingSinceNanos;
+
+    TraderSession(Floor floor, Network network, Trader trader, SessionConfig config) {
+        this.floor = floor;
+        this.trader = trader;
+        sessionId = config.sessionId();
+        session = new Session(network, RunClock.CLOCK, config, this);
+    }
+
+    Trader trader() {
+        return trader;
+    }
+
+    long nextClientOrderId() {
+        return session.nextClientOrderId();
+    }
+
+    boolean isConnected() {
+        return connected;
+    }
+
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** Connects, flushes, sends heartbeats and notices silence. */
+    void takeTurn(long nowNanos) {
+        awaitsTurn = false;
+        session.doWork(nowNanos);
+    }
+
+    /** Takes the due time on the timeline. Returns the request exactly as it was sent if a copy is wanted, or null. */
+    DirectBuffer send(Requests request, long dueNanos, boolean invalid, boolean wantCopy) {
+        floor.onSend(failed);
+        if (failed) {
+            return null;
+        }
+        sendingInvalid = invalid;
+        copy = wantCopy ? new UnsafeBuffer(new byte[request.length()]) : null;
+        dueTimes.addLong(dueNanos);
+        session.send(request.buffer(), 0, request.length());
+        askForTurn();
+        DirectBuffer filled = copy;
+        copy = null;
+        return filled;
+    }
+
+    void sendAgain(DirectBuffer request) {
+        session.sendAgain(request, 0, request.capacity());
+        askForTurn();
+    }
+
+    void changeGateway() {
+        session.changeGateway();
+    }
+
+    void setReading(boolean reading, long nowNanos) {
+        if (reading == (readingSinceNanos != Long.MAX_VALUE)) {
+            return;
+        }
+        if (reading) {
+            floor.recorder().readingResumed(sessionId, nowNanos);
+        } else {
+            floor.recorder().readingPaused(sessionId, nowNanos);
+        }
+        readingSinceNanos = reading ? nowNanos : Long.MAX_VALUE;
+        session.pauseReading(!reading);
+    }
+
+    /** After unrecorded history, the recording starts as if the session had resumed just here. */
+    void markStartOfRecording(long nowNanos) {
+        floor.recorder().loginAccepted(sessionId, nextResponse, nextResponse, nowNanos);
+    }
+
+    @Override
+    public void onRequest(DirectBuffer request, int offset, int length) {
+        Recorder recorder = floor.recorder();
+        if (sendingInvalid) {
+            sendingInvalid = false;
+            recorder.invalidRequestSent(sessionId, request, offset, length, RunClock.now());
+        } else if (floor.records()) {
+            recorder.requestSent(sessionId, request, offset, length, RunClock.now());
+        }
+        if (copy != null) {
+            copy.putBytes(0, request, offset, length);
+        }
+    }
+
+    @Override
+    public void onLoginAccepted(long requestedNumber, long grantedNumber) {
+        if (floor.records()) {
+            floor.recorder().loginAccepted(sessionId, requestedNumber, grantedNumber, RunClock.now());
+        }
+    }
+
+    @Override
+    public void onReceived(DirectBuffer message, int offset, int length) {
+        if (floor.records()) {
+            floor.recorder().responseReceived(sessionId, message, offset, length, RunClock.now());
+        }
+    }
+
+    @Override
+    public void onResponse(long number, DirectBuffer message, int offset, int length) {
+        nextResponse = number + 1;
+        floor.flow().onResponse(trader, message, offset);
+        if (Envelope.outcomeId(message, offset) != 0) {
+            floor.onOutcome(dueTimes.pollLong(), readingSinceNanos, message, offset);
+        }
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+        floor.count("notice." + notice.code());
+        if (floor.records()) {
+            floor.recorder().noticeReceived(sessionId, notice.toString(), RunClock.now());
+        }
+    }
+
+    @Override
+    public void onReady(InetSocketAddress gateway) {
+        connected = true;
+        askForTurn();
+    }
+
+    @Override
+    public void onDisconnected(InetSocketAddress gateway, String reason) {
+        if (connected) {
+            floor.count("disconnected." + reason.replaceAll("[0-9]+", "N"));
+        }
+        connected = false;
+        askForTurn();
+    }
+
+    @Override
+    public void onFailed(String reason) {
+        connected = false;
+        failed = true;
+        floor.onFailure(sessionId, reason, dueTimes.size());
+    }
+
+    void askForTurn() {
+        if (!awaitsTurn) {
+            awaitsTurn = true;
+            floor.giveTurnSoon(this);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package meridian.harness.report;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** A run's results. In JSON the names are in snake case, and are the contract of {@code docs/bench.md}. */
+public record Report(
+        String name,
+        long seed,
+        List<String> violations,
+        long sent,
+        long unanswered,
+        long shed,
+        long rejected,
+        long fills,
+        long liquidations,
+        long sessionsConnected,
+        int replicas,
+        long rateAchieved,
+        int elections,
+        Latency latencyUs,
+        Lag marketdataLagUs,
+        Lag dropcopyLagUs,
+        Lag sendLatenessUs,
+        List<PhaseResult> phases,
+        List<FaultResult> faults,
+        List<Fenced> fenced,
+        List<Switch> switches,
+        Map<String, Double> cpuCores,
+        Map<String, Long> maxRssMb,
+        Traffic traffic,
+        List<Second> seconds) {
+
+    public record Latency(long p50, long p99, long p999, long max, long worstSecondP99) {}
+
+    public record Lag(long p50, long p99, long max) {}
+
+    public record PhaseResult(double seconds, boolean measured, long rateAchieved, long shed, Latency latencyUs) {}
+
+    public record FaultResult(
+            String action,
+            String target,
+            List<String> nodes,
+            boolean landed,
+            double beganS,
+            double overS,
+            long worstWaitMs,
+            long caughtUpMs,
+            long messagesBehind) {}
+
+    public record Fenced(String replica, long firstDivergentSeq, long detectedMs, String reason) {}
+
+    public record Switch(long seq, int version, long replicasAgreeing) {}
+
+    /** What the generator really did, to be held against the workload. */
+    public record Traffic(
+            Map<String, Double> mix,
+            double sweepLevels,
+            long restingOrders,
+            long resent,
+            Map<String, Long> rejections,
+            Map<String, Long> disconnections,
+            Map<String, Long> notices) {}
+
+    /** The requests that were due in one second of a phase. */
+    public record Second(double atS, long timed, long p50Us, long p99Us, long maxUs) {}
+
+    public boolean passed() {
+        return violations.isEmpty() && unanswered == 0;
+    }
+
+    public void writeJson(Path file) throws IOException {
+        Files.writeString(
+                file,
+                new ObjectMapper()
+                                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                                .writerWithDefaultPrettyPrinter()
+                                .writeValueAsString(this)
+                        + "\n");
+    }
+}

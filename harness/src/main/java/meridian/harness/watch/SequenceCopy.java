@@ -1,0 +1,153 @@
+package meridian.harness.watch;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import meridian.harness.load.RunClock;
+import meridian.operator.OperatorException;
+import meridian.platform.net.Network;
+import meridian.protocol.RecordHandler;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+import meridian.stream.net.StreamReader;
+
+/**
+ * Brings the sequence to the checker. Copying is cheap and must keep ahead of retention, so it goes on throughout.
+ * Checking is not, so the copy waits in files while the phases run.
+ */
+public final class SequenceCopy implements AutoCloseable {
+    private static final int FILE_BYTES = 16 << 20;
+    private static final long POLL_INTERVAL_NANOS = 5_000_000;
+    private static final long PATIENCE_NANOS = 60_000_000_000L;
+
+    private final Path directory;
+    private final ExecutorService threads = Executors.newFixedThreadPool(2, task -> {
+        Thread thread = new Thread(task, "sequence-copy");
+        thread.setDaemon(true);
+        return thread;
+    });
+    /** An empty element ends it. */
+    private final BlockingQueue<Optional<Path>> files = new LinkedBlockingQueue<>();
+
+    private final Future<?> copying;
+    private final Future<?> checking;
+    private volatile CompletableFuture<Void> mayCheck = CompletableFuture.completedFuture(null);
+    private volatile long lastWanted = Long.MAX_VALUE;
+
+    private Path file;
+    private OutputStream out;
+    private int fileBytes;
+
+    public SequenceCopy(Supplier<Network> networks, List<InetSocketAddress> relays, Path directory, RecordHandler checker) {
+        this.directory = directory;
+        copying = threads.submit(() -> copy(networks, relays));
+        checking = threads.submit(() -> check(checker));
+    }
+
+    public void suspendChecking() {
+        mayCheck = new CompletableFuture<>();
+    }
+
+    /** Returns once the copy reaches this number. The cluster is not needed after that. */
+    public void copyThrough(long sequence) throws InterruptedException {
+        lastWanted = sequence;
+        await(copying);
+    }
+
+    /** Returns once the checker has had the whole copy. */
+    public void finishChecking() throws InterruptedException {
+        mayCheck.complete(null);
+        await(checking);
+    }
+
+    private Void copy(Supplier<Network> networks, List<InetSocketAddress> relays) throws IOException, InterruptedException {
+        try (Network network = networks.get();
+                StreamReader reader = new StreamReader(RunClock.CLOCK, network, relays, 1, this::append)) {
+            for (long heardNanos = RunClock.now(); reader.nextSequence() <= lastWanted; ) {
+                long nowNanos = RunClock.now();
+                int work = network.poll(0);
+                int blocks = reader.doWork(nowNanos);
+                if (blocks > 0 || lastWanted == Long.MAX_VALUE) {
+                    heardNanos = nowNanos;
+                } else if (nowNanos - heardNanos > PATIENCE_NANOS) {
+                    throw new OperatorException("no relay will give record " + reader.nextSequence());
+                }
+                if (work + blocks == 0) {
+                    RunClock.sleepUntil(nowNanos + POLL_INTERVAL_NANOS);
+                }
+            }
+            handOver();
+            return null;
+        } finally {
+            files.add(Optional.empty());
+        }
+    }
+
+    private void append(Block block) {
+        try {
+            if (out == null) {
+                file = directory.resolve("sequence-" + block.firstSequence());
+                out = new BufferedOutputStream(Files.newOutputStream(file), 256 << 10);
+            }
+            out.write(block.buffer().byteArray(), block.offset(), block.length());
+            fileBytes += block.length();
+            if (fileBytes >= FILE_BYTES) {
+                handOver();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void handOver() throws IOException {
+        if (out != null) {
+            out.close();
+            files.add(Optional.of(file));
+            out = null;
+            fileBytes = 0;
+        }
+    }
+
+    private Void check(RecordHandler checker) throws IOException, InterruptedException, ExecutionException {
+        Block block = new Block();
+        RecordCursor records = new RecordCursor();
+        for (Optional<Path> next = files.take(); next.isPresent(); next = files.take()) {
+            byte[] blocks = Files.readAllBytes(next.get());
+            Files.delete(next.get());
+            for (int offset = 0; offset < blocks.length; offset += block.length()) {
+                mayCheck.get();
+                records.open(block.wrap(blocks, offset), block.firstSequence()).deliver(checker, Long.MAX_VALUE);
+            }
+        }
+        return null;
+    }
+
+    private static void await(Future<?> task) throws InterruptedException {
+        try {
+            task.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("the sequence could not be checked: " + e.getCause(), e.getCause());
+        }
+    }
+
+    @Override
+    public void close() {
+        mayCheck = CompletableFuture.failedFuture(new CancellationException());
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,131 @@
+package meridian.harness.watch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.reference.check.Evidence.HashReport;
+
+/** The cluster under test, what the run has done to it on purpose, and what has gone wrong. Any thread may use it. */
+public final class Testbed {
+    private static final Duration HASH_PATIENCE = Duration.ofSeconds(10);
+
+    private final Cluster cluster;
+    private final LocalCluster local;
+    private final Set<NodeConfig> disabled = ConcurrentHashMap.newKeySet();
+    private final Set<Long> doomedPids = ConcurrentHashMap.newKeySet();
+    private final List<String> violations = new CopyOnWriteArrayList<>();
+
+    /** @param local null for a cluster on other machines */
+    public Testbed(Cluster cluster, LocalCluster local) {
+        this.cluster = cluster;
+        this.local = local;
+    }
+
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    public LocalCluster processes() {
+        if (local == null) {
+            throw new OperatorException("the benchmark cannot reach the processes of a cluster that it did not start");
+        }
+        return local;
+    }
+
+    public Optional<ProcessHandle> process(NodeConfig node) {
+        return local == null ? Optional.empty() : local.process(node.name()).handle();
+    }
+
+    /** Claims a node for a fault that will kill, pause or isolate it. False if another fault has it. */
+    public boolean disable(NodeConfig node) {
+        return disabled.add(node);
+    }
+
+    public void enable(NodeConfig node) {
+        disabled.remove(node);
+    }
+
+    /** The node's present process may end without that being a crash. */
+    public void doom(NodeConfig node) {
+        process(node).ifPresent(process -> doomedPids.add(process.pid()));
+    }
+
+    boolean isDoomed(ProcessHandle process) {
+        return doomedPids.contains(process.pid());
+    }
+
+    /** The nodes that no fault is holding down. */
+    public List<NodeConfig> enabled() {
+        return cluster.config().nodes().stream().filter(node -> !disabled.contains(node)).toList();
+    }
+
+    public List<NodeConfig> enabled(NodeRole role) {
+        return enabled().stream().filter(node -> node.role() == role).toList();
+    }
+
+    public List<NodeConfig> enabledReplicas() {
+        return enabled().stream().filter(node -> node.role().isReplica()).toList();
+    }
+
+    /** The newest number that a sequencer has; 0 if none answers. */
+    public long head() {
+        return cluster.statuses(enabled(NodeRole.SEQUENCER)).stream()
+                .mapToLong(NodeStatus::sequence)
+                .max()
+                .orElse(0);
+    }
+
+    /** Asks only enabled sequencers, since a paused one would keep the caller waiting. */
+    public NodeStatus awaitLeader(Duration patience) {
+        AtomicReference<Optional<NodeStatus>> leader = new AtomicReference<>();
+        Await.until("a leader", patience, () -> {
+            leader.set(leaderAmong(cluster.statuses(enabled(NodeRole.SEQUENCER))));
+            return Await.unless(leader.get().isPresent(), "no sequencer leads");
+        });
+        return leader.get().orElseThrow();
+    }
+
+    public static Optional<NodeStatus> leaderAmong(List<NodeStatus> sequencers) {
+        return sequencers.stream().filter(NodeStatus::leads).max(Comparator.comparingLong(status -> status.number("term")));
+    }
+
+    /** A replica that is not live, or stops being so, is left out. */
+    public List<HashReport> hashesOfLiveReplicas(long sequence) {
+        List<HashReport> hashes = new ArrayList<>();
+        for (NodeConfig replica : enabledReplicas()) {
+            try {
+                Await.until(replica.name(), HASH_PATIENCE, () -> {
+                    NodeStatus status = cluster.status(replica);
+                    return Await.unless(!status.ready() || status.sequence() >= sequence, "it is behind");
+                });
+                String hash = cluster.action(replica, "hash", Map.of("at", sequence)).path("chain").asText();
+                hashes.add(new HashReport(replica.name(), sequence, hash));
+            } catch (OperatorException notLive) {
+                continue;
+            }
+        }
+        return hashes;
+    }
+
+    public void violation(String description) {
+        violations.add(description);
+    }
+
+    public List<String> violations() {
+        return List.copyOf(violations);
+    }
+}
