@@ -63,6 +63,9 @@ public final class Bench {
         ClusterLayout layout = sizing.layout(workspace.directory(), options.gateways == 0 ? sizing.gateways() : options.gateways)
                 .basePort(options.basePort);
         options.settings.forEach(layout::set);
+        if (options.tls) {
+            layout.withKeys();
+        }
         LocalCluster local = workspace.hosts(LocalCluster.create(layout, node -> sizing.launch()));
         progress("starting " + local.config().nodes().size() + " nodes");
         local.form(Set.of());

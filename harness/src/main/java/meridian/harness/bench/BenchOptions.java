@@ -12,13 +12,16 @@ public final class BenchOptions {
     public Path report;
 
     @Option(names = "--data", paramLabel = "DIR", description = "Make the run's directory in here; it must be a real disk. Default: ${DEFAULT-VALUE}")
-    public Path data = Path.of("data");
+    public Path data = Path.of(".meridian", "bench");
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "The first of the cluster's ports. Default: free ones.")
     int basePort;
 
     @Option(names = "--keep", description = "Keep the nodes' logs even if the run passes.")
     boolean keep;
+
+    @Option(names = "--tls", description = "Give the cluster keys, so that clients and nodes use TLS.")
+    boolean tls;
 
     @Option(names = "--gateways", paramLabel = "N", description = "Default: by the workload's sessions and rate.")
     int gateways;

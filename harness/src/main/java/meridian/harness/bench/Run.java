@@ -1,5 +1,6 @@
 package meridian.harness.bench;
 
+import meridian.platform.ClusterConfig;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,8 +147,10 @@ final class Run {
         return OperatorClient.connect(config.over(() -> new NettyNetwork(tls)), PATIENCE);
     }
 
+    /** Only nodes may read the stream, so on a cluster with keys this borrows the first relay's. */
     private Network peerNetwork() {
-        return new NettyNetwork();
+        ClusterConfig cluster = testbed.cluster().config();
+        return new NettyNetwork(Tls.forNode(cluster, cluster.nodes(NodeRole.RELAY).get(0).name()));
     }
 
     private List<InetSocketAddress> relays() {

@@ -59,7 +59,7 @@ final class Injuries {
 
     private void pause(NodeConfig node) {
         running(node).pause();
-        if (new AdminClient().status(node, SILENCE).isPresent()) {
+        if (new AdminClient(testbed.cluster().config().keys()).status(node, SILENCE).isPresent()) {
             throw new OperatorException(node.name() + " still answers");
         }
     }

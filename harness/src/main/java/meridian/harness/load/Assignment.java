@@ -1,5 +1,9 @@
 package meridian.harness.load;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import meridian.platform.net.Tls;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +18,24 @@ import meridian.platform.NodeRole;
  *
  * @param share null for the process that subscribes to market data and drop copy
  * @param recording where to record; null for a process on another machine, which sends its recording at the end
+ * @param venueCertificate the authority to trust, in PEM; null for plain TCP
  */
 record Assignment(
-        Workload workload, Passwords passwords, Map<NodeRole, List<Address>> services, Share share, String recording) {
+        Workload workload, Passwords passwords, Map<NodeRole, List<Address>> services, Share share, String recording, String venueCertificate) {
 
     record Address(String host, int port) {}
+
+    Tls tls() throws IOException {
+        if (venueCertificate == null) {
+            return Tls.NONE;
+        }
+        Path file = Files.writeString(Files.createTempFile("meridian-", ".pem"), venueCertificate);
+        try {
+            return Tls.trusting(file);
+        } finally {
+            Files.delete(file);
+        }
+    }
 
     /** Starting at the given place, so that subscribers can spread themselves evenly. */
     List<InetSocketAddress> addresses(NodeRole role, int first) {

@@ -1,5 +1,6 @@
 package meridian.harness.load;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -59,11 +60,12 @@ public final class LoadGenerator implements AutoCloseable {
                         cluster.nodes(role).stream()
                                 .map(node -> new Assignment.Address(node.host(), node.serviceAddress().getPort()))
                                 .toList()));
+        String certificate = cluster.keys().isEmpty() ? null : Files.readString(cluster.keys().get().nodeAuthority().certificate());
         for (int number = 0; number <= shares; number++) {
             links.add(new ControlLink(door.accept()));
             Share share = number == shares ? null : new Share(number, shares);
             String recording = remotePort == 0 ? recording(number).toString() : null;
-            links.get(number).send(new Assignment(workload, passwords, services, share, recording));
+            links.get(number).send(new Assignment(workload, passwords, services, share, recording, certificate));
         }
         door.close();
     }

@@ -53,7 +53,7 @@ public final class LoadProcess implements Subcommand {
     }
 
     private Measurements run(Assignment assignment, Path recording, ControlLink control) throws IOException {
-        try (Network network = new NettyNetwork();
+        try (Network network = new NettyNetwork(assignment.tls());
                 Recorder recorder = new Recorder(recording)) {
             Load load = assignment.share() == null
                     ? new Subscribers(assignment, network, recorder)

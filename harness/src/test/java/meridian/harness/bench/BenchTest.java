@@ -1,0 +1,68 @@
+package meridian.harness.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import meridian.operator.Main;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every role in a process of its own, real sessions, a dead leader, and the checker's verdict on all of it. */
+class BenchTest {
+    private static final String WORKLOAD = """
+            name = "smoke"
+            seed = 1
+            sessions = 20
+            accounts = 20
+            instruments = 4
+            perpetual_share = 0.5
+            resting_orders = 400
+            book_levels = 50
+
+            [[phase]]
+            seconds = 8
+            rate = 300
+            mix = { limit = 0.44, cancel = 0.33, replace = 0.14, ioc = 0.06, fok = 0.01, market = 0.015, mass_cancel = 0.005 }
+            sweep_levels = 2
+            price_move_pct = -10
+            resend_share = 0.05
+            invalid_share = 0.02
+            reconnects_per_s = 2
+            slow_reader_share = 0.1
+
+            [[fault]]
+            at_s = 4
+            action = "kill"
+            target = "leader"
+            for_s = 1
+            """;
+
+    @Test
+    void everyPromiseHoldsThroughTheLossOfTheLeader(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        Path workload = Files.writeString(directory.resolve("smoke.toml"), WORKLOAD);
+        Path json = directory.resolve("smoke.json");
+        Path data = directory.resolve("data");
+
+        int exitCode = Main.commandLine().execute("bench", workload.toString(), "--report", json.toString(), "--data", data.toString());
+
+        JsonNode report = new ObjectMapper().readTree(json.toFile());
+        assertThat(report.get("violations")).isEmpty();
+        assertThat(report.get("unanswered").asLong()).isZero();
+        assertThat(exitCode).isZero();
+        assertThat(report.get("sent").asLong()).isBetween(2_200L, 2_600L);
+        assertThat(report.get("fills").asLong()).isPositive();
+        assertThat(report.get("sessions_connected").asLong()).isEqualTo(20);
+        assertThat(report.get("elections").asLong()).isPositive();
+        assertThat(report.at("/faults/0/landed").asBoolean()).isTrue();
+        assertThat(report.at("/latency_us/worst_second_p99").asLong()).isPositive();
+        assertThat(report.at("/marketdata_lag_us/p99").asLong()).isPositive();
+        assertThat(report.at("/dropcopy_lag_us/p99").asLong()).isPositive();
+        assertThat(directory.resolve("smoke.html")).content().contains("kill leader");
+        assertThat(data).isEmptyDirectory();
+        assertThat(ProcessHandle.current().children()).isEmpty();
+    }
+}

@@ -1,0 +1,66 @@
+package meridian.harness.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import meridian.harness.report.Figures;
+import meridian.harness.traffic.Timeline;
+import meridian.harness.workload.Mix;
+import meridian.harness.workload.Phase;
+import org.junit.jupiter.api.Test;
+
+class StopwatchTest {
+    private static final long MILLI = 1_000_000;
+
+    private final Timeline timeline = new Timeline(List.of(phase(1, false), phase(2, true)));
+    private final Stopwatch stopwatch = new Stopwatch(timeline);
+
+    @Test
+    void aStallIsChargedToEveryRequestThatWasDueDuringIt() {
+        for (long due = 1_000; due < 3_000; due++) {
+            long answered = due >= 2_000 && due < 2_500 ? 2_500 : due + 1;
+            stopwatch.onOutcome(due * MILLI, answered * MILLI, true, false);
+        }
+
+        var latency = figures().measuredLatency();
+        assertThat(latency.p50()).isBetween(1_000L, 1_010L);
+        assertThat(latency.p99()).isBetween(480_000L, 485_000L);
+        assertThat(latency.worstSecondP99()).isBetween(490_000L, 495_000L);
+        assertThat(measurements().worstWaitMicros(2_000 * MILLI, 2_600 * MILLI)).isEqualTo(500_000);
+        assertThat(measurements().worstWaitMicros(0, 2_300 * MILLI)).isEqualTo(1_000);
+    }
+
+    @Test
+    void warmUpAndSlowReadersAreLeftOutOfLatency() {
+        stopwatch.onOutcome(500 * MILLI, 1_400 * MILLI, true, true);
+        stopwatch.onOutcome(1_100 * MILLI, 2_900 * MILLI, false, false);
+        stopwatch.onOutcome(1_200 * MILLI, 1_202 * MILLI, true, false);
+
+        assertThat(figures().measuredLatency().max()).isBetween(2_000L, 2_020L);
+        assertThat(figures().phases().get(0).shed()).isEqualTo(1);
+        assertThat(figures().phases().get(1).shed()).isZero();
+    }
+
+    @Test
+    void outcomesThatComeAfterTheEndDoNotCountTowardsTheRate() {
+        for (long due = 1_000; due < 3_000; due++) {
+            stopwatch.onOutcome(due * MILLI, (1_000 + 2 * (due - 1_000)) * MILLI, true, false);
+        }
+
+        assertThat(figures().measuredRate()).isEqualTo(500);
+    }
+
+    private Measurements measurements() {
+        Measurements measurements = new Measurements();
+        stopwatch.addTo(measurements);
+        return measurements;
+    }
+
+    private Figures figures() {
+        return new Figures(timeline, measurements());
+    }
+
+    private static Phase phase(double seconds, boolean measured) {
+        return new Phase(seconds, 1_000, measured, null, 0, 0, 0, 0, new Mix(1, 0, 0, 0, 0, 0, 0), 0, 0, 0, 0, 0, 0);
+    }
+}

@@ -1,0 +1,65 @@
+package meridian.harness.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class WorkloadFileTest {
+    private static final Path WORKLOADS = Path.of("..", "workloads");
+
+    static Stream<Path> shipped() throws IOException {
+        return Files.list(WORKLOADS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("shipped")
+    void everyShippedWorkloadSurvivesBeingWrittenOutAgain(Path file) throws IOException {
+        Workload workload = WorkloadFile.parse(Files.readString(file));
+
+        assertThat(WorkloadFile.parse(WorkloadFile.format(workload))).isEqualTo(workload);
+    }
+
+    @Test
+    void readsPhasesAndFaults() throws IOException {
+        Workload spot = WorkloadFile.parse(spot());
+
+        assertThat(spot.phases()).extracting(Phase::measured).containsExactly(false, true);
+        assertThat(spot.phases().get(1).mix().massCancel()).isEqualTo(0.001);
+        assertThat(spot.phases().get(1).reconnectsPerS()).isEqualTo(10);
+        assertThat(spot.faults()).containsExactly(new Fault(20, Fault.Action.KILL, Fault.Target.LEADER, 3.0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+            # written           | changed to          | complaint
+            book_levels = 200   | book_levels = 200\\nlevels = 1 | levels: unknown key
+            mass_cancel         | mass_cancels        | phase, number 1, mix, mass_cancels: unknown key
+            for_s               | for_seconds         | fault, number 1, for_seconds: unknown key
+            sessions = 2000     | sessions = 0        | sessions must be from 1
+            "kill"              | "explode"           | fault, number 1, action
+            "kill"              | "roll"              | roll cannot have the target leader
+            "poisson"           | "bursts"            | bursts need burst_period_ms
+            """)
+    void saysWhatIsWrongAndWhere(String written, String changed, String complaint) throws IOException {
+        String toml = spot().replace(written, changed.replace("\\n", "\n"));
+
+        assertThatThrownBy(() -> WorkloadFile.parse(toml))
+                .isInstanceOf(WorkloadException.class)
+                .hasMessageContaining(complaint);
+    }
+
+    private static String spot() throws IOException {
+        return Files.readString(WORKLOADS.resolve("spot.toml"));
+    }
+}
