@@ -50,8 +50,11 @@ public final class Bench {
             } else {
                 testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
             }
-            int shares = options.loadProcesses == 0 ? sizing.loadProcesses() : Math.min(options.loadProcesses, workload.sessions());
-            LoadGenerator load = workspace.hosts(new LoadGenerator(shares, options.loadPort, workspace.evidence(), workspace.logs()));
+            int shares = options.loadProcesses == 0
+                    ? sizing.loadProcesses()
+                    : Math.min(options.loadProcesses, workload.sessions());
+            LoadGenerator load = workspace.hosts(
+                    new LoadGenerator(shares, options.loadPort, workspace.evidence(), workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
             Report report = new Run(workload, workspace, testbed, load, this::progress).perform(operatorPassword);
             publish(report, workspace);
@@ -60,7 +63,8 @@ public final class Bench {
     }
 
     private LocalCluster startCluster(Workspace workspace) {
-        ClusterLayout layout = sizing.layout(workspace.directory(), options.gateways == 0 ? sizing.gateways() : options.gateways)
+        ClusterLayout layout = sizing.layout(
+                        workspace.directory(), options.gateways == 0 ? sizing.gateways() : options.gateways)
                 .basePort(options.basePort);
         options.settings.forEach(layout::set);
         if (options.tls) {
@@ -90,7 +94,8 @@ public final class Bench {
     private static void write(Report report, Path json) throws IOException {
         Files.createDirectories(json.getParent());
         report.writeJson(json);
-        HtmlReport.write(report, json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".html"));
+        HtmlReport.write(
+                report, json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".html"));
     }
 
     private void progress(String news) {

@@ -31,7 +31,8 @@ public final class BenchCommand implements Subcommand {
         try {
             return WorkloadFile.parse(Files.readString(file));
         } catch (IOException e) {
-            throw new OperatorException("cannot read " + file + " (" + e.getClass().getSimpleName() + ")", e);
+            throw new OperatorException(
+                    "cannot read " + file + " (" + e.getClass().getSimpleName() + ")", e);
         } catch (WorkloadException e) {
             throw new OperatorException(file + ": " + e.getMessage(), e);
         }

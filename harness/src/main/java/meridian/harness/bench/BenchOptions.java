@@ -11,10 +11,16 @@ public final class BenchOptions {
     @Option(names = "--report", paramLabel = "OUT.json", description = "Write the report here, and as HTML beside it.")
     public Path report;
 
-    @Option(names = "--data", paramLabel = "DIR", description = "Make the run's directory in here; it must be a real disk. Default: ${DEFAULT-VALUE}")
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description = "Make the run's directory in here; it must be a real disk. Default: ${DEFAULT-VALUE}")
     public Path data = Path.of(".meridian", "bench");
 
-    @Option(names = "--base-port", paramLabel = "PORT", description = "The first of the cluster's ports. Default: free ones.")
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of the cluster's ports. Default: free ones.")
     int basePort;
 
     @Option(names = "--keep", description = "Keep the nodes' logs even if the run passes.")
@@ -29,12 +35,23 @@ public final class BenchOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the cluster file.")
     public Map<Setting, Long> settings = new LinkedHashMap<>();
 
-    @Option(names = "--cluster", paramLabel = "FILE", description = "Use this running, empty cluster, with its passwords file beside it, instead of starting one.")
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            description =
+                    "Use this running, empty cluster, with its passwords file beside it, instead of starting one.")
     Path cluster;
 
-    @Option(names = "--load-processes", paramLabel = "N", description = "Processes of traders. Default: by the workload's sessions and rate.")
+    @Option(
+            names = "--load-processes",
+            paramLabel = "N",
+            description = "Processes of traders. Default: by the workload's sessions and rate.")
     int loadProcesses;
 
-    @Option(names = "--load-port", paramLabel = "PORT", description = "Start no load here, but wait for N + 1 times 'meridian load HOST PORT'. The port is open to all, and hands out the run's passwords.")
+    @Option(
+            names = "--load-port",
+            paramLabel = "PORT",
+            description =
+                    "Start no load here, but wait for N + 1 times 'meridian load HOST PORT'. The port is open to all, and hands out the run's passwords.")
     int loadPort;
 }

@@ -17,7 +17,12 @@ import meridian.reference.check.Verdict;
 
 /** All that a run has seen by the time its cluster is stopped. */
 record Observations(
-        Evidence evidence, Measurements measurements, Monitor monitor, Faults faults, List<FaultOutcome> outcomes, long startNanos) {
+        Evidence evidence,
+        Measurements measurements,
+        Monitor monitor,
+        Faults faults,
+        List<FaultOutcome> outcomes,
+        long startNanos) {
 
     Report report(Workload workload, Testbed testbed, Verdict verdict) {
         List<String> violations = new ArrayList<>(testbed.violations());
@@ -36,7 +41,9 @@ record Observations(
                 verdict.fills(),
                 verdict.liquidations(),
                 measurements.count(Measurements.SESSIONS_CONNECTED),
-                (int) testbed.cluster().config().nodes().stream().filter(node -> node.role().isReplica()).count(),
+                (int) testbed.cluster().config().nodes().stream()
+                        .filter(node -> node.role().isReplica())
+                        .count(),
                 figures.measuredRate(),
                 monitor.elections(),
                 figures.measuredLatency(),
@@ -44,10 +51,13 @@ record Observations(
                 figures.lag(Measurements.DROPCOPY_LAG),
                 figures.lag(Measurements.SEND_LATENESS),
                 figures.phases(),
-                outcomes.stream().map(outcome -> figures.fault(outcome, startNanos)).toList(),
+                outcomes.stream()
+                        .map(outcome -> figures.fault(outcome, startNanos))
+                        .toList(),
                 fenced,
                 faults.switches().stream()
-                        .map(change -> new Report.Switch(change.sequence(), change.version(), change.replicasAgreeing()))
+                        .map(change ->
+                                new Report.Switch(change.sequence(), change.version(), change.replicasAgreeing()))
                         .toList(),
                 monitor.cpuCores(),
                 monitor.maxRssMb(),
@@ -63,7 +73,8 @@ record Observations(
                 violations.add(fence.replica() + " was fenced at " + fence.firstDivergentSequence()
                         + " without having been corrupted: " + fence.reason());
             }
-            fenced.add(new Report.Fenced(fence.replica(), fence.firstDivergentSequence(), detectedMillis.orElse(0), fence.reason()));
+            fenced.add(new Report.Fenced(
+                    fence.replica(), fence.firstDivergentSequence(), detectedMillis.orElse(0), fence.reason()));
         }
         return fenced;
     }

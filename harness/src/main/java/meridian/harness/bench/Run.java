@@ -1,6 +1,5 @@
 package meridian.harness.bench;
 
-import meridian.platform.ClusterConfig;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import meridian.harness.watch.SequenceCopy;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Workload;
 import meridian.operator.cluster.NodeStatus;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.NettyNetwork;
@@ -66,7 +66,8 @@ final class Run {
                 SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.evidence(), checker)) {
             Observations seen = trade(operatorPassword, sequence);
             workspace.stopProcesses();
-            progress.accept(String.format("checking %,d records", seen.evidence().drainedThrough()));
+            progress.accept(
+                    String.format("checking %,d records", seen.evidence().drainedThrough()));
             sequence.finishChecking();
             Verdict verdict = checker.judge(seen.evidence());
             return seen.report(workload, testbed, verdict);
@@ -79,7 +80,8 @@ final class Run {
                 Faults faults = new Faults(workload, testbed, monitor, operator, progress)) {
             progress.accept("opening the market");
             new Opening(workload, passwords, operator).open();
-            try (IndexFeed index = new IndexFeed(workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)))) {
+            try (IndexFeed index = new IndexFeed(
+                    workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)))) {
                 long recordedAfter = prepare(faults);
 
                 sequence.suspendChecking();
@@ -98,7 +100,8 @@ final class Run {
                 Measurements measurements = load.finish();
                 sequence.copyThrough(testbed.head());
                 Set<Integer> unrecorded = Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION);
-                var evidence = new Evidence(load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, faults.outages());
+                var evidence = new Evidence(
+                        load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, faults.outages());
                 return new Observations(evidence, measurements, monitor, faults, outcomes, startNanos);
             }
         }
@@ -135,7 +138,8 @@ final class Run {
         List<HashReport> hashes = new ArrayList<>(testbed.hashesOfLiveReplicas(testbed.head()));
         for (NodeStatus replica : testbed.cluster().statuses(testbed.enabledReplicas())) {
             if (hashes.stream().noneMatch(hash -> hash.replica().equals(replica.name()))) {
-                testbed.violation(replica.name() + " gave no hash at the end: " + replica.whyNotReady().orElse("it is behind"));
+                testbed.violation(replica.name() + " gave no hash at the end: "
+                        + replica.whyNotReady().orElse("it is behind"));
             }
         }
         return hashes;
@@ -150,10 +154,13 @@ final class Run {
     /** Only nodes may read the stream, so on a cluster with keys this borrows the first relay's. */
     private Network peerNetwork() {
         ClusterConfig cluster = testbed.cluster().config();
-        return new NettyNetwork(Tls.forNode(cluster, cluster.nodes(NodeRole.RELAY).get(0).name()));
+        return new NettyNetwork(
+                Tls.forNode(cluster, cluster.nodes(NodeRole.RELAY).get(0).name()));
     }
 
     private List<InetSocketAddress> relays() {
-        return testbed.cluster().config().nodes(NodeRole.RELAY).stream().map(NodeConfig::peerAddress).toList();
+        return testbed.cluster().config().nodes(NodeRole.RELAY).stream()
+                .map(NodeConfig::peerAddress)
+                .toList();
     }
 }

@@ -17,8 +17,12 @@ record Sizing(Workload workload, int cores) {
     /** Under a process's 20,000 open files. */
     private static final int MAX_SESSIONS_PER_PROCESS = 16_000;
 
-    private static final int RATE_PER_PROCESS = 40_000;
-    private static final int CORES_PER_BUSY_PROCESS = 4;
+    private static final int RATE_PER_GATEWAY = 40_000;
+    private static final int CORES_PER_GATEWAY = 4;
+    /** About half of what its thread can carry: queues in the generator would be charged to the venue. */
+    private static final int RATE_PER_LOAD_PROCESS = 25_000;
+
+    private static final int CORES_PER_LOAD_PROCESS = 2;
     private static final int WITNESSES = 3;
     /** Two each of risk, market data, drop copy and snapshotter. */
     private static final int OTHER_REPLICAS = 8;
@@ -27,19 +31,20 @@ record Sizing(Workload workload, int cores) {
     private static final long RESTING_ORDERS_PER_GB = 1_000_000;
 
     int loadProcesses() {
-        return Math.min(workload.sessions(), busyProcesses());
+        return Math.min(workload.sessions(), processes(RATE_PER_LOAD_PROCESS, CORES_PER_LOAD_PROCESS));
     }
 
     /** Enough that the others can take the sessions of one that fails. */
     int gateways() {
         int fewest = ceilDiv(workload.sessions(), MAX_SESSIONS_PER_PROCESS) + 1;
         int allowed = workload.replicas() == 0 ? Integer.MAX_VALUE : workload.replicas() - WITNESSES - OTHER_REPLICAS;
-        return Math.max(fewest, Math.min(allowed, busyProcesses()));
+        return Math.max(fewest, Math.min(allowed, processes(RATE_PER_GATEWAY, CORES_PER_GATEWAY)));
     }
 
     ClusterLayout layout(Path directory, int gateways) {
         long spares = workload.faults().stream()
-                .filter(fault -> fault.action() == Fault.Action.DOWN_FROM_START && fault.target() == Fault.Target.MATCHING)
+                .filter(fault ->
+                        fault.action() == Fault.Action.DOWN_FROM_START && fault.target() == Fault.Target.MATCHING)
                 .count();
         int matching = Math.max(WITNESSES + (int) spares, workload.replicas() - gateways - OTHER_REPLICAS);
         ClusterLayout layout = LocalCluster.standardLayout(directory)
@@ -53,7 +58,8 @@ record Sizing(Workload workload, int cores) {
         long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
         Launch launch = extraGb == 0
                 ? Launch.supervised()
-                : Launch.supervised().withFlags("-Xmx" + (4 + extraGb) + "g", "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
+                : Launch.supervised()
+                        .withFlags("-Xmx" + (4 + extraGb) + "g", "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
     }
 
@@ -66,8 +72,8 @@ record Sizing(Workload workload, int cores) {
         return RETAINED_MESSAGES + (long) unread;
     }
 
-    private int busyProcesses() {
-        int forRate = Math.min(ceilDiv(workload.highestRate(), RATE_PER_PROCESS), cores / CORES_PER_BUSY_PROCESS);
+    private int processes(int rateEach, int coresEach) {
+        int forRate = Math.min(ceilDiv(workload.highestRate(), rateEach), cores / coresEach);
         return Math.max(forRate, ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS));
     }
 

@@ -37,7 +37,8 @@ final class Workspace implements AutoCloseable {
         long bytes = (workload.phaseMessages() + workload.restingOrders() + 1_000_000) * EVIDENCE_BYTES_PER_MESSAGE
                 + workload.historyMessages() * EVIDENCE_BYTES_PER_HISTORY_MESSAGE;
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return Files.isWritable(MEMORY) && bytes < Math.min(MEMORY.toFile().getUsableSpace() / 2, system.getTotalMemorySize() / 4);
+        return Files.isWritable(MEMORY)
+                && bytes < Math.min(MEMORY.toFile().getUsableSpace() / 2, system.getTotalMemorySize() / 4);
     }
 
     Path directory() {

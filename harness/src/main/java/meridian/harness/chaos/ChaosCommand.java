@@ -51,7 +51,9 @@ public final class ChaosCommand implements Subcommand {
             }
         }
         if (runs > 1 && !print) {
-            System.out.printf("%n%d of %d seeds passed%s%n", runs - failed.size(), runs, failed.isEmpty() ? "" : "; failed: " + failed);
+            System.out.printf(
+                    "%n%d of %d seeds passed%s%n",
+                    runs - failed.size(), runs, failed.isEmpty() ? "" : "; failed: " + failed);
         }
         return failed.isEmpty() ? 0 : 1;
     }

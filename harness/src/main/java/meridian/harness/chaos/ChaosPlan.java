@@ -15,11 +15,30 @@ import meridian.harness.workload.Workload;
 final class ChaosPlan {
     private static final Mix MIX = new Mix(0.42, 0.33, 0.15, 0.06, 0.01, 0.02, 0.01);
     private static final List<Action> DISABLING = List.of(
-            Action.KILL, Action.KILL, Action.PAUSE, Action.PAUSE, Action.ISOLATE, Action.ISOLATE, Action.WIPE, Action.STALE_DISK);
+            Action.KILL,
+            Action.KILL,
+            Action.PAUSE,
+            Action.PAUSE,
+            Action.ISOLATE,
+            Action.ISOLATE,
+            Action.WIPE,
+            Action.STALE_DISK);
     /** Sequencers and gateways hold the promises most easily broken, so they come up most. */
     private static final List<Target> TARGETS = List.of(
-            Target.LEADER, Target.LEADER, Target.LEADER, Target.FOLLOWER, Target.FOLLOWER, Target.GATEWAY, Target.GATEWAY,
-            Target.MATCHING, Target.MATCHING, Target.RELAY, Target.RELAY, Target.RISK, Target.MARKETDATA, Target.DROPCOPY);
+            Target.LEADER,
+            Target.LEADER,
+            Target.LEADER,
+            Target.FOLLOWER,
+            Target.FOLLOWER,
+            Target.GATEWAY,
+            Target.GATEWAY,
+            Target.MATCHING,
+            Target.MATCHING,
+            Target.RELAY,
+            Target.RELAY,
+            Target.RISK,
+            Target.MARKETDATA,
+            Target.DROPCOPY);
 
     private static final double CALM_SECONDS = 2;
     private static final double SECONDS_PER_FAULT = 2.5;
@@ -59,7 +78,22 @@ final class ChaosPlan {
 
     private Phase phase(double seconds, double rate, double priceMovePct, double slowReaderShare) {
         Phase.Arrivals arrivals = random.nextInt(4) == 0 ? Phase.Arrivals.BURSTS : Phase.Arrivals.POISSON;
-        return new Phase(seconds, rate, true, arrivals, 200, 20, 1.1, 0.8, MIX, 2, priceMovePct, 0.02, 0.01, 10, slowReaderShare);
+        return new Phase(
+                seconds,
+                rate,
+                true,
+                arrivals,
+                200,
+                20,
+                1.1,
+                0.8,
+                MIX,
+                2,
+                priceMovePct,
+                0.02,
+                0.01,
+                10,
+                slowReaderShare);
     }
 
     private void drawFault() {
@@ -67,7 +101,8 @@ final class ChaosPlan {
         Fault fault = switch (random.nextInt(20)) {
             case 0 -> new Fault(moment(), Action.TRANSFER, Target.LEADER, null);
             case 1 -> new Fault(moment(), random.nextBoolean() ? Action.KILL : Action.PAUSE, Target.ALL, duration());
-            case 2, 3, 4 -> new Fault(moment(), Action.CORRUPT_STATE, target == Target.RELAY ? Target.GATEWAY : target, null);
+            case 2, 3, 4 ->
+                new Fault(moment(), Action.CORRUPT_STATE, target == Target.RELAY ? Target.GATEWAY : target, null);
             default -> new Fault(moment(), pick(DISABLING), target, duration());
         };
         // Nobody knows how long a rebuild will take, so only one sequencer in a whole run loses its data.
@@ -78,9 +113,10 @@ final class ChaosPlan {
 
     /** Half of the faults come hard on the heels of another. */
     private double moment() {
-        return tenths(faults.isEmpty() || random.nextBoolean()
-                ? CALM_SECONDS + random.nextDouble(stormSeconds * 0.8)
-                : Math.min(CALM_SECONDS + stormSeconds, pick(faults).atS() + random.nextDouble(1.5)));
+        return tenths(
+                faults.isEmpty() || random.nextBoolean()
+                        ? CALM_SECONDS + random.nextDouble(stormSeconds * 0.8)
+                        : Math.min(CALM_SECONDS + stormSeconds, pick(faults).atS() + random.nextDouble(1.5)));
     }
 
     private double duration() {

@@ -80,7 +80,9 @@ final class Changes {
         oneVersionChangeAtATime.lock();
         try {
             long beganNanos = RunClock.now();
-            long sequence = operator.activate(version).get(PATIENCE.toSeconds(), TimeUnit.SECONDS).sequence();
+            long sequence = operator.activate(version)
+                    .get(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                    .sequence();
             FaultOutcome outcome = over(fault, List.of(), beganNanos);
             switches.add(new RuleSwitch(sequence, version, testbed.hashesOfLiveReplicas(sequence)));
             return outcome;
@@ -92,6 +94,13 @@ final class Changes {
     private static FaultOutcome over(Fault fault, List<NodeConfig> nodes, long beganNanos) {
         long overNanos = RunClock.now();
         List<String> names = nodes.stream().map(NodeConfig::name).toList();
-        return new FaultOutcome(fault, names, true, beganNanos, overNanos, Duration.ofNanos(overNanos - beganNanos).toMillis(), 0);
+        return new FaultOutcome(
+                fault,
+                names,
+                true,
+                beganNanos,
+                overNanos,
+                Duration.ofNanos(overNanos - beganNanos).toMillis(),
+                0);
     }
 }

@@ -41,7 +41,8 @@ final class Corruptions {
         NodeConfig node = victim.node();
         long beganNanos = RunClock.now();
         try {
-            testbed.cluster().fault(node, "corrupt", Map.of("seed", seed * 1_000_003 + Math.round(fault.atS() * 1_000)));
+            testbed.cluster()
+                    .fault(node, "corrupt", Map.of("seed", seed * 1_000_003 + Math.round(fault.atS() * 1_000)));
             testbed.enable(node);
             awaitFence(victim, beganNanos);
             long fencedNanos = RunClock.now();
@@ -49,7 +50,14 @@ final class Corruptions {
             recovery.await(node, head + 1);
             long overNanos = RunClock.now();
             long caughtUpMillis = Duration.ofNanos(overNanos - fencedNanos).toMillis();
-            return new FaultOutcome(fault, List.of(node.name()), true, beganNanos, overNanos, caughtUpMillis, Math.max(0, head - victim.sequence()));
+            return new FaultOutcome(
+                    fault,
+                    List.of(node.name()),
+                    true,
+                    beganNanos,
+                    overNanos,
+                    caughtUpMillis,
+                    Math.max(0, head - victim.sequence()));
         } finally {
             testbed.enable(node);
             victims.release(node, fault);

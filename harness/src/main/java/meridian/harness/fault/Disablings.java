@@ -32,7 +32,13 @@ final class Disablings {
     private final Recovery recovery;
     private final ExecutorService threads;
 
-    Disablings(Testbed testbed, Victims victims, Health health, Injuries injuries, Recovery recovery, ExecutorService threads) {
+    Disablings(
+            Testbed testbed,
+            Victims victims,
+            Health health,
+            Injuries injuries,
+            Recovery recovery,
+            ExecutorService threads) {
         this.testbed = testbed;
         this.victims = victims;
         this.health = health;
@@ -47,7 +53,8 @@ final class Disablings {
         recovery.holdUntil(forGood ? phasesEndNanos : episode.beganNanos + Math.round(fault.forS() * 1e9));
         // Without a service nothing could be drained or checked, so even a fault for good ends with the phases.
         if (forGood && !health.lacksAService()) {
-            return new FaultOutcome(fault, episode.names(), true, episode.beganNanos, episode.beganNanos + AFTERMATH_NANOS, 0, 0);
+            return new FaultOutcome(
+                    fault, episode.names(), true, episode.beganNanos, episode.beganNanos + AFTERMATH_NANOS, 0, 0);
         }
         return end(episode, episode.beganNanos);
     }
@@ -55,7 +62,11 @@ final class Disablings {
     Episode begin(Fault fault) throws InterruptedException, ExecutionException {
         List<NodeStatus> claimed = victims.claim(fault);
         long beganNanos = RunClock.now();
-        return new Episode(fault, claimed, leastOfAllAtOnce(claimed, victim -> injuries.inflict(fault.action(), victim)), beganNanos);
+        return new Episode(
+                fault,
+                claimed,
+                leastOfAllAtOnce(claimed, victim -> injuries.inflict(fault.action(), victim)),
+                beganNanos);
     }
 
     FaultOutcome end(Episode episode, long beganNanos) throws InterruptedException, ExecutionException {
@@ -70,7 +81,14 @@ final class Disablings {
         });
         long overNanos = RunClock.now();
         long caughtUpMillis = Duration.ofNanos(overNanos - undoneNanos).toMillis();
-        return new FaultOutcome(episode.fault, episode.names(), true, beganNanos, overNanos, caughtUpMillis, head - episode.keptSequence);
+        return new FaultOutcome(
+                episode.fault,
+                episode.names(),
+                true,
+                beganNanos,
+                overNanos,
+                caughtUpMillis,
+                head - episode.keptSequence);
     }
 
     private long leastOfAllAtOnce(List<NodeStatus> nodes, ToLongFunction<NodeStatus> action)

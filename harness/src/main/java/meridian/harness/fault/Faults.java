@@ -42,7 +42,8 @@ public final class Faults implements AutoCloseable {
     private final Map<Integer, Disablings.Episode> downFromStart = new ConcurrentHashMap<>();
     private final List<Future<FaultOutcome>> outcomes = new ArrayList<>();
 
-    public Faults(Workload workload, Testbed testbed, Monitor monitor, OperatorClient operator, Consumer<String> progress) {
+    public Faults(
+            Workload workload, Testbed testbed, Monitor monitor, OperatorClient operator, Consumer<String> progress) {
         this.workload = workload;
         this.testbed = testbed;
         this.progress = progress;
@@ -95,12 +96,14 @@ public final class Faults implements AutoCloseable {
         }
     }
 
-    private FaultOutcome attempt(Fault fault, long dueNanos, Callable<FaultOutcome> action) throws InterruptedException {
+    private FaultOutcome attempt(Fault fault, long dueNanos, Callable<FaultOutcome> action)
+            throws InterruptedException {
         RunClock.sleepUntil(dueNanos);
         progress.accept(fault.toString());
         try {
             FaultOutcome outcome = action.call();
-            progress.accept(fault + " is over" + (outcome.nodes().size() == 1 ? " (" + outcome.nodes().get(0) + ")" : ""));
+            progress.accept(fault + " is over"
+                    + (outcome.nodes().size() == 1 ? " (" + outcome.nodes().get(0) + ")" : ""));
             return outcome;
         } catch (Exception e) {
             Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
@@ -123,7 +126,9 @@ public final class Faults implements AutoCloseable {
     }
 
     public List<RuleSwitch> switches() {
-        return changes.switches().stream().sorted(Comparator.comparingLong(RuleSwitch::sequence)).toList();
+        return changes.switches().stream()
+                .sorted(Comparator.comparingLong(RuleSwitch::sequence))
+                .toList();
     }
 
     /** How long after its corruption a replica was fenced; empty if nothing that we did explains the fence. */

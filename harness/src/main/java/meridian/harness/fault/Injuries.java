@@ -59,13 +59,18 @@ final class Injuries {
 
     private void pause(NodeConfig node) {
         running(node).pause();
-        if (new AdminClient(testbed.cluster().config().keys()).status(node, SILENCE).isPresent()) {
+        if (new AdminClient(testbed.cluster().config().keys())
+                .status(node, SILENCE)
+                .isPresent()) {
             throw new OperatorException(node.name() + " still answers");
         }
     }
 
     private void isolate(NodeConfig node, boolean on) {
-        Await.until(node.name() + " to start", START_PATIENCE, () -> Await.unless(testbed.cluster().status(node).answered(), "no answer"));
+        Await.until(
+                node.name() + " to start",
+                START_PATIENCE,
+                () -> Await.unless(testbed.cluster().status(node).answered(), "no answer"));
         testbed.cluster().fault(node, "isolate", Map.of("on", on));
         if (testbed.cluster().status(node).json().path("isolated").asBoolean(!on) != on) {
             throw new OperatorException(node.name() + " does not say that it is " + (on ? "isolated" : "connected"));

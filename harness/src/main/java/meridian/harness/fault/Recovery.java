@@ -44,7 +44,8 @@ final class Recovery {
                 leastBehind = Math.min(behind, leastBehind);
                 progressNanos = RunClock.now();
             } else if (RunClock.now() - progressNanos > PATIENCE_NANOS) {
-                testbed.violation(node.name() + " did not recover: " + status.whyNotReady().orElse(behind + " behind"));
+                testbed.violation(node.name() + " did not recover: "
+                        + status.whyNotReady().orElse(behind + " behind"));
                 return;
             }
         }

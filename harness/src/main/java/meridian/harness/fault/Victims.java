@@ -45,7 +45,8 @@ final class Victims {
     List<NodeStatus> claim(Fault fault) {
         AtomicReference<List<NodeStatus>> claimed = new AtomicReference<>();
         Await.until("a " + Fault.label(fault.target()) + " to aim at", PATIENCE, () -> {
-            List<NodeConfig> running = fault.target() == Target.ALL ? testbed.enabled() : testbed.enabled(role(fault.target()));
+            List<NodeConfig> running =
+                    fault.target() == Target.ALL ? testbed.enabled() : testbed.enabled(role(fault.target()));
             List<NodeStatus> statuses = testbed.cluster().statuses(running);
             statuses.forEach(monitor::note);
             claimed.set(claim(fault, statuses));
@@ -62,7 +63,9 @@ final class Victims {
     }
 
     private synchronized List<NodeStatus> claim(Fault fault, List<NodeStatus> statuses) {
-        List<NodeStatus> chosen = fault.target() == Target.ALL ? statuses : choose(fault, statuses).stream().toList();
+        List<NodeStatus> chosen = fault.target() == Target.ALL
+                ? statuses
+                : choose(fault, statuses).stream().toList();
         List<NodeStatus> claimed = new ArrayList<>();
         for (NodeStatus status : chosen) {
             if (testbed.disable(status.node())) {
@@ -89,7 +92,8 @@ final class Victims {
         Collections.shuffle(candidates, random);
         // A node that is off from the start is a spare; any other fault goes where it hurts.
         boolean wantsBusy = fault.action() != Action.DOWN_FROM_START;
-        return candidates.stream().max(Comparator.comparing(this::isHealthy).thenComparing(status -> isBusy(status) == wantsBusy));
+        return candidates.stream()
+                .max(Comparator.comparing(this::isHealthy).thenComparing(status -> isBusy(status) == wantsBusy));
     }
 
     private boolean isHealthy(NodeStatus status) {

@@ -1,10 +1,9 @@
 package meridian.harness.load;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import meridian.platform.net.Tls;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -12,6 +11,7 @@ import meridian.harness.traffic.Passwords;
 import meridian.harness.traffic.Share;
 import meridian.harness.workload.Workload;
 import meridian.platform.NodeRole;
+import meridian.platform.net.Tls;
 
 /**
  * All that a load process needs to know.
@@ -21,7 +21,12 @@ import meridian.platform.NodeRole;
  * @param venueCertificate the authority to trust, in PEM; null for plain TCP
  */
 record Assignment(
-        Workload workload, Passwords passwords, Map<NodeRole, List<Address>> services, Share share, String recording, String venueCertificate) {
+        Workload workload,
+        Passwords passwords,
+        Map<NodeRole, List<Address>> services,
+        Share share,
+        String recording,
+        String venueCertificate) {
 
     record Address(String host, int port) {}
 

@@ -103,7 +103,8 @@ final class Floor {
         outstanding -= unanswered;
         abandoned += unanswered;
         boolean describe = failures++ < FAILURES_DESCRIBED;
-        count(Measurements.PROBLEM + (describe ? "session " + sessionId + " gave up: " + reason : "more sessions gave up"));
+        count(Measurements.PROBLEM
+                + (describe ? "session " + sessionId + " gave up: " + reason : "more sessions gave up"));
     }
 
     /** For what is rare enough to be counted by name. */

@@ -1,9 +1,9 @@
 package meridian.harness.load;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +24,13 @@ import meridian.platform.NodeRole;
 /** The load processes of a run, as its benchmark sees them: one for the subscribers, and one for each share of traders. */
 public final class LoadGenerator implements AutoCloseable {
     /** A collector without pauses, since a pause here would be reported as the venue's latency. */
-    private static final List<String> JVM_FLAGS = List.of("-XX:+UseZGC", "-Xms256m", "-XX:MaxRAMPercentage=25");
+    private static final List<String> JVM_FLAGS = List.of(
+            "-XX:+UseZGC",
+            "-XX:ConcGCThreads=1",
+            "-XX:ParallelGCThreads=1",
+            "-XX:CICompilerCount=2",
+            "-Xms256m",
+            "-XX:MaxRAMPercentage=25");
 
     private static final Duration ARRIVAL_PATIENCE = Duration.ofMinutes(5);
     private static final Duration RESULT_PATIENCE = Duration.ofMinutes(2);
@@ -47,7 +53,8 @@ public final class LoadGenerator implements AutoCloseable {
         for (int number = 0; number <= shares && remotePort == 0; number++) {
             processes.add(Jvm.process(Distribution.current(), JVM_FLAGS, LoadProcess.class, arguments)
                     .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(logs.resolve("load.log").toFile()))
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                            logs.resolve("load.log").toFile()))
                     .start());
         }
     }
@@ -58,9 +65,12 @@ public final class LoadGenerator implements AutoCloseable {
                 .forEach(role -> services.put(
                         role,
                         cluster.nodes(role).stream()
-                                .map(node -> new Assignment.Address(node.host(), node.serviceAddress().getPort()))
+                                .map(node -> new Assignment.Address(
+                                        node.host(), node.serviceAddress().getPort()))
                                 .toList()));
-        String certificate = cluster.keys().isEmpty() ? null : Files.readString(cluster.keys().get().nodeAuthority().certificate());
+        String certificate = cluster.keys().isEmpty()
+                ? null
+                : Files.readString(cluster.keys().get().nodeAuthority().certificate());
         for (int number = 0; number <= shares; number++) {
             links.add(new ControlLink(door.accept()));
             Share share = number == shares ? null : new Share(number, shares);

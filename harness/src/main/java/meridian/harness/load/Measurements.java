@@ -17,7 +17,8 @@ import org.HdrHistogram.Histogram;
  * @param histograms of microseconds, compressed; one for each process that has it
  * @param worstWaitsMicros the longest wait that ended in each {@link #WAIT_SLOT_NANOS} from the first phase's start
  */
-public record Measurements(Map<String, Long> counts, Map<String, List<byte[]>> histograms, List<Long> worstWaitsMicros) {
+public record Measurements(
+        Map<String, Long> counts, Map<String, List<byte[]>> histograms, List<Long> worstWaitsMicros) {
     public static final long WAIT_SLOT_NANOS = 100_000_000;
 
     public static final String SESSIONS_CONNECTED = "sessions_connected";
@@ -66,7 +67,10 @@ public record Measurements(Map<String, Long> counts, Map<String, List<byte[]>> h
         return counts.entrySet().stream()
                 .filter(count -> count.getKey().startsWith(prefix))
                 .collect(Collectors.toMap(
-                        count -> count.getKey().substring(prefix.length()), Map.Entry::getValue, Long::sum, TreeMap::new));
+                        count -> count.getKey().substring(prefix.length()),
+                        Map.Entry::getValue,
+                        Long::sum,
+                        TreeMap::new));
     }
 
     public long sumUnder(String prefix) {
@@ -89,7 +93,11 @@ public record Measurements(Map<String, Long> counts, Map<String, List<byte[]>> h
     public long worstWaitMicros(long fromNanos, long toNanos) {
         int first = (int) Math.max(0, fromNanos / WAIT_SLOT_NANOS);
         long slots = Math.max(0, toNanos / WAIT_SLOT_NANOS + 1 - first);
-        return worstWaitsMicros.stream().skip(first).limit(slots).max(Long::compare).orElse(0L);
+        return worstWaitsMicros.stream()
+                .skip(first)
+                .limit(slots)
+                .max(Long::compare)
+                .orElse(0L);
     }
 
     public void add(String name, long count) {

@@ -81,7 +81,8 @@ final class Phases {
         Phase phase = timeline.phase(index);
         flow.enter(phase);
         planReconnect(timeline.startNanos(index));
-        if (phase.slowReaderShare() > 0 || (index > 0 && timeline.phase(index - 1).slowReaderShare() > 0)) {
+        if (phase.slowReaderShare() > 0
+                || (index > 0 && timeline.phase(index - 1).slowReaderShare() > 0)) {
             for (TraderSession session : sessions) {
                 session.setReading(sessionRandom.nextDouble() >= phase.slowReaderShare(), RunClock.now());
             }

@@ -20,10 +20,13 @@ final class Stopwatch {
     Stopwatch(Timeline timeline) {
         this.timeline = timeline;
         latencies = new Histogram[timeline.phaseCount()][];
-        Arrays.setAll(latencies, phase -> Stream.generate(Measurements::newHistogram)
-                .limit(timeline.phase(phase).startedSeconds())
-                .toArray(Histogram[]::new));
-        worstWaitsNanos = new long[(int) ((timeline.endNanos() + DRAIN_ALLOWANCE_NANOS) / Measurements.WAIT_SLOT_NANOS)];
+        Arrays.setAll(
+                latencies,
+                phase -> Stream.generate(Measurements::newHistogram)
+                        .limit(timeline.phase(phase).startedSeconds())
+                        .toArray(Histogram[]::new));
+        worstWaitsNanos =
+                new long[(int) ((timeline.endNanos() + DRAIN_ALLOWANCE_NANOS) / Measurements.WAIT_SLOT_NANOS)];
         answered = new long[timeline.phaseCount()];
         shed = new long[timeline.phaseCount()];
     }
@@ -60,6 +63,7 @@ final class Stopwatch {
             }
         }
         measurements.add(Measurements.SEND_LATENESS, sendLateness);
-        Arrays.stream(worstWaitsNanos).forEach(nanos -> measurements.worstWaitsMicros().add(nanos / 1_000));
+        Arrays.stream(worstWaitsNanos)
+                .forEach(nanos -> measurements.worstWaitsMicros().add(nanos / 1_000));
     }
 }

@@ -92,7 +92,9 @@ final class Subscribers implements Load {
 
     /** From the first message, or with 0 from a snapshot. */
     private void subscribe(long fromNumber) {
-        int subscribers = Math.min(workload.instruments(), assignment.services().get(NodeRole.MARKETDATA).size());
+        int subscribers = Math.min(
+                workload.instruments(),
+                assignment.services().get(NodeRole.MARKETDATA).size());
         for (int index = 0; index < subscribers; index++) {
             int sessionId = Market.clearingSessionId(index);
             MarketDataClient client = new MarketDataClient(
@@ -129,7 +131,8 @@ final class Subscribers implements Load {
                 && nowNanos - Math.max(stepNanos, lastReportNanos) > CLEARING_QUIET_NANOS;
         boolean stalled = nowNanos - Math.max(stepNanos, lastProgressNanos) > PATIENCE_NANOS;
         if (stalled) {
-            measurements.add(Measurements.PROBLEM + (feedsCurrent ? "drop copy" : "market data") + " stalled in " + step, 1);
+            measurements.add(
+                    Measurements.PROBLEM + (feedsCurrent ? "drop copy" : "market data") + " stalled in " + step, 1);
         }
         return stalled || (feedsCurrent && clearingCurrent);
     }
@@ -167,9 +170,11 @@ final class Subscribers implements Load {
         @Override
         public void onMessage(int instrumentId, DirectBuffer message, int offset, int length) {
             switch (Envelope.templateId(message, offset)) {
-                case InstrumentUpdateDecoder.TEMPLATE_ID -> newestUpdates[instrumentId - 1] = Envelope.sequence(message, offset);
-                case BookOrderAddedDecoder.TEMPLATE_ID, BookOrderReducedDecoder.TEMPLATE_ID, BookTradeDecoder.TEMPLATE_ID ->
-                    time(feedLag, message, offset, RunClock.now());
+                case InstrumentUpdateDecoder.TEMPLATE_ID ->
+                    newestUpdates[instrumentId - 1] = Envelope.sequence(message, offset);
+                case BookOrderAddedDecoder.TEMPLATE_ID,
+                        BookOrderReducedDecoder.TEMPLATE_ID,
+                        BookTradeDecoder.TEMPLATE_ID -> time(feedLag, message, offset, RunClock.now());
                 default -> {}
             }
         }
@@ -194,7 +199,12 @@ final class Subscribers implements Load {
 
         @Override
         public void onReceived(
-                InetSocketAddress replica, long number, boolean possibleDuplicate, DirectBuffer fill, int offset, int length) {
+                InetSocketAddress replica,
+                long number,
+                boolean possibleDuplicate,
+                DirectBuffer fill,
+                int offset,
+                int length) {
             recorder.reportReceived(sessionId, number, possibleDuplicate, fill, offset, length);
         }
 

@@ -127,13 +127,15 @@ final class Traders implements Load {
 
     /** The cursor counts the sessions, from the first, that have logged in. */
     private void connect() {
-        while (cursor < sessions.size() && (sessions.get(cursor).isConnected() || sessions.get(cursor).hasFailed())) {
+        while (cursor < sessions.size()
+                && (sessions.get(cursor).isConnected() || sessions.get(cursor).hasFailed())) {
             cursor++;
         }
         while (sessions.size() < Math.min(traders, cursor + LOGINS_AT_ONCE)) {
             int number = share.trader(sessions.size());
             int sessionId = Market.sessionId(number);
-            var config = new SessionConfig(gateways, sessionId, assignment.passwords().of(sessionId));
+            var config = new SessionConfig(
+                    gateways, sessionId, assignment.passwords().of(sessionId));
             TraderSession session = new TraderSession(floor, network, new Trader(number), config.resumingFrom(1));
             sessions.add(session);
             session.askForTurn();
@@ -197,7 +199,8 @@ final class Traders implements Load {
     public Measurements measurements() {
         Measurements measurements = floor.finish();
         measurements.add(atEndOfPhases);
-        flow.counts().forEach((name, count) -> measurements.add(name, count - countsBeforePhases.getOrDefault(name, 0L)));
+        flow.counts()
+                .forEach((name, count) -> measurements.add(name, count - countsBeforePhases.getOrDefault(name, 0L)));
         measurements.add(
                 Measurements.SESSIONS_CONNECTED,
                 sessions.stream().filter(TraderSession::isConnected).count());

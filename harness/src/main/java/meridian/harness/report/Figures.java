@@ -43,13 +43,20 @@ public final class Figures {
     }
 
     public long measuredRate() {
-        long answered = measuredPhases().mapToLong(phase -> measurements.count(Measurements.answeredIn(phase))).sum();
-        double seconds = measuredPhases().mapToDouble(phase -> timeline.phase(phase).seconds()).sum();
+        long answered = measuredPhases()
+                .mapToLong(phase -> measurements.count(Measurements.answeredIn(phase)))
+                .sum();
+        double seconds = measuredPhases()
+                .mapToDouble(phase -> timeline.phase(phase).seconds())
+                .sum();
         return Math.round(answered / seconds);
     }
 
     public Report.Latency measuredLatency() {
-        return latency(measuredPhases().boxed().flatMap(phase -> latencies.get(phase).stream()).toList());
+        return latency(measuredPhases()
+                .boxed()
+                .flatMap(phase -> latencies.get(phase).stream())
+                .toList());
     }
 
     public Report.Lag lag(String name) {
@@ -62,7 +69,8 @@ public final class Figures {
                 .mapToObj(phase -> new Report.PhaseResult(
                         timeline.phase(phase).seconds(),
                         timeline.phase(phase).measured(),
-                        Math.round(measurements.count(Measurements.answeredIn(phase)) / timeline.phase(phase).seconds()),
+                        Math.round(measurements.count(Measurements.answeredIn(phase))
+                                / timeline.phase(phase).seconds()),
                         measurements.count(Measurements.shedIn(phase)),
                         latency(latencies.get(phase))))
                 .toList();
@@ -113,7 +121,8 @@ public final class Figures {
     }
 
     private IntStream measuredPhases() {
-        return IntStream.range(0, timeline.phaseCount()).filter(phase -> timeline.phase(phase).measured());
+        return IntStream.range(0, timeline.phaseCount())
+                .filter(phase -> timeline.phase(phase).measured());
     }
 
     private static Report.Latency latency(List<Histogram> seconds) {
@@ -124,7 +133,10 @@ public final class Figures {
                 all.getValueAtPercentile(99),
                 all.getValueAtPercentile(99.9),
                 all.getMaxValue(),
-                seconds.stream().mapToLong(second -> second.getValueAtPercentile(99)).max().orElse(0));
+                seconds.stream()
+                        .mapToLong(second -> second.getValueAtPercentile(99))
+                        .max()
+                        .orElse(0));
     }
 
     /** Zero out of zero gives 0. */

@@ -28,7 +28,9 @@ public final class HtmlReport {
 
     private HtmlReport(Report report) {
         this.report = report;
-        seconds = report.phases().stream().mapToDouble(Report.PhaseResult::seconds).sum();
+        seconds = report.phases().stream()
+                .mapToDouble(Report.PhaseResult::seconds)
+                .sum();
     }
 
     public static void write(Report report, Path file) throws IOException {
@@ -70,7 +72,8 @@ public final class HtmlReport {
         }
         int step = (int) Math.ceil(seconds / TIME_LABELS);
         for (int second = 0; second <= seconds; second += step) {
-            svg.format("<text x='%.1f' y='%.1f' text-anchor='middle'>%d s</text>%n", x(second), TOP + HEIGHT + 20, second);
+            svg.format(
+                    "<text x='%.1f' y='%.1f' text-anchor='middle'>%d s</text>%n", x(second), TOP + HEIGHT + 20, second);
         }
     }
 
@@ -86,7 +89,9 @@ public final class HtmlReport {
 
     private void band(String kind, double fromSeconds, double toSeconds) {
         double width = Math.max(1.5, x(toSeconds) - x(fromSeconds));
-        svg.format("<rect class='%s' x='%.1f' y='%.1f' width='%.1f' height='%.1f'/>%n", kind, x(fromSeconds), TOP, width, HEIGHT);
+        svg.format(
+                "<rect class='%s' x='%.1f' y='%.1f' width='%.1f' height='%.1f'/>%n",
+                kind, x(fromSeconds), TOP, width, HEIGHT);
     }
 
     private void drawLine(String kind, ToLongFunction<Report.Second> micros) {

@@ -15,14 +15,22 @@ public final class Summary {
         Formatter out = new Formatter(new StringBuilder(), Locale.ROOT);
         Report.Traffic traffic = report.traffic();
         out.format("Mix sent      %s%n", list(traffic.mix()));
-        out.format("Books         %,d resting orders at the end; a sweep crossed %.2f levels%n", traffic.restingOrders(), traffic.sweepLevels());
+        out.format(
+                "Books         %,d resting orders at the end; a sweep crossed %.2f levels%n",
+                traffic.restingOrders(), traffic.sweepLevels());
         out.format("Rejections    %s%n", list(traffic.rejections()));
         out.format("Disconnected  %s%n", list(traffic.disconnections()));
         out.format("Cores         %s%n", list(report.cpuCores()));
         out.format("Memory, MB    %s%n", list(report.maxRssMb()));
         int number = 1;
         for (Report.PhaseResult phase : report.phases()) {
-            out.format("Phase %-7d %,d/s, %s, %,d shed%s%n", number++, phase.rateAchieved(), latency(phase.latencyUs()), phase.shed(), phase.measured() ? "" : " (warm-up)");
+            out.format(
+                    "Phase %-7d %,d/s, %s, %,d shed%s%n",
+                    number++,
+                    phase.rateAchieved(),
+                    latency(phase.latencyUs()),
+                    phase.shed(),
+                    phase.measured() ? "" : " (warm-up)");
         }
         for (Report.FaultResult fault : report.faults()) {
             out.format("Fault         %s %s at %.1f s: ", fault.action(), fault.target(), fault.beganS());
@@ -32,15 +40,30 @@ public final class Summary {
                     fault.messagesBehind(),
                     fault.caughtUpMs());
         }
-        report.fenced().forEach(fence -> out.format(
-                "Fenced        %s at %,d, after %,d ms: %s%n", fence.replica(), fence.firstDivergentSeq(), fence.detectedMs(), fence.reason()));
-        report.switches().forEach(change -> out.format(
-                "Switch        to rules %d at %,d; %d replicas agree%n", change.version(), change.seq(), change.replicasAgreeing()));
-        report.violations().stream().limit(VIOLATIONS_SHOWN).forEach(violation -> out.format("VIOLATION     %s%n", violation));
-        out.format("Counts        %,d sent, %,d unanswered, %,d shed, %,d rejected, %,d fills, %,d liquidations%n",
-                report.sent(), report.unanswered(), report.shed(), report.rejected(), report.fills(), report.liquidations());
-        out.format("Cluster       %,d sessions, %d replicas, %d elections%n", report.sessionsConnected(), report.replicas(), report.elections());
-        out.format("Lag           market data %s; drop copy %s; the generator's own %s%n",
+        report.fenced()
+                .forEach(fence -> out.format(
+                        "Fenced        %s at %,d, after %,d ms: %s%n",
+                        fence.replica(), fence.firstDivergentSeq(), fence.detectedMs(), fence.reason()));
+        report.switches()
+                .forEach(change -> out.format(
+                        "Switch        to rules %d at %,d; %d replicas agree%n",
+                        change.version(), change.seq(), change.replicasAgreeing()));
+        report.violations().stream()
+                .limit(VIOLATIONS_SHOWN)
+                .forEach(violation -> out.format("VIOLATION     %s%n", violation));
+        out.format(
+                "Counts        %,d sent, %,d unanswered, %,d shed, %,d rejected, %,d fills, %,d liquidations%n",
+                report.sent(),
+                report.unanswered(),
+                report.shed(),
+                report.rejected(),
+                report.fills(),
+                report.liquidations());
+        out.format(
+                "Cluster       %,d sessions, %d replicas, %d elections%n",
+                report.sessionsConnected(), report.replicas(), report.elections());
+        out.format(
+                "Lag           market data %s; drop copy %s; the generator's own %s%n",
                 lag(report.marketdataLagUs()), lag(report.dropcopyLagUs()), lag(report.sendLatenessUs()));
         out.format("Orders        %,d/s, %s%n", report.rateAchieved(), latency(report.latencyUs()));
         return out + headline(report);
@@ -62,7 +85,11 @@ public final class Summary {
         return String.format(
                 Locale.ROOT,
                 "p50 %.2f, p99 %.2f, p99.9 %.1f, max %.1f, worst second's p99 %.1f ms",
-                micros.p50() / 1e3, micros.p99() / 1e3, micros.p999() / 1e3, micros.max() / 1e3, micros.worstSecondP99() / 1e3);
+                micros.p50() / 1e3,
+                micros.p99() / 1e3,
+                micros.p999() / 1e3,
+                micros.max() / 1e3,
+                micros.worstSecondP99() / 1e3);
     }
 
     private static String lag(Report.Lag micros) {
@@ -72,6 +99,8 @@ public final class Summary {
     private static String list(Map<String, ?> figures) {
         return figures.isEmpty()
                 ? "none"
-                : figures.entrySet().stream().map(figure -> figure.getKey() + " " + figure.getValue()).collect(Collectors.joining(", "));
+                : figures.entrySet().stream()
+                        .map(figure -> figure.getKey() + " " + figure.getValue())
+                        .collect(Collectors.joining(", "));
     }
 }

@@ -34,7 +34,9 @@ public final class Market {
 
     public Market(Workload workload) {
         this.workload = workload;
-        perpetualIds = IntStream.rangeClosed(1, workload.instruments()).filter(this::isPerpetual).toArray();
+        perpetualIds = IntStream.rangeClosed(1, workload.instruments())
+                .filter(this::isPerpetual)
+                .toArray();
     }
 
     public static int sessionId(int trader) {

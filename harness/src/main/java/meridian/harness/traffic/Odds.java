@@ -21,7 +21,10 @@ final class Odds {
         double[] own = IntStream.range(0, share.size(workload.sessions()))
                 .mapToDouble(nth -> everybody[share.trader(nth)])
                 .toArray();
-        meanGapNanos = 1e9 / (phase.rate() * Arrays.stream(own).sum() / Arrays.stream(everybody).sum());
+        meanGapNanos = 1e9
+                / (phase.rate()
+                        * Arrays.stream(own).sum()
+                        / Arrays.stream(everybody).sum());
         traders = new WeightedChoice(own);
         instruments = new WeightedChoice(WeightedChoice.zipf(workload.instruments(), phase.instrumentZipf()));
         kinds = new WeightedChoice(phase.mix().shares());

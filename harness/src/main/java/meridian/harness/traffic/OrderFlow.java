@@ -53,7 +53,8 @@ public final class OrderFlow {
         random = new SplittableRandom(share.seed(workload.seed(), 2));
         openingOdds = new Odds(workload, first, share);
         bookLevels = workload.bookLevels();
-        wantedOrders = Math.round((double) workload.restingOrders() * share.size(workload.sessions()) / workload.sessions());
+        wantedOrders =
+                Math.round((double) workload.restingOrders() * share.size(workload.sessions()) / workload.sessions());
         toleranceOrders = Math.max(MIN_TOLERANCE_ORDERS, wantedOrders * BOOK_SIZE_TOLERANCE);
         icebergShare = Math.min(MAX_ICEBERG_SHARE, RESTING_ICEBERGS / workload.restingOrders());
         Mix mix = first.mix();
@@ -190,7 +191,8 @@ public final class OrderFlow {
         Side side = random.nextBoolean() ? Side.Buy : Side.Sell;
         int ticksFromMid = random.nextDouble() < marketableShare ? -bookLevels : bookLevels;
         int lots = (int) Math.max(1, Math.round(sweepSize.meanLots() * (0.5 + random.nextDouble())));
-        NewOrderEncoder order = request.order(clientOrderId, instrumentId, side, price(instrumentId, side, ticksFromMid), lots)
+        NewOrderEncoder order = request.order(
+                        clientOrderId, instrumentId, side, price(instrumentId, side, ticksFromMid), lots)
                 .timeInForce(kind == Kind.FOK ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel);
         if (kind == Kind.MARKET) {
             order.type(OrderType.Market).price(0);

@@ -15,7 +15,9 @@ public record Passwords(String secret) {
 
     public String of(int sessionId) {
         UUID digest = UUID.nameUUIDFromBytes((secret + sessionId).getBytes(StandardCharsets.US_ASCII));
-        byte[] bits = ByteBuffer.allocate(Long.BYTES).putLong(digest.getLeastSignificantBits()).array();
+        byte[] bits = ByteBuffer.allocate(Long.BYTES)
+                .putLong(digest.getLeastSignificantBits())
+                .array();
         return Base64.getUrlEncoder().encodeToString(bits).substring(0, LENGTH);
     }
 }

@@ -16,7 +16,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One reused buffer that holds the newest request. The session stamps the deadline. */
 public final class Requests {
-    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + NewOrderEncoder.BLOCK_LENGTH]);
+    private final UnsafeBuffer buffer =
+            new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + NewOrderEncoder.BLOCK_LENGTH]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
     private final CancelOrderEncoder cancel = new CancelOrderEncoder();
@@ -51,7 +52,9 @@ public final class Requests {
 
     void cancel(long clientOrderId, long orderRef) {
         blockLength = CancelOrderEncoder.BLOCK_LENGTH;
-        cancel.wrapAndApplyHeader(buffer, 0, header).clientOrderId(clientOrderId).orderRef(orderRef);
+        cancel.wrapAndApplyHeader(buffer, 0, header)
+                .clientOrderId(clientOrderId)
+                .orderRef(orderRef);
     }
 
     void replace(long clientOrderId, long orderRef, long price, int lots) {
@@ -66,6 +69,9 @@ public final class Requests {
 
     void massCancel(long clientOrderId, int instrumentId) {
         blockLength = MassCancelEncoder.BLOCK_LENGTH;
-        massCancel.wrapAndApplyHeader(buffer, 0, header).clientOrderId(clientOrderId).instrumentId((short) instrumentId);
+        massCancel
+                .wrapAndApplyHeader(buffer, 0, header)
+                .clientOrderId(clientOrderId)
+                .instrumentId((short) instrumentId);
     }
 }

@@ -26,7 +26,9 @@ public final class Schedule {
     public Schedule(Workload workload, Share share) {
         timeline = new Timeline(workload.phases());
         random = new SplittableRandom(share.seed(workload.seed(), 1));
-        odds = workload.phases().stream().map(phase -> new Odds(workload, phase, share)).toArray(Odds[]::new);
+        odds = workload.phases().stream()
+                .map(phase -> new Odds(workload, phase, share))
+                .toArray(Odds[]::new);
         advance();
     }
 

@@ -37,7 +37,9 @@ final class WeightedChoice {
 
     /** The weights of ranks 1 to {@code count}. */
     static double[] zipf(int count, double skew) {
-        return IntStream.rangeClosed(1, count).mapToDouble(rank -> Math.pow(rank, -skew)).toArray();
+        return IntStream.rangeClosed(1, count)
+                .mapToDouble(rank -> Math.pow(rank, -skew))
+                .toArray();
     }
 
     int draw(SplittableRandom random) {

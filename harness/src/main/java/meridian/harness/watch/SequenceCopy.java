@@ -53,7 +53,8 @@ public final class SequenceCopy implements AutoCloseable {
     private OutputStream out;
     private int fileBytes;
 
-    public SequenceCopy(Supplier<Network> networks, List<InetSocketAddress> relays, Path directory, RecordHandler checker) {
+    public SequenceCopy(
+            Supplier<Network> networks, List<InetSocketAddress> relays, Path directory, RecordHandler checker) {
         this.directory = directory;
         copying = threads.submit(() -> copy(networks, relays));
         checking = threads.submit(() -> check(checker));
@@ -75,7 +76,8 @@ public final class SequenceCopy implements AutoCloseable {
         await(checking);
     }
 
-    private Void copy(Supplier<Network> networks, List<InetSocketAddress> relays) throws IOException, InterruptedException {
+    private Void copy(Supplier<Network> networks, List<InetSocketAddress> relays)
+            throws IOException, InterruptedException {
         try (Network network = networks.get();
                 StreamReader reader = new StreamReader(RunClock.CLOCK, network, relays, 1, this::append)) {
             for (long heardNanos = RunClock.now(); reader.nextSequence() <= lastWanted; ) {

@@ -70,7 +70,9 @@ public final class Testbed {
 
     /** The nodes that no fault is holding down. */
     public List<NodeConfig> enabled() {
-        return cluster.config().nodes().stream().filter(node -> !disabled.contains(node)).toList();
+        return cluster.config().nodes().stream()
+                .filter(node -> !disabled.contains(node))
+                .toList();
     }
 
     public List<NodeConfig> enabled(NodeRole role) {
@@ -100,7 +102,9 @@ public final class Testbed {
     }
 
     public static Optional<NodeStatus> leaderAmong(List<NodeStatus> sequencers) {
-        return sequencers.stream().filter(NodeStatus::leads).max(Comparator.comparingLong(status -> status.number("term")));
+        return sequencers.stream()
+                .filter(NodeStatus::leads)
+                .max(Comparator.comparingLong(status -> status.number("term")));
     }
 
     /** A replica that is not live, or stops being so, is left out. */
@@ -112,7 +116,9 @@ public final class Testbed {
                     NodeStatus status = cluster.status(replica);
                     return Await.unless(!status.ready() || status.sequence() >= sequence, "it is behind");
                 });
-                String hash = cluster.action(replica, "hash", Map.of("at", sequence)).path("chain").asText();
+                String hash = cluster.action(replica, "hash", Map.of("at", sequence))
+                        .path("chain")
+                        .asText();
                 hashes.add(new HashReport(replica.name(), sequence, hash));
             } catch (OperatorException notLive) {
                 continue;

@@ -19,7 +19,8 @@ public record Mix(
     }
 
     public Mix {
-        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel).summaryStatistics();
+        var shares = DoubleStream.of(limit, cancel, replace, ioc, fok, market, massCancel)
+                .summaryStatistics();
         require(shares.getMin() >= 0 && shares.getSum() > 0, "mix needs a share above 0, and none below");
     }
 

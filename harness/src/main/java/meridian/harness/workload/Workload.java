@@ -47,7 +47,9 @@ public record Workload(
     }
 
     public long phaseMessages() {
-        return (long) phases.stream().mapToDouble(phase -> phase.rate() * phase.seconds()).sum();
+        return (long) phases.stream()
+                .mapToDouble(phase -> phase.rate() * phase.seconds())
+                .sum();
     }
 
     public boolean has(Fault.Action action) {

@@ -18,7 +18,8 @@ public final class WorkloadFile {
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-            .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
+            .defaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
             .build();
 
     private WorkloadFile() {}
@@ -30,7 +31,8 @@ public final class WorkloadFile {
         } catch (UnrecognizedPropertyException e) {
             throw new WorkloadException(place(e) + "unknown key; use one of " + e.getKnownPropertyIds());
         } catch (JsonMappingException e) {
-            String complaint = e.getCause() instanceof WorkloadException own ? own.getMessage() : e.getOriginalMessage();
+            String complaint =
+                    e.getCause() instanceof WorkloadException own ? own.getMessage() : e.getOriginalMessage();
             throw new WorkloadException(place(e) + complaint);
         } catch (JsonProcessingException e) {
             throw new WorkloadException("not valid TOML: " + e.getMessage());

@@ -42,12 +42,14 @@ class BenchTest {
             """;
 
     @Test
-    void everyPromiseHoldsThroughTheLossOfTheLeader(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    void everyPromiseHoldsThroughTheLossOfTheLeader(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
         Path workload = Files.writeString(directory.resolve("smoke.toml"), WORKLOAD);
         Path json = directory.resolve("smoke.json");
         Path data = directory.resolve("data");
 
-        int exitCode = Main.commandLine().execute("bench", workload.toString(), "--report", json.toString(), "--data", data.toString());
+        int exitCode = Main.commandLine()
+                .execute("bench", workload.toString(), "--report", json.toString(), "--data", data.toString());
 
         JsonNode report = new ObjectMapper().readTree(json.toFile());
         assertThat(report.get("violations")).isEmpty();

@@ -9,7 +9,8 @@ import meridian.harness.workload.Workload;
 import org.junit.jupiter.api.Test;
 
 class ChaosPlanTest {
-    private final List<Workload> plans = LongStream.range(0, 500).mapToObj(ChaosPlanTest::plan).toList();
+    private final List<Workload> plans =
+            LongStream.range(0, 500).mapToObj(ChaosPlanTest::plan).toList();
 
     @Test
     void aSeedAlwaysDrawsTheSameSchedule() {
@@ -19,12 +20,15 @@ class ChaosPlanTest {
 
     @Test
     void atMostOneSequencerLosesItsData() {
-        assertThat(plans).allMatch(plan -> plan.faults().stream().filter(Fault::losesSequencerData).count() <= 1);
+        assertThat(plans)
+                .allMatch(plan ->
+                        plan.faults().stream().filter(Fault::losesSequencerData).count() <= 1);
     }
 
     @Test
     void everyTargetComesUp() {
-        assertThat(plans.stream().flatMap(plan -> plan.faults().stream()).map(Fault::target)).contains(Fault.Target.values());
+        assertThat(plans.stream().flatMap(plan -> plan.faults().stream()).map(Fault::target))
+                .contains(Fault.Target.values());
     }
 
     private static Workload plan(long seed) {

@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outage excuses the venue from its two seconds, so one declared too readily would hide violations. */
 class HealthTest {
-    private final ClusterConfig cluster = LocalCluster.standardLayout(Path.of("unused")).basePort(1_000).build();
+    private final ClusterConfig cluster =
+            LocalCluster.standardLayout(Path.of("unused")).basePort(1_000).build();
     private final Health health = new Health(cluster, cluster.nodes(NodeRole.MATCHING));
 
     @Test

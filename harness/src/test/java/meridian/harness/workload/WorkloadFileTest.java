@@ -38,10 +38,7 @@ class WorkloadFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            textBlock =
-                    """
+    @CsvSource(delimiter = '|', textBlock = """
             # written           | changed to          | complaint
             book_levels = 200   | book_levels = 200\\nlevels = 1 | levels: unknown key
             mass_cancel         | mass_cancels        | phase, number 1, mix, mass_cancels: unknown key
