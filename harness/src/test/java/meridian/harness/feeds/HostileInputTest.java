@@ -6,8 +6,11 @@ import static meridian.harness.feeds.FeedsFuzzer.MARKET_DATA;
 import static meridian.harness.feeds.FeedsFuzzer.RISK;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -16,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the fuzz target on damaged copies of good conversations, which needs no fuzzer. */
 class HostileInputTest {
-    static final List<byte[]> SEEDS = List.of(
+    private static final List<byte[]> SEEDS = List.of(
             input(RISK, FeedsFuzzer.soupLogin()),
             input(RISK + LOGGED_IN, hex("55 1400e60007000200 0100000000000000 0000000000000000 0a000000")),
             input(RISK + LOGGED_IN, hex("55 1000e70007000200 0100000000000000 0000000000000000")),
@@ -28,6 +31,13 @@ class HostileInputTest {
             input(DROP_COPY, ascii(FeedsFuzzer.logon())),
             input(DROP_COPY + LOGGED_IN, ascii("35=2|34=2|7=1|16=3|")),
             input(DROP_COPY + LOGGED_IN, ascii("35=1|34=2|43=Y|112=ping|")));
+
+    /** Writes the seeds into a directory, as Jazzer's first corpus. */
+    public static void main(String[] arguments) throws IOException {
+        for (int index = 0; index < SEEDS.size(); index++) {
+            Files.write(Path.of(arguments[0], "seed-" + index), SEEDS.get(index));
+        }
+    }
 
     @AfterAll
     static void close() {
