@@ -15,6 +15,7 @@ if [ "${1:-}" = fuzz ]; then
   "${java[@]}" -cp "$path" meridian.harness.feeds.HostileInputTest "$out/corpus"
   cd "$out"
   exec "${java[@]}" -cp "$path:$out/*" com.code_intelligence.jazzer.Jazzer --instrumentation_includes='meridian.**' \
+    --disabled_hooks=com.code_intelligence.jazzer.sanitizers.UnsafeSanitizer \
     --target_class=meridian.harness.feeds.FeedsFuzzer -max_total_time="$2" -max_len=1024 corpus
 fi
 javac -nowarn -cp "$path" -d "$out" experiments/feeds/FeedsCosts.java

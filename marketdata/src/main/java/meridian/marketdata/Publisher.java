@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.core.Core;
+import meridian.marketdata.snapshot.Snapshots;
 import meridian.platform.net.Wire;
 import meridian.protocol.Channel;
 import meridian.replica.ReplicaContext;
@@ -29,6 +30,7 @@ final class Publisher implements Role {
 
     @Override
     public void onOutput(Channel channel, int instrumentId, long number, DirectBuffer message, int offset, int length) {
+        snapshots.onFeed(instrumentId, message, offset);
         List<Subscription> subscriptions = byInstrument.get(instrumentId);
         for (int index = 0; index < subscriptions.size(); index++) {
             subscriptions.get(index).offer(number, message, offset, length);
@@ -37,8 +39,7 @@ final class Publisher implements Role {
 
     @Override
     public int poll(long nowNanos) {
-        snapshots.expire(nowNanos);
-        return server.poll(nowNanos);
+        return snapshots.poll(nowNanos) + server.poll(nowNanos);
     }
 
     @Override

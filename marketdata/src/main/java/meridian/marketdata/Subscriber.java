@@ -3,7 +3,10 @@ package meridian.marketdata;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import meridian.core.Core;
+import meridian.marketdata.snapshot.Snapshot;
+import meridian.marketdata.snapshot.Snapshots;
 import meridian.platform.net.Link;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -33,6 +36,7 @@ final class Subscriber extends SoupConnection {
     private final LevelFeed levelFeed = new LevelFeed(this);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
+    private CompletableFuture<Snapshot> awaited;
     private Runnable afterSnapshot;
 
     Subscriber(ClientServer server, Link link, Publisher publisher, Snapshots snapshots) {
@@ -44,7 +48,7 @@ final class Subscriber extends SoupConnection {
     @Override
     protected boolean onRequest(int templateId, DirectBuffer request, long nowNanos) throws MalformedPacketException {
         return switch (templateId) {
-            case SubscribeDecoder.TEMPLATE_ID -> subscribe(decode(new SubscribeDecoder(), request), nowNanos);
+            case SubscribeDecoder.TEMPLATE_ID -> subscribe(decode(new SubscribeDecoder(), request));
             case UnsubscribeDecoder.TEMPLATE_ID -> unsubscribe(decode(new UnsubscribeDecoder(), request));
             default -> throw new MalformedPacketException("market data takes only Subscribe and Unsubscribe");
         };
@@ -89,7 +93,7 @@ final class Subscriber extends SoupConnection {
         refuse(subscription.instrumentId(), RefusalReason.NoLongerRetained, oldestRetained);
     }
 
-    private boolean subscribe(SubscribeDecoder request, long nowNanos) {
+    private boolean subscribe(SubscribeDecoder request) {
         int instrumentId = request.instrumentId();
         BookView view = request.view();
         long from = request.fromNumber();
@@ -107,15 +111,23 @@ final class Subscriber extends SoupConnection {
                     .reason(RefusalReason.UnknownInstrument);
             answer(refusal);
         } else {
-            Snapshot snapshot = snapshots.of(instrumentId, view, nowNanos);
-            if (snapshot == null) {
-                return false;
-            }
-            Subscription subscription = accept(instrumentId, view, 0);
-            long firstNumber = snapshot.number() + 1;
-            afterSnapshot = () -> subscription.start(firstNumber);
-            answer(snapshot.messages());
+            return subscribeFromSnapshot(instrumentId, view);
         }
+        return true;
+    }
+
+    private boolean subscribeFromSnapshot(int instrumentId, BookView view) {
+        if (awaited == null) {
+            awaited = snapshots.of(instrumentId, view);
+        }
+        if (!awaited.isDone()) {
+            return false;
+        }
+        Snapshot snapshot = awaited.join();
+        awaited = null;
+        Subscription subscription = accept(instrumentId, view, 0);
+        afterSnapshot = () -> subscription.start(snapshot.number() + 1);
+        answer(snapshot.messages());
         return true;
     }
 

@@ -81,11 +81,25 @@ public final class Books {
     }
 
     public void forEachOrder(Instrument instrument, Side side, IntConsumer visitor) {
-        for (int order = first(instrument, side); order != NONE; order = behind(order)) {
+        forEachOrder(instrument, side, 0, Integer.MAX_VALUE, visitor);
+    }
+
+    /** Visits whole levels behind a price (0 for all) until it has seen enough. Returns the last price, or 0 at the end. */
+    public long forEachOrder(Instrument instrument, Side side, long behindPrice, int enough, IntConsumer visitor) {
+        int order = behindPrice == 0
+                ? first(instrument, side)
+                : firstAt(levels.behindRung(Ladder.rung(instrument, side, behindPrice)));
+        long price = behindPrice;
+        for (int seen = 0; order != NONE; order = behind(order)) {
+            if (seen++ >= enough && orders.price(order) != price) {
+                return price;
+            }
+            price = orders.price(order);
             int ahead = orders.previous(Orders.QUEUE, order);
             invariant(ahead == NONE || orders.joined(ahead) < orders.joined(order), "a queue is in order of joining");
             visitor.accept(order);
         }
+        return 0;
     }
 
     private int levelFor(Instrument instrument, Side side, long price) {

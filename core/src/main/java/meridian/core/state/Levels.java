@@ -30,7 +30,12 @@ final class Levels extends PooledTable {
 
     /** The level with the next worse price on the same side of the same book. */
     int behind(int level) {
-        long rung = ladder.after(key(level));
+        return behindRung(key(level));
+    }
+
+    /** The rung itself need not be occupied. */
+    int behindRung(long ahead) {
+        long rung = ladder.after(ahead);
         return rung == 0 ? NONE : check((int) byRung.get(rung), rung);
     }
 

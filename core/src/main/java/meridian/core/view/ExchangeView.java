@@ -163,21 +163,33 @@ public abstract class ExchangeView {
 
     /** Visits one side of a book in priority. */
     public final void forEachOrder(int instrumentId, Side side, Consumer<OrderView> visitor) {
+        forEachOrder(instrumentId, side, 0, Integer.MAX_VALUE, visitor);
+    }
+
+    /**
+     * Visits a side piece by piece: whole levels behind a price (0 to start at the best), until it has seen {@code enough}
+     * orders. Returns the price to go on from, or 0 if it reached the end.
+     */
+    public final long forEachOrder(
+            int instrumentId, Side side, long behindPrice, int enough, Consumer<OrderView> visitor) {
         Instrument instrument = state.instruments.find(instrumentId);
-        Orders orders = state.orders;
-        if (instrument != null) {
-            state.books.forEachOrder(
-                    instrument,
-                    side,
-                    order -> visitor.accept(new OrderView(
-                            orders.id(order),
-                            orders.session(order),
-                            orders.orderRef(order),
-                            side,
-                            orders.price(order),
-                            orders.shown(order),
-                            orders.open(order))));
+        if (instrument == null) {
+            return 0;
         }
+        Orders orders = state.orders;
+        return state.books.forEachOrder(
+                instrument,
+                side,
+                behindPrice,
+                enough,
+                order -> visitor.accept(new OrderView(
+                        orders.id(order),
+                        orders.session(order),
+                        orders.orderRef(order),
+                        side,
+                        orders.price(order),
+                        orders.shown(order),
+                        orders.open(order))));
     }
 
     /** The best levels of one side of a book, best first. */

@@ -19,8 +19,10 @@ import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.SnapshotStartDecoder;
 import meridian.protocol.sbe.SubscribeEncoder;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Soup;
@@ -61,6 +63,29 @@ class MarketDataTest {
         awaitEnd(subscriber, 1);
         assertMatchesCore(subscriber.book(1), view);
         assertThat(subscriber.disconnections).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Orders", "Levels"})
+    void aBookThatIsCopiedInManyStepsWhileItTradesIsStillExact(BookView view) {
+        venue.openTrader(12, 0, 1_000_000_000_000L);
+        for (int order = 0; order < 20_000; order++) {
+            venue.place(12, 1, Side.Buy, MID - 1 - order % 40, 1);
+            venue.place(12, 1, Side.Sell, MID + 1 + order % 40, 1);
+        }
+        client.subscribe(1, view, FROM_SNAPSHOT);
+        long numberAsked = venue.core.lastNumber(Channel.FEED, 1);
+        venue.runUntil("the snapshot", () -> {
+            venue.churn(200, 1);
+            return subscriber.book(1).complete();
+        });
+
+        awaitEnd(subscriber, 1);
+        long numberCopied = new SnapshotStartDecoder()
+                .wrapAndApplyHeader(subscriber.received.get(0), 0, new MessageHeaderDecoder())
+                .number();
+        assertThat(numberCopied - numberAsked).as("messages during the copy").isGreaterThan(2_000);
+        assertMatchesCore(subscriber.book(1), view);
     }
 
     @Test

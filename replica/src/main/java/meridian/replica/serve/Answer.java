@@ -12,14 +12,19 @@ public final class Answer {
 
     private final ReplicaContext replica;
     private final long sequence;
-    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(1024);
+    private final ExpandableArrayBuffer buffer;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private int end;
 
     /** Fill it before the core moves on. */
     public Answer(ReplicaContext replica) {
+        this(replica, replica.core().sequence(), 1024);
+    }
+
+    public Answer(ReplicaContext replica, long sequence, int expectedBytes) {
         this.replica = replica;
-        this.sequence = replica.core().sequence();
+        this.sequence = sequence;
+        this.buffer = new ExpandableArrayBuffer(expectedBytes);
     }
 
     /** Makes room for one more message, and points the encoder at it. */
@@ -32,7 +37,7 @@ public final class Answer {
         return encoder;
     }
 
-    public int length() {
+    int length() {
         return end;
     }
 
