@@ -1,6 +1,6 @@
 package meridian.marketdata.snapshot;
 
-import static meridian.core.DamagedStateException.invariant;
+import static meridian.core.store.Invariant.invariant;
 
 import meridian.protocol.sbe.Side;
 import org.agrona.collections.LongArrayList;
