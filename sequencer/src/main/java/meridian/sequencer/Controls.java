@@ -1,0 +1,112 @@
+package meridian.sequencer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Admin;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.sequencer.apply.Applier;
+import meridian.sequencer.consensus.Consensus;
+import meridian.sequencer.intake.ReplicatedLog;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.rejoin.Position;
+
+/** What a sequencer shows and offers on its admin port. */
+record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier) {
+    void register() {
+        Admin admin = node.admin();
+        admin.gauge("sequence", "The newest number in this sequencer's stream", applier::sequence);
+        admin.gauge("leader", "1 while this sequencer leads and takes input", () -> isTakingInput() ? 1 : 0);
+        admin.gauge("term", "The Raft term", raft::term);
+        admin.gauge("raft_committed", "The newest committed Raft entry", raft::committedIndex);
+        admin.gauge(
+                "clock_error_ms",
+                "How far this machine's clock is ahead of venue time",
+                () -> TimeUnit.NANOSECONDS.toMillis(consensus.clockErrorNanos()));
+        admin.counter("rebuilds", "How often it has replayed after disagreeing with its peers", applier::rebuilds);
+        admin.fact("members", this::memberNames);
+        admin.readiness("consensus", consensus::whyNotServing);
+        admin.readiness("stream", applier::whyNotCurrent);
+
+        admin.action("transfer", this::transfer);
+        admin.action("members", this::changeMembers);
+        admin.action("override", this::override);
+        admin.fault("corrupt", parameters -> {
+            applier.corrupt();
+            return Map.of("corrupted", "session table and time", "sequence", applier.sequence());
+        });
+        admin.fault("clock", parameters -> {
+            long offsetSeconds = Long.parseLong(required(parameters, "offset_s"));
+            consensus.skewClock(TimeUnit.SECONDS.toNanos(offsetSeconds));
+            return Map.of("offset_s", offsetSeconds);
+        });
+    }
+
+    private boolean isTakingInput() {
+        return consensus.leadership().leadingTerm() != ReplicatedLog.NOT_LEADING;
+    }
+
+    private Object transfer(Map<String, String> parameters) throws IOException {
+        Optional<NodeConfig> chosen = Optional.ofNullable(parameters.get("to")).map(this::sequencer);
+        String successor = consensus.leadership().handOver(chosen).name();
+        node.admin().event("handover", applier.sequence(), "to " + successor + ": an operator asked");
+        return Map.of("leader", successor);
+    }
+
+    private Object changeMembers(Map<String, String> parameters) throws IOException {
+        List<NodeConfig> members = Arrays.stream(required(parameters, "set").split(","))
+                .map(name -> sequencer(name.strip()))
+                .toList();
+        consensus.leadership().changeMembers(members);
+        node.admin().event("members", applier.sequence(), "now " + memberNames());
+        return Map.of("members", memberNames());
+    }
+
+    /** The record is on disk before the override takes effect, since the sequence cannot take it while it is down. */
+    private Object override(Map<String, String> parameters) throws IOException {
+        String reason = required(parameters, "reason");
+        String waiting = consensus.whyNotServing().orElse("serving");
+        Files.writeString(
+                node.config().directory().resolve("overrides.log"),
+                Instant.EPOCH.plusNanos(node.clock().epochNanos()) + " asked while " + waiting + ": " + reason + "\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND,
+                StandardOpenOption.DSYNC);
+        Position end = consensus.overrideGuard();
+        node.admin().event("override", applier.sequence(), "history is taken to end at " + end + ": " + reason);
+        return Map.of(
+                "history_ends_at",
+                end.toString(),
+                "warning",
+                "anything acknowledged after that is lost; empty an absent sequencer's disk before it returns");
+    }
+
+    private List<String> memberNames() {
+        return raft.membership().voters().stream()
+                .map(id -> node.cluster().node(id).map(NodeConfig::name).orElse("node " + id))
+                .toList();
+    }
+
+    private NodeConfig sequencer(String name) {
+        return node.cluster()
+                .node(name)
+                .filter(config -> config.role() == NodeRole.SEQUENCER)
+                .orElseThrow(() -> new IllegalArgumentException("the cluster file has no sequencer " + name));
+    }
+
+    private static String required(Map<String, String> parameters, String name) {
+        String value = parameters.get(name);
+        if (value == null || value.isBlank()) {
+            throw new IllegalArgumentException("give " + name + "=...");
+        }
+        return value;
+    }
+}

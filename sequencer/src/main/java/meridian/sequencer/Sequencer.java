@@ -1,0 +1,56 @@
+package meridian.sequencer;
+
+import java.io.IOException;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.sequencer.apply.Applier;
+import meridian.sequencer.apply.CheckpointExchange;
+import meridian.sequencer.apply.CheckpointFile;
+import meridian.sequencer.apply.Fingerprints;
+import meridian.sequencer.consensus.Consensus;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.rejoin.RejoinGuard;
+import meridian.stream.log.StreamLog;
+
+/**
+ * One member of the group that orders all input. It runs two duties: {@link Consensus} gets batches into the Raft log
+ * on a majority of disks, and {@link Applier} turns committed entries into the stream. See {@code docs/sequencer.md}.
+ */
+public final class Sequencer {
+    private Sequencer() {}
+
+    /**
+     * Returns at once; the node is ready when it follows or is a leader.
+     *
+     * @param newCluster true only at a cluster's very first start, on every founding member. Without it, members whose
+     *     disks are all empty take their data to be lost, and wait.
+     */
+    public static void start(Node node, boolean newCluster) throws IOException {
+        Network consensusNetwork = node.newNetwork();
+        Network streamNetwork = node.newNetwork();
+        StreamLog stream = StreamLog.open(node);
+        node.onStop(stream);
+
+        CheckpointFile checkpoints = new CheckpointFile(node);
+        RejoinGuard guard = new RejoinGuard(newCluster && stream.lastSequence() == 0);
+        Peers peers = new Peers(node, consensusNetwork);
+        RaftMember raft = new RaftMember(node, peers, guard, checkpoints::newest, streamNetwork::wakeUp);
+        node.onStop(raft);
+
+        Fingerprints fingerprints = new Fingerprints();
+        CheckpointExchange exchange = new CheckpointExchange(peers, checkpoints);
+        Applier applier = new Applier(node, streamNetwork, stream, raft, checkpoints, exchange, fingerprints);
+        Consensus consensus = new Consensus(node, consensusNetwork, peers, raft, guard, applier, fingerprints);
+        new Controls(node, raft, consensus, applier).register();
+
+        raft.reopenSoon();
+        node.run("stream", streamNetwork, applier);
+        node.run("consensus", consensusNetwork, consensus);
+        node.onStop(() -> {
+            if (raft.leads() && !node.isolated()) {
+                consensus.leadership().stepAside("it is stopping");
+            }
+        });
+    }
+}

@@ -1,0 +1,81 @@
+package meridian.sequencer.consensus;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.rejoin.Report;
+import meridian.sequencer.rejoin.Report.Flag;
+
+/**
+ * Decides when to stand. Ratis's timer fires anywhere up to twice its timeout, and knows nothing of a closed socket.
+ * Here a member stands the moment that a majority has lost the leader and its log is the best among them, so there is
+ * one candidate and no random wait. Safety does not depend on any of this.
+ */
+final class LeaderWatch {
+    private static final long FRESH_NANOS = 100_000_000;
+    private static final Comparator<Report> FITNESS = Comparator.comparing(Report::last)
+            .thenComparing(report -> report.is(Flag.TRUSTED))
+            .thenComparing(Report::id, Comparator.reverseOrder());
+
+    private final RaftMember raft;
+    private final long timeoutNanos;
+
+    private long leaderMessages;
+    private long heardNanos;
+    private long watchedNanos;
+    private long lostNanos;
+    private long stoodAfterTerm = -1;
+    private volatile boolean leaderless;
+
+    LeaderWatch(RaftMember raft, long timeoutNanos, long nowNanos) {
+        this.raft = raft;
+        this.timeoutNanos = timeoutNanos;
+        heardNanos = nowNanos;
+        watchedNanos = nowNanos;
+    }
+
+    void watch(long nowNanos) {
+        // A member that was itself asleep cannot say that the leader was silent.
+        boolean slept = !leaderless && nowNanos - watchedNanos > timeoutNanos / 2;
+        watchedNanos = nowNanos;
+        boolean leads = raft.leads();
+        if (leads || slept || raft.leaderMessages() != leaderMessages) {
+            leaderMessages = raft.leaderMessages();
+            heardNanos = nowNanos;
+        }
+        boolean lost = !leads && (raft.leaderHungUp() || nowNanos - heardNanos >= timeoutNanos);
+        if (lost != leaderless) {
+            leaderless = lost;
+            lostNanos = nowNanos;
+        }
+    }
+
+    /** From any thread. */
+    boolean isLeaderless() {
+        return leaderless;
+    }
+
+    /** Whether the loss is so recent that it pays to survey more often. */
+    boolean isUrgent(long nowNanos) {
+        return leaderless && nowNanos - lostNanos < 2 * timeoutNanos;
+    }
+
+    void standIfFittest(Report own, Survey survey, long nowNanos) {
+        if (!leaderless || !own.is(Flag.TRUSTED) || own.term() == stoodAfterTerm) {
+            return;
+        }
+        List<Report> orphans = new ArrayList<>(survey.reportsSince(Math.max(lostNanos, nowNanos - FRESH_NANOS)));
+        orphans.removeIf(peer -> !peer.is(Flag.LEADERLESS)
+                || !peer.is(Flag.SURVEYED)
+                || peer.term() > own.term()
+                || !own.membership().contains(peer.id()));
+        orphans.add(own);
+        if (own.membership().contains(own.id())
+                && own.membership().isMajority(orphans.stream().map(Report::id).toList())
+                && orphans.stream().max(FITNESS).orElseThrow() == own) {
+            stoodAfterTerm = own.term();
+            raft.stand(own.term());
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package meridian.sequencer.consensus;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.Setting;
+import meridian.sequencer.intake.ReplicatedLog;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.rejoin.RejoinGuard;
+import meridian.sequencer.rejoin.Report;
+import meridian.sequencer.rejoin.Report.Flag;
+
+/** The leader's part: the log as its intake sees it, and passing the lead to a peer, by order or for its own reasons. */
+public final class Leadership implements ReplicatedLog {
+    private static final long FRESH_NANOS = 250_000_000;
+
+    /** Surveys at which the disk was found holding everybody up, less those at which it was not. */
+    private static final int SLOW_DISK_SCORE = 20;
+
+    private static final long STEP_ASIDE_PAUSE_NANOS = 2_000_000_000L;
+
+    private final Node node;
+    private final RaftMember raft;
+    private final RejoinGuard guard;
+    private final Survey survey;
+    private final AtomicBoolean handingOver = new AtomicBoolean();
+
+    private long flushedIndex;
+    private int slowDiskScore;
+    private long steppedAsideNanos;
+
+    Leadership(Node node, RaftMember raft, RejoinGuard guard, Survey survey) {
+        this.node = node;
+        this.raft = raft;
+        this.guard = guard;
+        this.survey = survey;
+        steppedAsideNanos = node.clock().nanoTime() - STEP_ASIDE_PAUSE_NANOS;
+    }
+
+    @Override
+    public long leadingTerm() {
+        RatisServer ratis = raft.server();
+        long term = ratis == null || handingOver.get() ? NOT_LEADING : ratis.readyLeaderTerm();
+        return term != NOT_LEADING && guard.isTrusted() ? term : NOT_LEADING;
+    }
+
+    @Override
+    public long append(long term, byte[] entry) {
+        RatisServer ratis = raft.server();
+        return ratis == null ? REFUSED : ratis.propose(term, entry);
+    }
+
+    @Override
+    public long committedIndex() {
+        return raft.committedIndex();
+    }
+
+    /** Blocks until the named peer, or else the fittest, leads. Returns it. */
+    public NodeConfig handOver(Optional<NodeConfig> chosen) throws IOException {
+        RatisServer ratis = requireLeading();
+        Report successor = successors(ratis).stream()
+                .filter(peer -> chosen.isEmpty() || chosen.get().id() == peer.id())
+                .max(Comparator.comparing(Report::last))
+                .orElseThrow(() -> new IOException(
+                        chosen.map(peer -> peer.name() + " is not").orElse("no peer is") + " ready to lead"));
+        if (!handingOver.compareAndSet(false, true)) {
+            throw new IOException("a handover is under way");
+        }
+        try {
+            ratis.transferTo(successor.id(), 4 * node.cluster().get(Setting.ELECTION_TIMEOUT_MS));
+        } finally {
+            handingOver.set(false);
+        }
+        return node.cluster().node(successor.id()).orElseThrow();
+    }
+
+    /** Blocks until the newcomers have caught up and the change is committed. */
+    public void changeMembers(List<NodeConfig> members) throws IOException {
+        RatisServer ratis = requireLeading();
+        if (!members.contains(node.config())) {
+            throw new IOException("the leader cannot remove itself: transfer first");
+        }
+        List<Integer> answering = survey.reportsSince(node.clock().nanoTime() - FRESH_NANOS).stream()
+                .map(Report::id)
+                .toList();
+        for (NodeConfig member : members) {
+            if (!ratis.membership().contains(member.id()) && !answering.contains(member.id())) {
+                throw new IOException(member.name() + " does not answer: start it first");
+            }
+        }
+        ratis.changeVoters(members.stream().map(NodeConfig::id).distinct().toList());
+    }
+
+    /** Ratis commits nothing that the leader has not written itself, so a leader with a slow disk has to go. */
+    void review(RatisServer ratis, Optional<String> unfit, long nowNanos) {
+        int majority = ratis.membership().voters().size() / 2 + 1;
+        boolean holdingUp = ratis.flushedIndex() == flushedIndex && ratis.followersAheadOfDisk() >= majority;
+        flushedIndex = ratis.flushedIndex();
+        slowDiskScore = holdingUp ? slowDiskScore + 1 : Math.max(0, slowDiskScore - 1);
+        Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE ? Optional.of("its disk is slow") : unfit;
+        if (reason.isPresent()
+                && leadingTerm() != NOT_LEADING
+                && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
+                && !successors(ratis).isEmpty()) {
+            steppedAsideNanos = nowNanos;
+            slowDiskScore = 0;
+            node.background().execute(() -> stepAside(reason.get()));
+        }
+    }
+
+    /** Hands over if it can. Blocks. */
+    public void stepAside(String reason) {
+        try {
+            NodeConfig successor = handOver(Optional.empty());
+            node.admin().event("handover", 0, "to " + successor.name() + ": " + reason);
+        } catch (IOException e) {
+            node.admin().event("handover", 0, "wanted (" + reason + ") but not made: " + e.getMessage());
+        }
+    }
+
+    private List<Report> successors(RatisServer ratis) {
+        List<Integer> voters = ratis.membership().voters();
+        return survey.reportsSince(node.clock().nanoTime() - FRESH_NANOS).stream()
+                .filter(peer -> voters.contains(peer.id()) && peer.is(Flag.TRUSTED) && peer.is(Flag.CURRENT))
+                .toList();
+    }
+
+    private RatisServer requireLeading() throws IOException {
+        RatisServer ratis = raft.server();
+        if (ratis == null || !ratis.leads()) {
+            String leader = node.cluster()
+                    .node(raft.leaderId())
+                    .map(config -> "; " + config.name() + " is")
+                    .orElse("");
+            throw new IOException("this sequencer is not the leader" + leader);
+        }
+        return ratis;
+    }
+}

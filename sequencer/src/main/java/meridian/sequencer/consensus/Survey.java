@@ -1,0 +1,55 @@
+package meridian.sequencer.consensus;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import meridian.platform.Clock;
+import meridian.sequencer.peer.Peer;
+import meridian.sequencer.peer.PeerFrame;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.Report;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * Keeps asking every peer how it stands. The answers serve the rejoin guard, venue time, the audit of fingerprints and
+ * the choice of a new leader. The consensus thread asks; any thread may read.
+ */
+final class Survey {
+    private final Peers peers;
+    private final Clock clock;
+    private final Map<Integer, Heard> newest = new ConcurrentHashMap<>();
+    private final IntHashSet awaited = new IntHashSet();
+
+    /** @param index the one whose fingerprint was asked for */
+    record Heard(Report report, long index, long askedNanos, long answeredNanos) {}
+
+    Survey(Peers peers, Clock clock) {
+        this.peers = peers;
+        this.clock = clock;
+    }
+
+    void ask(long index, long nowNanos) {
+        for (Peer peer : peers.all()) {
+            if (peer.link() != null && awaited.add(peer.id())) {
+                peer.call(PeerFrame.Type.SURVEY, PeerFrame.longs(index)).whenComplete((answer, failure) -> {
+                    awaited.remove(peer.id());
+                    Report report = failure == null && answer.body().length > 0 ? Report.decode(answer.body()) : null;
+                    if (report != null && report.id() == peer.id()) {
+                        newest.put(peer.id(), new Heard(report, index, nowNanos, clock.nanoTime()));
+                    }
+                });
+            }
+        }
+    }
+
+    /** Each peer's newest answer, if the question was put at or after the given time. */
+    List<Heard> since(long askedNanos) {
+        return newest.values().stream()
+                .filter(heard -> heard.askedNanos() - askedNanos >= 0)
+                .toList();
+    }
+
+    List<Report> reportsSince(long askedNanos) {
+        return since(askedNanos).stream().map(Heard::report).toList();
+    }
+}

@@ -1,0 +1,181 @@
+package meridian.sequencer.intake;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.sequencer.numbering.Entry;
+import meridian.stream.ingress.Batch;
+import meridian.stream.ingress.IngressFrames;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The sequencer's side of ingress. While it leads, it gathers batches into the next entry and keeps few entries in
+ * flight, so entries grow with the load and their number does not. Under overload it stops reading.
+ */
+public final class Intake implements LinkHandler {
+    static final long TICK_NANOS = 100_000_000;
+    static final int ENTRIES_IN_FLIGHT = Integer.getInteger("inflight", 2);
+
+    /** The next entry takes no more batches from here on. */
+    private static final int FULL_BYTES = Entry.MAX_BYTES - Batch.MAX_BYTES;
+
+    private final ReplicatedLog log;
+    private final LongUnaryOperator venueTime;
+    private final IngressFrames frames = new IngressFrames();
+    private final List<Submitter> submitters = new ArrayList<>();
+    private final ArrayDeque<Link> paused = new ArrayDeque<>();
+    private final LongArrayQueue indicesInFlight = new LongArrayQueue();
+    private final UnsafeBuffer next = new UnsafeBuffer(new byte[Entry.MAX_BYTES]);
+
+    private int nextBytes = Entry.HEADER_BYTES;
+    private long term = ReplicatedLog.NOT_LEADING;
+    private long reign = IngressFrames.NO_REIGN;
+    private long reigns;
+    private long tickedNanos;
+    private long announcedNanos;
+
+    /** @param venueTime from the monotonic clock's reading to venue time */
+    public Intake(ReplicatedLog log, LongUnaryOperator venueTime) {
+        this.log = log;
+        this.venueTime = venueTime;
+    }
+
+    /** Logs what has been gathered, if there is room in flight. */
+    public int propose(long nowNanos) {
+        // In this order: an index says nothing about our entries unless we still led after it was committed.
+        long committedIndex = log.committedIndex();
+        long leadingTerm = log.leadingTerm();
+        if (leadingTerm != term) {
+            changeReign(leadingTerm, nowNanos);
+        }
+        while (!indicesInFlight.isEmpty() && indicesInFlight.peekLong() <= committedIndex) {
+            indicesInFlight.pollLong();
+            submitters.forEach(Submitter::onEntryCommitted);
+        }
+        boolean tick = nowNanos - tickedNanos >= TICK_NANOS;
+        if (reign == IngressFrames.NO_REIGN
+                || indicesInFlight.size() >= ENTRIES_IN_FLIGHT
+                || (nextBytes == Entry.HEADER_BYTES && !tick)) {
+            return 0;
+        }
+        appendNext(tick, nowNanos);
+        return 1;
+    }
+
+    /** Tells submitters what is committed. No order waits for this, so it comes last in a cycle and is sparing. */
+    public void report(long nowNanos) {
+        boolean everybody = Math.abs(nowNanos - announcedNanos) >= IngressFrames.STATUS_PERIOD_NANOS;
+        if (everybody) {
+            announcedNanos = nowNanos;
+        }
+        for (int i = 0; i < submitters.size(); i++) {
+            Submitter submitter = submitters.get(i);
+            if (everybody || submitter.isOwedStatus(nowNanos)) {
+                sendStatus(submitter, nowNanos);
+            }
+        }
+    }
+
+    private void appendNext(boolean tick, long nowNanos) {
+        Entry.putHeader(next, tick, venueTime.applyAsLong(nowNanos));
+        byte[] entry = new byte[nextBytes];
+        next.getBytes(0, entry);
+        long index = log.append(term, entry);
+        if (index == ReplicatedLog.REFUSED) {
+            changeReign(ReplicatedLog.NOT_LEADING, nowNanos);
+            return;
+        }
+        indicesInFlight.addLong(index);
+        for (int i = 0; i < submitters.size(); i++) {
+            submitters.get(i).onEntryLogged();
+        }
+        if (tick) {
+            tickedNanos = Math.max(tickedNanos + TICK_NANOS, nowNanos - TICK_NANOS / 2);
+        }
+        startNextEntry();
+    }
+
+    private void changeReign(long leadingTerm, long nowNanos) {
+        term = leadingTerm;
+        reign = leadingTerm == ReplicatedLog.NOT_LEADING ? IngressFrames.NO_REIGN : ++reigns;
+        tickedNanos = nowNanos - TICK_NANOS;
+        indicesInFlight.clear();
+        startNextEntry();
+        for (Submitter submitter : submitters) {
+            submitter.reset(false, 0);
+            sendStatus(submitter, nowNanos);
+        }
+    }
+
+    private void startNextEntry() {
+        nextBytes = Entry.HEADER_BYTES;
+        while (!paused.isEmpty()) {
+            paused.remove().pauseReading(false);
+        }
+    }
+
+    private void sendStatus(Submitter submitter, long nowNanos) {
+        // One that has stopped reading will be told again.
+        if (submitter.link().queuedBytes() == 0) {
+            frames.sendStatus(submitter.link(), reign, term, submitter.report(nowNanos));
+            submitter.link().flush();
+        }
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        Submitter submitter = new Submitter(link);
+        submitter.reset(false, indicesInFlight.size());
+        link.attach(submitter);
+        submitters.add(submitter);
+        sendStatus(submitter, announcedNanos);
+        if (nextBytes > FULL_BYTES) {
+            pause(link);
+        }
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        Submitter submitter = (Submitter) link.attachment();
+        if (IngressFrames.isOpen(length)) {
+            boolean current = reign != IngressFrames.NO_REIGN && IngressFrames.reign(frame, offset) == reign;
+            submitter.reset(current, indicesInFlight.size());
+        } else if (submitter.isOpen()) {
+            if (Batch.isWellFormed(frame, offset, length) && submitter.takes(Batch.number(frame, offset))) {
+                gather(link, frame, offset, length);
+            } else {
+                link.close();
+            }
+        }
+    }
+
+    private void gather(Link from, DirectBuffer frame, int offset, int length) {
+        next.putBytes(nextBytes, frame, offset, length);
+        nextBytes += length;
+        if (nextBytes > FULL_BYTES) {
+            pauseAllAfter(submitters.indexOf((Submitter) from.attachment()));
+        }
+    }
+
+    /** They resume in this order, so the one that filled the entry goes last and none is starved. */
+    private void pauseAllAfter(int last) {
+        for (int i = 1; i <= submitters.size(); i++) {
+            pause(submitters.get((last + i) % submitters.size()).link());
+        }
+    }
+
+    private void pause(Link link) {
+        link.pauseReading(true);
+        paused.add(link);
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        submitters.remove((Submitter) link.attachment());
+    }
+}

@@ -1,0 +1,74 @@
+package meridian.sequencer.intake;
+
+import meridian.platform.net.Link;
+import org.agrona.collections.LongArrayQueue;
+
+/** How far one link's batches have got in this reign. */
+final class Submitter {
+    /** A status costs both sides a system call, and all that waits for it is room in a window. */
+    private static final long REPORT_NANOS = 2_000_000;
+
+    private static final long NONE = 0;
+
+    private final Link link;
+
+    /** For each entry in flight, the newest batch that it or an earlier one holds. */
+    private final LongArrayQueue logged = new LongArrayQueue();
+
+    private boolean open;
+    private long taken;
+    private long committed;
+    private long reported;
+    private long reportedNanos;
+
+    Submitter(Link link) {
+        this.link = link;
+    }
+
+    Link link() {
+        return link;
+    }
+
+    void reset(boolean opensReign, int entriesInFlight) {
+        open = opensReign;
+        taken = NONE;
+        committed = NONE;
+        reported = NONE;
+        logged.clear();
+        for (int i = 0; i < entriesInFlight; i++) {
+            logged.addLong(NONE);
+        }
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    /** False if a batch has gone missing before this one. */
+    boolean takes(long number) {
+        if (number <= NONE || (taken != NONE && number != taken + 1)) {
+            return false;
+        }
+        taken = number;
+        return true;
+    }
+
+    void onEntryLogged() {
+        logged.addLong(taken);
+    }
+
+    void onEntryCommitted() {
+        committed = logged.pollLong();
+    }
+
+    boolean isOwedStatus(long nowNanos) {
+        return committed != reported && Math.abs(nowNanos - reportedNanos) >= REPORT_NANOS;
+    }
+
+    /** Returns the newest committed batch, which is now taken as told. */
+    long report(long nowNanos) {
+        reported = committed;
+        reportedNanos = nowNanos;
+        return committed;
+    }
+}

@@ -1,0 +1,180 @@
+package meridian.sequencer.numbering;
+
+import meridian.protocol.RecordKind;
+import meridian.stream.block.Block;
+import meridian.stream.block.BlockBuilder;
+import meridian.stream.ingress.Batch;
+import org.agrona.DirectBuffer;
+
+/**
+ * Turns committed entries into blocks of the stream: drops what must not be numbered, and numbers the rest densely. It
+ * depends on nothing but the entries, so every sequencer makes the same blocks.
+ */
+public final class Numbering {
+    /** The longest-silent submitter is forgotten for a new one. It would have to sleep through this many starts. */
+    static final int MAX_SUBMITTERS = 4096;
+
+    private static final long LOGGED_IN = 1;
+
+    /** By session ID: its epoch shifted left over the logged-in bit, and its highest client order ID. */
+    private final Table sessions;
+
+    /** By submitter: its highest batch number, and the sequence number at which it was last heard. */
+    private final Table submitters;
+
+    private final BlockBuilder block = new BlockBuilder();
+    private long sequence;
+    private long digest;
+    private long timeNanos;
+    private long retainFrom;
+    private long fingerprint;
+
+    public Numbering(NumberingState state) {
+        sessions = new Table(state.sessions());
+        submitters = new Table(state.submitters());
+        sequence = state.sequence();
+        digest = state.digest();
+        timeNanos = state.timeNanos();
+        retainFrom = state.retainFrom();
+        fingerprint = state.fingerprint();
+    }
+
+    /** Returns the entry's block, valid until the next call, or null if nothing in it earned a number. */
+    public Block apply(DirectBuffer entry) {
+        Entry.requireKnownFormat(entry);
+        timeNanos = Math.max(timeNanos, Entry.timeNanos(entry));
+        block.begin(sequence + 1, digest);
+        if (Entry.ticks(entry)) {
+            block.add(RecordKind.TICK, 0, entry, 0, 0);
+        }
+        for (int batch = Entry.HEADER_BYTES; batch < entry.capacity(); batch += Batch.length(entry, batch)) {
+            if (isFirstCopy(Batch.submitter(entry, batch), Batch.number(entry, batch))) {
+                applyBatch(entry, batch);
+            }
+        }
+        Block finished = null;
+        if (block.count() > 0) {
+            finished = block.finish(timeNanos, retainFrom);
+            sequence = finished.lastSequence();
+            digest = finished.digest();
+        }
+        fingerprint = Table.mix(Table.mix(Table.mix(fingerprint, digest), tableHash()), timeNanos + retainFrom);
+        return finished;
+    }
+
+    private boolean isFirstCopy(long submitter, long number) {
+        int row = submitters.find(submitter);
+        if (row == Table.ABSENT) {
+            row = rowForNew(submitter);
+        } else if (number <= submitters.first(row)) {
+            return false;
+        }
+        submitters.set(row, number, sequence);
+        return true;
+    }
+
+    private int rowForNew(long submitter) {
+        if (submitters.rows() < MAX_SUBMITTERS) {
+            return submitters.add(submitter);
+        }
+        int quietest = 0;
+        for (int row = 1; row < MAX_SUBMITTERS; row++) {
+            if (submitters.second(row) < submitters.second(quietest)) {
+                quietest = row;
+            }
+        }
+        submitters.rekey(quietest, submitter);
+        return quietest;
+    }
+
+    private void applyBatch(DirectBuffer entry, int batch) {
+        int length = Batch.length(entry, batch);
+        if (!Batch.isWellFormed(entry, batch, length)) {
+            throw new IllegalStateException("the log holds a batch that this binary cannot read");
+        }
+        retainFrom = Math.max(retainFrom, Math.min(sequence + 1, Batch.releaseBefore(entry, batch)));
+        for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
+            RecordKind kind = Batch.kind(entry, input);
+            int writerId = Batch.writerId(entry, input);
+            if (admits(kind, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
+                block.add(kind, writerId, entry, input + Batch.INPUT_HEADER_BYTES, Batch.payloadBytes(entry, input));
+            }
+        }
+    }
+
+    private boolean admits(RecordKind kind, int writerId, int epoch, long clientOrderId) {
+        return switch (kind) {
+            case REQUEST -> admitsRequest(writerId, epoch, clientOrderId);
+            case LOGIN -> admitsLogin(writerId, epoch);
+            case LOGOUT -> admitsLogout(writerId, epoch);
+            case SERVICE -> true;
+            case TICK -> false;
+        };
+    }
+
+    private boolean admitsRequest(int sessionId, int epoch, long clientOrderId) {
+        int row = sessions.find(sessionId);
+        if (!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1) {
+            return false;
+        }
+        sessions.set(row, sessions.first(row), clientOrderId);
+        return true;
+    }
+
+    private boolean admitsLogin(int sessionId, int replacedEpoch) {
+        int row = sessions.find(sessionId);
+        long epoch = row == Table.ABSENT ? 0 : sessions.first(row) >> 1;
+        if (replacedEpoch != epoch) {
+            return false;
+        }
+        if (row == Table.ABSENT) {
+            row = sessions.add(sessionId);
+        }
+        sessions.set(row, (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
+        return true;
+    }
+
+    private boolean admitsLogout(int sessionId, int epoch) {
+        int row = sessions.find(sessionId);
+        if (!isLoggedIn(row, epoch)) {
+            return false;
+        }
+        sessions.set(row, (long) epoch << 1, sessions.second(row));
+        return true;
+    }
+
+    private boolean isLoggedIn(int row, int epoch) {
+        return row != Table.ABSENT && sessions.first(row) == ((long) epoch << 1 | LOGGED_IN);
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    /** Chained over every entry so far: it covers the blocks, and also the state that no block shows. */
+    public long fingerprint() {
+        return fingerprint;
+    }
+
+    public NumberingState state() {
+        return new NumberingState(
+                sequence,
+                digest,
+                timeNanos,
+                retainFrom,
+                fingerprint,
+                tableHash(),
+                sessions.copyOfCells(),
+                submitters.copyOfCells());
+    }
+
+    /** For fault injection: moves every high-water mark and the time, as damaged memory might. */
+    public void corrupt() {
+        sessions.damageEveryRow();
+        timeNanos += 1_000_000_000;
+    }
+
+    private long tableHash() {
+        return sessions.hash() + submitters.hash();
+    }
+}

@@ -1,0 +1,115 @@
+package meridian.sequencer.peer;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.DirectBuffer;
+
+/** The link on which this member asks things of one other. For the consensus thread only. */
+public final class Peer implements LinkHandler {
+    /** Surveys keep a healthy link busy. TCP's own backoff after a partition would take far longer. */
+    private static final long SILENCE_NANOS = 1_000_000_000;
+
+    private static final long REDIAL_NANOS = 25_000_000;
+
+    private final int id;
+    private final InetSocketAddress address;
+    private final Network network;
+    private final Map<Long, CompletableFuture<Answer>> calls = new HashMap<>();
+
+    private Consumer<PeerFrame> onAppended = frame -> {};
+    private Link link;
+    private long lastCall;
+    private long nowNanos;
+    private long heardNanos;
+
+    /** @param link one link is one life of the peer: it closes them all when it might have forgotten something */
+    public record Answer(Link link, byte[] body) {}
+
+    Peer(int id, InetSocketAddress address, Network network, long nowNanos) {
+        this.id = id;
+        this.address = address;
+        this.network = network;
+        heardNanos = nowNanos - REDIAL_NANOS;
+    }
+
+    public int id() {
+        return id;
+    }
+
+    /** Null unless it is open. */
+    public Link link() {
+        return link != null && link.isOpen() ? link : null;
+    }
+
+    public void onAppended(Consumer<PeerFrame> handler) {
+        onAppended = handler;
+    }
+
+    /** Completes on the consensus thread, or fails there when the link closes. */
+    public CompletableFuture<Answer> call(PeerFrame.Type type, byte[] body) {
+        if (link() == null) {
+            return CompletableFuture.failedFuture(new IOException("sequencer " + id + " cannot be reached"));
+        }
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        calls.put(++lastCall, answer);
+        PeerFrame.of(type, lastCall, body).sendOn(link);
+        return answer;
+    }
+
+    public void tell(PeerFrame.Type type, byte[] body) {
+        if (link() != null) {
+            PeerFrame.of(type, PeerFrame.NO_ANSWER, body).sendOn(link);
+        }
+    }
+
+    void maintain(long newNowNanos) {
+        nowNanos = newNowNanos;
+        if (link == null && nowNanos - heardNanos >= REDIAL_NANOS) {
+            link = network.connect(address, Wire.PEER, this);
+            heardNanos = nowNanos;
+        } else if (link != null && nowNanos - heardNanos > SILENCE_NANOS) {
+            hangUp("silent");
+        }
+    }
+
+    void hangUp(String reason) {
+        if (link != null) {
+            link.close();
+            link = null;
+        }
+        heardNanos = nowNanos;
+        List<CompletableFuture<Answer>> unanswered = List.copyOf(calls.values());
+        calls.clear();
+        unanswered.forEach(call -> call.completeExceptionally(new IOException("sequencer " + id + ": " + reason)));
+    }
+
+    @Override
+    public void onOpen(Link opened) {}
+
+    @Override
+    public void onFrame(Link from, DirectBuffer buffer, int offset, int length) {
+        heardNanos = nowNanos;
+        PeerFrame frame = PeerFrame.read(buffer, offset, length);
+        if (frame != null && frame.type() == PeerFrame.Type.APPENDED) {
+            onAppended.accept(frame);
+        } else if (frame != null && calls.containsKey(frame.call())) {
+            calls.remove(frame.call()).complete(new Answer(from, frame.body()));
+        }
+    }
+
+    @Override
+    public void onClose(Link closed, String reason) {
+        if (closed == link) {
+            hangUp(reason);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package meridian.sequencer.peer;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The links to and from the cluster file's other sequencers, and other threads' way onto the consensus thread. */
+public final class Peers implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
+    private final Network network;
+    private final List<Peer> all;
+    private final List<Link> incoming = new ArrayList<>();
+    private final Map<PeerFrame.Type, Handler> handlers = new EnumMap<>(PeerFrame.Type.class);
+
+    /** Bounded by what is in flight: each task answers or makes one call. */
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    private volatile Thread thread;
+
+    @FunctionalInterface
+    public interface Handler {
+        /** An exception closes the link, and the peer tries again on another. */
+        void onRequest(Link link, PeerFrame request) throws IOException;
+    }
+
+    public Peers(Node node, Network network) {
+        this.network = network;
+        long nowNanos = node.clock().nanoTime();
+        all = node.cluster().nodes(NodeRole.SEQUENCER).stream()
+                .filter(sequencer -> sequencer.id() != node.config().id())
+                .map(sequencer -> new Peer(sequencer.id(), sequencer.extraAddress(), network, nowNanos))
+                .toList();
+        network.listen(node.config().extraAddress(), Wire.PEER, this);
+    }
+
+    public void handle(PeerFrame.Type type, Handler handler) {
+        handlers.put(type, handler);
+    }
+
+    public List<Peer> all() {
+        return all;
+    }
+
+    public Optional<Peer> find(int id) {
+        return all.stream().filter(peer -> peer.id() == id).findFirst();
+    }
+
+    /** From any thread. Tasks run in order. */
+    public void post(Runnable task) {
+        tasks.add(task);
+        wakeUp();
+    }
+
+    /** From any thread. */
+    public CompletableFuture<Peer.Answer> call(int id, PeerFrame.Type type, byte[] body) {
+        return CompletableFuture.supplyAsync(() -> find(id).orElseThrow().call(type, body), this::post)
+                .thenCompose(answer -> answer);
+    }
+
+    /** From any thread: has the consensus duty run another cycle soon. */
+    public void wakeUp() {
+        if (!isOwnThread()) {
+            network.wakeUp();
+        }
+    }
+
+    public boolean isOwnThread() {
+        return Thread.currentThread() == thread;
+    }
+
+    public int runTasks() {
+        int work = 0;
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll(), work++) {
+            task.run();
+        }
+        return work;
+    }
+
+    public void maintain(long nowNanos) {
+        thread = Thread.currentThread();
+        for (Peer peer : all) {
+            peer.maintain(nowNanos);
+        }
+    }
+
+    /** Ends every conversation, so that nothing said before can be mistaken for something said after. */
+    public void hangUpAll() {
+        incoming.forEach(Link::close);
+        all.forEach(peer -> peer.hangUp("this member is starting again"));
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        incoming.add(link);
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+        PeerFrame request = PeerFrame.read(buffer, offset, length);
+        Handler handler = request == null ? null : handlers.get(request.type());
+        try {
+            if (handler == null) {
+                throw new IOException("an unknown frame");
+            }
+            handler.onRequest(link, request);
+        } catch (IOException | IndexOutOfBoundsException e) {
+            LOG.debug("closing the link from {}", link.remoteAddress(), e);
+            link.close();
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        incoming.remove(link);
+    }
+}

@@ -1,0 +1,93 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import meridian.platform.net.Link;
+import meridian.sequencer.peer.Peer;
+import meridian.sequencer.peer.PeerFrame;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.RejoinGuard;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+
+/** A candidate's requests for votes. Ratis makes each on a thread of its own, which may block. */
+final class Canvass {
+    private static final long CHECK_MILLIS = 2;
+
+    private final RaftServer server;
+    private final Peers peers;
+    private final RejoinGuard guard;
+
+    // Guarded by this.
+    private final Map<Integer, Link> voters = new HashMap<>();
+    private long votersTerm;
+
+    Canvass(RaftServer server, Peers peers, RejoinGuard guard) {
+        this.server = server;
+        this.peers = peers;
+        this.guard = guard;
+    }
+
+    RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        boolean binding = !request.getPreVote();
+        if (!guard.isTrusted() || (binding && request.getCandidateTerm() <= guard.floorTerm())) {
+            throw new IOException("this member may not stand yet");
+        }
+        int voter = Protos.addressee(request.getServerRequest());
+        Peer.Answer answer = await(peers.call(voter, PeerFrame.Type.VOTE, request.toByteArray()));
+        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(answer.body());
+        if (binding && reply.getServerReply().getSuccess()) {
+            confirmEarlierVotes(request.getCandidateTerm(), voter, answer.link());
+        }
+        // Ratis would shut down a member that has been removed. It stays up instead, and says so.
+        return reply.toBuilder().setShouldShutdown(false).build();
+    }
+
+    /**
+     * Among five, a voter could vote, lose its disk and finish its survey before the next voter has heard of the term.
+     * So a vote counts only if all the earlier voters are still in the same life after it was given.
+     */
+    private synchronized void confirmEarlierVotes(long term, int voter, Link link) throws IOException {
+        if (term < votersTerm) {
+            throw new IOException("the election of term " + term + " is over");
+        }
+        if (term > votersTerm) {
+            votersTerm = term;
+            voters.clear();
+        }
+        for (Map.Entry<Integer, Link> earlier : voters.entrySet()) {
+            Peer.Answer sign = await(peers.call(earlier.getKey(), PeerFrame.Type.SURVEY, PeerFrame.longs(-1)));
+            if (sign.link() != earlier.getValue()) {
+                throw new IOException("sequencer " + earlier.getKey() + " may have forgotten its vote");
+            }
+        }
+        voters.put(voter, link);
+    }
+
+    /** Gives up as soon as the candidacy ends, because Ratis holds up the winner's first append until then. */
+    private Peer.Answer await(CompletableFuture<Peer.Answer> answer) throws IOException {
+        DivisionInfo info =
+                server.getDivision(server.getGroupIds().iterator().next()).getInfo();
+        while (info.isCandidate() && info.isAlive()) {
+            try {
+                return answer.get(CHECK_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException notYet) {
+                continue;
+            } catch (ExecutionException e) {
+                throw new IOException(e.getCause());
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("the election is over");
+            }
+        }
+        throw new IOException("no longer a candidate");
+    }
+}

@@ -1,0 +1,68 @@
+package meridian.sequencer.raft;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import meridian.sequencer.rejoin.Position;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+
+/**
+ * What Ratis takes for our state machine. It holds no state: the applier reads committed entries from the log on its
+ * own thread, which saves every order a hand-off and lets the applier go back and read them again.
+ */
+final class Hooks extends BaseStateMachine {
+    private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
+
+    private final Runnable onRoleChange;
+    private final Runnable onApplied;
+    private final Consumer<Throwable> onLogFailure;
+    private volatile SnapshotInfo snapshot;
+
+    Hooks(Position checkpoint, Runnable onRoleChange, Runnable onApplied, Consumer<Throwable> onLogFailure) {
+        this.onRoleChange = onRoleChange;
+        this.onApplied = onApplied;
+        this.onLogFailure = onLogFailure;
+        if (!checkpoint.equals(Position.NONE)) {
+            onCheckpoint(checkpoint);
+            setLastAppliedTermIndex(Protos.termIndex(checkpoint));
+        }
+    }
+
+    void onCheckpoint(Position checkpoint) {
+        snapshot = new FileListSnapshotInfo(List.of(), Protos.termIndex(checkpoint));
+    }
+
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        return snapshot;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        onApplied.run();
+        return APPLIED;
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        onRoleChange.run();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pending) {
+        onRoleChange.run();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        onLogFailure.accept(cause);
+    }
+}

@@ -1,0 +1,162 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import meridian.platform.net.Link;
+import meridian.sequencer.peer.PeerFrame;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.RejoinGuard;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes peers' Raft requests to Ratis, one at a time and as far as the {@link RejoinGuard} allows. An ordinary append
+ * is handled on the consensus thread. Whatever changes the term writes to disk, and goes to the member's slow lane.
+ */
+final class Inbox {
+    private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+
+    private final RaftMember member;
+    private final Peers peers;
+    private final RejoinGuard guard;
+    private final Runnable onCommit;
+
+    /** Completes when every append so far is on disk. Used by one lane at a time. */
+    private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
+
+    private Link leaderLink;
+    private long leaderMessages;
+
+    Inbox(RaftMember member, Peers peers, RejoinGuard guard, Runnable onCommit) {
+        this.member = member;
+        this.peers = peers;
+        this.guard = guard;
+        this.onCommit = onCommit;
+        peers.handle(PeerFrame.Type.APPEND, this::onAppend);
+        peers.handle(PeerFrame.Type.VOTE, this::onVote);
+        peers.handle(PeerFrame.Type.TAKE_OVER, this::onTakeOver);
+    }
+
+    /** Grows with each sign of a leader, or of an election that is about to make one. */
+    long leaderMessages() {
+        return leaderMessages;
+    }
+
+    boolean leaderHungUp() {
+        return leaderLink == null || !leaderLink.isOpen();
+    }
+
+    private void onAppend(Link link, PeerFrame frame) throws IOException {
+        RatisServer ratis = member.server();
+        if (ratis == null || !guard.isSurveyed()) {
+            return;
+        }
+        AppendEntriesRequestProto request = Protos.parse(AppendEntriesRequestProto.parser(), frame);
+        long term = Math.max(ratis.term(), guard.floorTerm());
+        if (request.getLeaderTerm() < term) {
+            reply(link, frame, refusal(request, term));
+            return;
+        }
+        leaderLink = link;
+        leaderMessages++;
+        if (member.lane().isIdle() && ratis.followsIn(request.getLeaderTerm())) {
+            append(ratis, link, frame, request);
+        } else {
+            inSlowLane(link, () -> append(ratis, link, frame, request));
+        }
+    }
+
+    private void append(RatisServer ratis, Link link, PeerFrame frame, AppendEntriesRequestProto request) {
+        long committedBefore = ratis.committedIndex();
+        CompletableFuture<AppendEntriesReplyProto> answer = ratis.append(request);
+        if (request.getEntriesCount() > 0) {
+            // Ratis acknowledges a resent entry at once if it is in memory, whether or not it is on disk yet.
+            answer = answer.thenCombine(written, (reply, earlier) -> limitToDisk(reply, ratis));
+            written = answer.exceptionally(failure -> null);
+        }
+        answer.whenComplete((reply, failure) -> {
+            if (failure != null) {
+                LOG.warn("an append failed: {}", failure.toString());
+                peers.post(link::close);
+                return;
+            }
+            reply(link, frame, reply);
+            if (ratis.committedIndex() > committedBefore) {
+                onCommit.run();
+            }
+        });
+    }
+
+    private static AppendEntriesReplyProto limitToDisk(AppendEntriesReplyProto reply, RatisServer ratis) {
+        long flushedIndex = ratis.flushedIndex();
+        return reply.getMatchIndex() <= flushedIndex
+                ? reply
+                : reply.toBuilder().setMatchIndex(flushedIndex).build();
+    }
+
+    private static AppendEntriesReplyProto refusal(AppendEntriesRequestProto request, long term) {
+        return AppendEntriesReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setCallId(request.getServerRequest().getCallId()))
+                .setResult(AppendResult.NOT_LEADER)
+                .setTerm(term)
+                .build();
+    }
+
+    private void reply(Link link, PeerFrame request, AppendEntriesReplyProto reply) {
+        if (request.call() != PeerFrame.NO_ANSWER) {
+            peers.post(() ->
+                    Protos.frame(PeerFrame.Type.APPENDED, request.call(), reply).sendOn(link));
+        }
+    }
+
+    private void onVote(Link link, PeerFrame frame) throws IOException {
+        RequestVoteRequestProto request = Protos.parse(RequestVoteRequestProto.parser(), frame);
+        RatisServer ratis = member.server();
+        long votingTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+        if (ratis == null || !guard.mayVote(votingTerm, Protos.position(request.getCandidateLastEntry()))) {
+            frame.answer(refusal(request, guard.floorTerm()).toByteArray()).sendOn(link);
+            return;
+        }
+        inSlowLane(link, () -> {
+            RequestVoteReplyProto reply = ratis.vote(request);
+            peers.post(() -> {
+                if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+                    leaderLink = link;
+                    leaderMessages++;
+                }
+                frame.answer(reply.toByteArray()).sendOn(link);
+            });
+        });
+    }
+
+    private static RequestVoteReplyProto refusal(RequestVoteRequestProto request, long term) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setReplyId(request.getServerRequest().getReplyId()))
+                .setTerm(term)
+                .build();
+    }
+
+    private void onTakeOver(Link link, PeerFrame frame) throws IOException {
+        StartLeaderElectionRequestProto request = Protos.parse(StartLeaderElectionRequestProto.parser(), frame);
+        RatisServer ratis = member.server();
+        if (ratis != null && guard.isTrusted()) {
+            inSlowLane(link, () -> ratis.takeOver(request));
+        }
+    }
+
+    /** A request that cannot be served costs its link, which also keeps later ones from overtaking it. */
+    private void inSlowLane(Link link, SlowLane.Task task) {
+        if (!member.lane().offer(task, () -> peers.post(link::close))) {
+            link.close();
+        }
+    }
+}

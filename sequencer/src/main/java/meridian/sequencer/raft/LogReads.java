@@ -1,0 +1,28 @@
+package meridian.sequencer.raft;
+
+import java.io.UncheckedIOException;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+
+/** Reads from a log that another thread may compact or close at any moment. */
+final class LogReads {
+    private LogReads() {}
+
+    /** Null if the entry or the log has gone. Throws if the disk has damaged it, which a restart repairs. */
+    static LogEntryProto entry(RaftLog log, long index) {
+        try {
+            return log.get(index);
+        } catch (RaftLogIOException e) {
+            if (log.isOpened() && index >= log.getStartIndex()) {
+                throw new UncheckedIOException("entry " + index + " of the Raft log cannot be read", e);
+            }
+            return null;
+        } catch (IllegalStateException e) {
+            if (log.isOpened()) {
+                throw e;
+            }
+            return null;
+        }
+    }
+}

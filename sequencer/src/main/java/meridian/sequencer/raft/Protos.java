@@ -1,0 +1,86 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import meridian.sequencer.peer.PeerFrame;
+import meridian.sequencer.rejoin.Position;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
+
+/** Between Ratis's types and ours. A member's Ratis ID is its node ID in decimal. */
+final class Protos {
+    private Protos() {}
+
+    static RaftPeerId peerId(int nodeId) {
+        return RaftPeerId.valueOf(Integer.toString(nodeId));
+    }
+
+    static int nodeId(RaftPeerId id) {
+        return Integer.parseInt(id.toString());
+    }
+
+    static int addressee(RaftRpcRequestProto request) {
+        return nodeId(RaftPeerId.valueOf(request.getReplyId()));
+    }
+
+    static List<RaftPeer> peers(Collection<Integer> nodeIds) {
+        return nodeIds.stream()
+                .map(id -> RaftPeer.newBuilder().setId(peerId(id)).build())
+                .toList();
+    }
+
+    static List<Integer> nodeIds(Collection<RaftPeer> peers) {
+        return peers.stream().map(peer -> nodeId(peer.getId())).toList();
+    }
+
+    static RaftRpcRequestProto envelope(RaftGroupMemberId from, RaftPeerId to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(from.getPeerId().toByteString())
+                .setReplyId(to.toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(from.getGroupId()))
+                .build();
+    }
+
+    static Position position(TermIndex entry) {
+        return entry == null ? Position.NONE : new Position(entry.getTerm(), entry.getIndex());
+    }
+
+    /** Terms start at 1, so term 0 is how a missing entry arrives. */
+    static Position position(TermIndexProto entry) {
+        return entry.getTerm() == 0 ? Position.NONE : new Position(entry.getTerm(), entry.getIndex());
+    }
+
+    static TermIndex termIndex(Position position) {
+        return TermIndex.valueOf(position.term(), position.index());
+    }
+
+    static PeerFrame frame(PeerFrame.Type type, long call, MessageLite message) {
+        PeerFrame frame = PeerFrame.allocate(type, call, message.getSerializedSize());
+        try {
+            message.writeTo(CodedOutputStream.newInstance(frame.bytes(), PeerFrame.BODY, frame.bodyBytes()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return frame;
+    }
+
+    /** The entries in the result share the frame's bytes. */
+    static <T> T parse(Parser<T> parser, PeerFrame frame) throws IOException {
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.bytes(), PeerFrame.BODY, frame.bodyBytes())
+                .newCodedInput();
+        in.enableAliasing(true);
+        return parser.parseFrom(in);
+    }
+}

@@ -1,0 +1,92 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.util.FileUtils;
+
+/** Ratis's directory, for what Ratis will not do to it by itself. Every method blocks on the disk. */
+final class RaftFiles {
+    private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
+
+    private final Path root;
+    private final Path current;
+    private final Path spent;
+
+    RaftFiles(Path nodeDirectory, RaftGroupId groupId) {
+        root = nodeDirectory.resolve("raft");
+        current = root.resolve(groupId.getUuid().toString()).resolve("current");
+        spent = nodeDirectory.resolve("raft-spent");
+    }
+
+    Path root() {
+        return root;
+    }
+
+    /** What a killed process wrote may be only in the page cache, and Ratis will take it to be on disk. */
+    void forceSegments() throws IOException {
+        for (Path segment : segments()) {
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                file.force(false);
+            }
+        }
+    }
+
+    /** Keeps the term and the vote. */
+    void discardLog() throws IOException {
+        Files.deleteIfExists(current.resolve("raft-meta.conf"));
+        for (Path segment : segments()) {
+            Files.delete(segment);
+        }
+    }
+
+    /** Kept as evidence, and in case no peer has a better copy. Returns where. */
+    Path setAside() throws IOException {
+        Path evidence = root.resolveSibling("raft-damaged");
+        FileUtils.deleteFully(evidence);
+        return Files.move(root, evidence);
+    }
+
+    /**
+     * Ratis deletes segments on the thread that every order waits for. With a second name for each, that costs nothing,
+     * and {@link #freeSpent} does the real work.
+     */
+    void holdSegmentsUpTo(long index) throws IOException {
+        Files.createDirectories(spent);
+        for (Path segment : segments()) {
+            Matcher name = CLOSED_SEGMENT.matcher(segment.getFileName().toString());
+            Path held = spent.resolve(segment.getFileName());
+            if (name.matches() && Long.parseLong(name.group(1)) <= index && !Files.exists(held)) {
+                Files.createLink(held, segment);
+            }
+        }
+    }
+
+    void freeSpent() throws IOException {
+        for (Path held : list(spent)) {
+            Files.deleteIfExists(held);
+        }
+    }
+
+    private List<Path> segments() throws IOException {
+        return list(current).stream()
+                .filter(path -> path.getFileName().toString().startsWith("log_"))
+                .toList();
+    }
+
+    private static List<Path> list(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.toList();
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.sequencer.intake.ReplicatedLog;
+import meridian.sequencer.rejoin.Membership;
+import meridian.sequencer.rejoin.Position;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/** One life of a Ratis server, in our terms. Any thread may call. */
+public final class RatisServer implements AutoCloseable {
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final RaftGroupId groupId;
+    private final Hooks hooks;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong calls = new AtomicLong();
+
+    RatisServer(RaftServer server, RaftGroupId groupId, Hooks hooks) throws IOException {
+        this.server = server;
+        this.groupId = groupId;
+        this.hooks = hooks;
+        division = server.getDivision(groupId);
+        runFollowerStepsInline();
+    }
+
+    /**
+     * Ratis gives a follower's append to a thread pool, and its reply again after the fsync. That costs two hand-offs,
+     * and lets a later append or a vote see the log without it. It has no setting for this, hence the reflection.
+     */
+    private void runFollowerStepsInline() {
+        try {
+            Field field = division.getClass().getDeclaredField("serverExecutor");
+            field.setAccessible(true);
+            ((ExecutorService) field.get(division)).shutdown();
+            field.set(division, MoreExecutors.newDirectExecutorService());
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("this is not the version of Ratis that the sequencer was written for", e);
+        }
+    }
+
+    void start() throws IOException {
+        server.start();
+    }
+
+    RaftLog log() {
+        return division.getRaftLog();
+    }
+
+    public boolean isAlive() {
+        return division.getInfo().isAlive() && log().isOpened();
+    }
+
+    public long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    boolean followsIn(long term) {
+        return division.getInfo().isFollower() && term() == term;
+    }
+
+    public boolean leads() {
+        return division.getInfo().isLeader();
+    }
+
+    /** The term is read first, so the answer can be out of date but never names a term that was not ours. */
+    public long readyLeaderTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return info.isLeaderReady() && info.getCurrentTerm() == term ? term : ReplicatedLog.NOT_LEADING;
+    }
+
+    /** 0 if none is known. */
+    public int leaderId() {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        return leader == null ? 0 : Protos.nodeId(leader);
+    }
+
+    long committedIndex() {
+        return log().getLastCommittedIndex();
+    }
+
+    public long flushedIndex() {
+        return log().getFlushIndex();
+    }
+
+    public Position last() {
+        Position logged = Protos.position(log().getLastEntryTermIndex());
+        SnapshotInfo snapshot = hooks.getLatestSnapshot();
+        return logged.equals(Position.NONE) && snapshot != null ? Protos.position(snapshot.getTermIndex()) : logged;
+    }
+
+    public Membership membership() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return new Membership(
+                Protos.nodeIds(configuration.getCurrentPeers()), Protos.nodeIds(configuration.getPreviousPeers()));
+    }
+
+    int votersIfAmongThem() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return configuration.getPeer(server.getId()) == null
+                ? 0
+                : configuration.getCurrentPeers().size();
+    }
+
+    /** How many followers have on disk what this leader has not. */
+    public int followersAheadOfDisk() {
+        long[] matched = division.getInfo().getFollowerMatchIndices();
+        int ahead = 0;
+        for (int i = 0; matched != null && i < matched.length; i++) {
+            ahead += matched[i] > flushedIndex() ? 1 : 0;
+        }
+        return ahead;
+    }
+
+    /** Straight into the division, since the server's own method would go through a thread pool and wait. */
+    public long propose(long term, byte[] entry) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(groupId)
+                .setCallId(calls.incrementAndGet())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .build();
+        synchronized (division) {
+            if (readyLeaderTerm() != term) {
+                return ReplicatedLog.REFUSED;
+            }
+            try {
+                // Nothing commits while we hold the lock, so a finished reply is a refusal.
+                boolean refused = ((RaftClientAsynchronousProtocol) division)
+                        .submitClientRequestAsync(request)
+                        .isDone();
+                return refused ? ReplicatedLog.REFUSED : log().getNextIndex() - 1;
+            } catch (IOException closing) {
+                return ReplicatedLog.REFUSED;
+            }
+        }
+    }
+
+    CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
+        try {
+            return server.appendEntriesAsync(request);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        return server.requestVote(request);
+    }
+
+    void takeOver(StartLeaderElectionRequestProto request) throws IOException {
+        server.startLeaderElection(request);
+    }
+
+    /** Stands at once, as if the last leader had asked. Ratis declines if a later term has begun since. */
+    void stand(long term) throws IOException {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        RaftGroupMemberId from = RaftGroupMemberId.valueOf(leader == null ? server.getId() : leader, groupId);
+        if (followsIn(term) && last().term() == term) {
+            takeOver(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(Protos.envelope(from, server.getId()))
+                    .setLeaderLastEntry(Protos.termIndex(last()).toProto())
+                    .build());
+        }
+    }
+
+    /** Blocks until the successor leads, or throws. */
+    public void transferTo(int successor, long timeoutMillis) throws IOException {
+        require(server.transferLeadership(new TransferLeadershipRequest(
+                clientId, server.getId(), groupId, calls.incrementAndGet(), Protos.peerId(successor), timeoutMillis)));
+    }
+
+    /** Blocks until newcomers have caught up and the change is committed, or throws. */
+    public void changeVoters(List<Integer> voters) throws IOException {
+        require(server.setConfiguration(new SetConfigurationRequest(
+                clientId, server.getId(), groupId, calls.incrementAndGet(), Protos.peers(voters))));
+    }
+
+    private static void require(RaftClientReply reply) throws IOException {
+        if (!reply.isSuccess()) {
+            throw reply.getException();
+        }
+    }
+
+    /** Lets go of whole segments up to the index, which a durable checkpoint covers. */
+    void compact(Position checkpoint, long upToIndex) {
+        hooks.onCheckpoint(checkpoint);
+        log().purge(Math.min(upToIndex, division.getInfo().getLastAppliedIndex()))
+                .exceptionally(reportedElsewhere -> null)
+                .join();
+    }
+
+    @Override
+    public void close() throws IOException {
+        division.close(); // The server alone would return before the files are closed.
+        server.close();
+    }
+}

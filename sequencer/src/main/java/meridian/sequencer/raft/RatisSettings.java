@@ -1,0 +1,52 @@
+package meridian.sequencer.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Setting;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we differ from Ratis's defaults, and why. Its fsync on every flush is never touched. */
+final class RatisSettings {
+    private RatisSettings() {}
+
+    static RaftProperties of(ClusterConfig cluster, Path directory) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+        properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisPlugin.class.getName());
+
+        // LeaderWatch starts elections. Ratis's own timers are its fallback, and keep out of its way.
+        long timeoutMillis = cluster.get(Setting.ELECTION_TIMEOUT_MS);
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(timeoutMillis * 3 / 2));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(timeoutMillis * 2));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMillis * 2));
+        // By default a server that was frozen for a minute shuts down for good.
+        properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(30_000));
+
+        // Submitters number their batches, so Ratis need not remember its replies.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1));
+        // These would add an entry and an fsync for each commit.
+        Log.setLogMetadataEnabled(properties, false);
+        // Otherwise a follower does not begin an append before the last one is on disk.
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        // The rejoin guard takes every log to be too short, so a torn tail needs no operator.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf((cluster.get(Setting.SEGMENT_MB) << 20) / 2));
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(System.getProperty("prealloc", "256KB")));
+        Log.setSegmentCacheNumMax(properties, 2);
+        Log.setPurgeGap(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

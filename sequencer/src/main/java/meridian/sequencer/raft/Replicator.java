@@ -1,0 +1,293 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import meridian.platform.Node;
+import meridian.platform.Setting;
+import meridian.platform.net.Link;
+import meridian.sequencer.peer.Peer;
+import meridian.sequencer.peer.PeerFrame;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Feeds one follower for one term, from the consensus thread: an entry leaves in the cycle that logged it. It first
+ * probes for the point where the two logs agree, then sends ahead without waiting, and passes on each commit at once.
+ * Ratis still decides what is committed.
+ *
+ * <p>A request's call number is the count of bytes sent so far, so an answer says how much of the window is free.
+ */
+final class Replicator extends LogAppenderBase {
+    private static final long WINDOW_BYTES = 4 << 20;
+    private static final int REQUEST_BYTES = 512 << 10;
+
+    /** Older entries may have left Ratis's cache, and the consensus thread must not wait for the disk. */
+    private static final int RECENT_ENTRIES = 16;
+
+    private final Optional<Peer> peer;
+    private final Node node;
+    private final Runnable onProgress;
+    private final long term;
+    private final long heartbeatNanos;
+    private final RaftRpcRequestProto envelope;
+
+    private volatile boolean started;
+    private volatile boolean stopped;
+
+    private Link link;
+    private boolean probing;
+    private long nextIndex;
+    private long toldCommit;
+    private long calls;
+    private long answeredCall;
+    private long staleUpToCall;
+    private long heartbeatDueNanos;
+    private CompletableFuture<List<LogEntryProto>> fetch;
+
+    /** @param peer empty for a member that the cluster file no longer lists */
+    Replicator(
+            RaftServer.Division division,
+            LeaderState leader,
+            FollowerInfo follower,
+            Optional<Peer> peer,
+            Node node,
+            Runnable onProgress) {
+        super(division, leader, follower);
+        this.peer = peer;
+        this.node = node;
+        this.onProgress = onProgress;
+        term = division.getInfo().getCurrentTerm();
+        heartbeatNanos = node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000 / 8;
+        // Ratis echoes its call ID, which so tells our answers from those to an earlier term on the same link.
+        envelope = Protos.envelope(division.getMemberId(), follower.getId()).toBuilder()
+                .setCallId(term)
+                .build();
+        // Ratis admits a new member only after this, and ours fetches a checkpoint by itself if it needs one.
+        follower.setAttemptedToInstallSnapshot();
+    }
+
+    int doWork(long nowNanos) {
+        Link open = peer.map(Peer::link).orElse(null);
+        if (open == null) {
+            return 0;
+        }
+        int requests;
+        // Under Ratis's lock this member cannot step down, so what we read is still the log of our term.
+        synchronized (getServer()) {
+            if (!isRunning()) {
+                return 0;
+            }
+            if (open != link) {
+                link = open;
+                peer.orElseThrow().onAppended(this::onAppended);
+                probeFrom(getRaftLog().getNextIndex(), nowNanos);
+            }
+            requests = queueSignal(nowNanos) + (probing ? 0 : queueEntries());
+        }
+        link.flush();
+        return requests;
+    }
+
+    private void probeFrom(long index, long whenNanos) {
+        probing = true;
+        nextIndex = index;
+        toldCommit = RaftLog.INVALID_LOG_INDEX;
+        staleUpToCall = calls;
+        heartbeatDueNanos = whenNanos;
+        fetch = null;
+        getFollower().setNextIndex(index);
+    }
+
+    /** An empty append: a probe, a heartbeat, or news of a commit, which inside a full one would wait for an fsync. */
+    private int queueSignal(long nowNanos) {
+        boolean heartbeat = nowNanos - heartbeatDueNanos >= 0;
+        long applicable = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
+        if (!heartbeat && (probing || applicable <= toldCommit)) {
+            return 0;
+        }
+        if (heartbeat) {
+            heartbeatDueNanos = nowNanos + heartbeatNanos;
+            getFollower().updateLastRpcSendTime(true);
+        }
+        toldCommit = probing ? toldCommit : applicable;
+        queue(List.of(), heartbeat ? ++calls : PeerFrame.NO_ANSWER);
+        return 1;
+    }
+
+    private int queueEntries() {
+        long endIndex = getRaftLog().getNextIndex();
+        if (nextIndex >= endIndex || calls - answeredCall > WINDOW_BYTES) {
+            return 0;
+        }
+        if (fetch == null && endIndex - nextIndex > RECENT_ENTRIES) {
+            long fromIndex = nextIndex;
+            fetch = CompletableFuture.supplyAsync(() -> read(fromIndex, endIndex), node.background());
+            fetch.whenComplete((entries, failure) -> onProgress.run());
+        }
+        if (fetch != null && !fetch.isDone()) {
+            return 0;
+        }
+        List<LogEntryProto> entries = fetch == null ? read(nextIndex, endIndex) : fetched();
+        if (entries.isEmpty()) {
+            probeFrom(endIndex, heartbeatDueNanos);
+            return 0;
+        }
+        for (LogEntryProto entry : entries) {
+            calls += entry.getSerializedSize();
+        }
+        if (queue(entries, calls)) {
+            nextIndex += entries.size();
+            getFollower().updateNextIndex(nextIndex);
+        }
+        return 1;
+    }
+
+    private List<LogEntryProto> fetched() {
+        List<LogEntryProto> entries = fetch.join();
+        fetch = null;
+        return entries;
+    }
+
+    /** Stops short at an entry that has been compacted away meanwhile. */
+    private List<LogEntryProto> read(long fromIndex, long endIndex) {
+        List<LogEntryProto> entries = new ArrayList<>();
+        int bytes = 0;
+        for (long index = fromIndex; index < endIndex && bytes < REQUEST_BYTES; index++) {
+            LogEntryProto entry = LogReads.entry(getRaftLog(), index);
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry);
+            bytes += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    private boolean queue(List<LogEntryProto> entries, long call) {
+        TermIndex previous = previous();
+        if (previous == null && nextIndex > 0) {
+            sayBehind();
+            return false;
+        }
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(envelope)
+                .setLeaderTerm(term)
+                .setLeaderCommit(Math.min(getRaftLog().getLastCommittedIndex(), nextIndex - 1 + entries.size()))
+                .setInitializing(getLeaderState().isFollowerBootstrapping(getFollower()))
+                .addAllEntries(entries);
+        if (previous != null) {
+            request.setPreviousLog(previous.toProto());
+        }
+        Protos.frame(PeerFrame.Type.APPEND, call, request.build()).queueOn(link);
+        return true;
+    }
+
+    private TermIndex previous() {
+        TermIndex logged = nextIndex == 0 ? null : getRaftLog().getTermIndex(nextIndex - 1);
+        SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
+        return logged == null && snapshot != null && snapshot.getIndex() == nextIndex - 1
+                ? snapshot.getTermIndex()
+                : logged;
+    }
+
+    /** Names the oldest checkpoint from which this log can carry on. */
+    private void sayBehind() {
+        SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
+        long neededIndex = Math.min(getRaftLog().getStartIndex(), snapshot.getIndex());
+        PeerFrame.of(PeerFrame.Type.BEHIND, PeerFrame.NO_ANSWER, PeerFrame.longs(neededIndex))
+                .queueOn(link);
+        probeFrom(getRaftLog().getNextIndex(), node.clock().nanoTime() + heartbeatNanos);
+    }
+
+    private void onAppended(PeerFrame frame) {
+        AppendEntriesReplyProto reply;
+        try {
+            reply = Protos.parse(AppendEntriesReplyProto.parser(), frame);
+        } catch (IOException garbled) {
+            link.close();
+            return;
+        }
+        synchronized (getServer()) {
+            if (!isRunning() || reply.getServerReply().getCallId() != term) {
+                return;
+            }
+            getFollower().updateLastRpcResponseTime();
+            if (reply.getTerm() > term) {
+                getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+            } else if (frame.call() > staleUpToCall && reply.getResult() != AppendResult.NOT_LEADER) {
+                onAnswer(frame.call(), reply);
+            }
+        }
+    }
+
+    private void onAnswer(long call, AppendEntriesReplyProto reply) {
+        if (reply.getResult() == AppendResult.INCONSISTENCY) {
+            probeFrom(
+                    Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()),
+                    node.clock().nanoTime());
+        } else if (probing) {
+            probing = false;
+            answeredCall = calls;
+        } else if (!reply.getIsHearbeat()) {
+            answeredCall = call;
+            getFollower().updateMatchIndex(reply.getMatchIndex());
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    @Override
+    public void start() {
+        started = true;
+        onProgress.run();
+    }
+
+    @Override
+    public boolean isRunning() {
+        return started && !stopped && getRaftLog().isOpened();
+    }
+
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        stopped = true;
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+    }
+
+    @Override
+    public void notifyLogAppender() {
+        onProgress.run();
+    }
+
+    @Override
+    public void run() {
+        throw new UnsupportedOperationException("a Replicator has no thread of its own");
+    }
+
+    @Override
+    public long getCallId() {
+        return calls;
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return Long::compare;
+    }
+}

@@ -1,0 +1,129 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import meridian.platform.Node;
+import meridian.sequencer.peer.PeerFrame;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.RejoinGuard;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/**
+ * What Ratis sends, carried over the platform's links, so that Raft shares their TLS and their faults. {@link Inbox}
+ * is the other direction.
+ */
+final class Transport implements ServerFactory, RaftServerRpc {
+    private final Node node;
+    private final Peers peers;
+    private final RejoinGuard guard;
+    private final Runnable onProgress;
+    private final List<Replicator> replicators = new CopyOnWriteArrayList<>();
+    private volatile Canvass canvass;
+
+    /** @param onProgress called by Ratis's threads when the leader's log or commit index has moved */
+    Transport(Node node, Peers peers, RejoinGuard guard, Runnable onProgress) {
+        this.node = node;
+        this.peers = peers;
+        this.guard = guard;
+        this.onProgress = onProgress;
+    }
+
+    int replicate(long nowNanos) {
+        int work = 0;
+        for (Replicator replicator : replicators) {
+            if (replicator.isStopped()) {
+                replicators.remove(replicator);
+            } else {
+                work += replicator.doWork(nowNanos);
+            }
+        }
+        return work;
+    }
+
+    boolean hasFollowers() {
+        return !replicators.isEmpty();
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        Replicator replicator = new Replicator(
+                division, leader, follower, peers.find(Protos.nodeId(follower.getId())), node, onProgress);
+        replicators.add(replicator);
+        return replicator;
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        canvass = new Canvass(server, peers, guard);
+        return this;
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return canvass.requestVote(request);
+    }
+
+    /** Ratis calls this under its lock and only logs the reply, so none is awaited. */
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
+        peers.post(() -> peers.find(Protos.addressee(request.getServerRequest()))
+                .ifPresent(peer -> peer.tell(PeerFrame.Type.TAKE_OVER, request.toByteArray())));
+        return StartLeaderElectionReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true))
+                .build();
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+        throw new UnsupportedOperationException("a Replicator sends its own appends");
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+        throw new UnsupportedOperationException("a follower fetches checkpoints by itself");
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new RatisPlugin();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return node.config().extraAddress();
+    }
+
+    // The links belong to Peers, which finds addresses in the cluster file and outlives any one Ratis server.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> added) {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+    @Override
+    public void close() {}
+}

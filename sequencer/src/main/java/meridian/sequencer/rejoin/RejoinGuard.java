@@ -1,0 +1,152 @@
+package meridian.sequencer.rejoin;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import meridian.sequencer.rejoin.Report.Flag;
+
+/**
+ * Keeps a member whose disk may be old or empty from breaking a promise that it has forgotten. Every start is suspect,
+ * since a stale disk looks healthy from inside.
+ *
+ * <p>The member takes no part in Raft until a survey of its peers has given it a <em>floor</em>: a term and a log
+ * position that cover everything it could have promised or acknowledged. From then on it behaves as if it had voted in
+ * that term and its log reached that position, and it does not stand until its log really does. The argument is in
+ * {@code journal/011}, the model in {@code docs/models/rejoin.pml}. Any thread may call.
+ */
+public final class RejoinGuard {
+    private boolean founding;
+    private boolean lostData;
+    private boolean surveyed;
+    private boolean trusted;
+    private long floorTerm;
+    private Position floor = Position.NONE;
+    private String waitingFor = "the first answers of its peers";
+
+    /** @param founding the operator says that the cluster is new, so that empty disks have lost nothing */
+    public RejoinGuard(boolean founding) {
+        this.founding = founding;
+    }
+
+    /** Forgets the survey: whatever is on the disk now has to be vouched for again. */
+    public synchronized void distrust(boolean knownToHaveLostData) {
+        lostData |= knownToHaveLostData && !founding;
+        surveyed = false;
+        trusted = false;
+        floor = Position.NONE;
+    }
+
+    /** The member remembers, although its log is about to be read again and may come back shorter. */
+    public synchronized void remember(Position last) {
+        if (floor.isBefore(last)) {
+            floor = last;
+        }
+        trusted = false;
+    }
+
+    /** @param peers the newest report of each peer that has answered since the last {@link #distrust} */
+    public synchronized void consider(Report own, Collection<Report> peers) {
+        if (trusted) {
+            return;
+        }
+        List<Report> reports = new ArrayList<>(peers);
+        reports.add(own);
+        Report best = mostAdvanced(reports);
+        Membership membership = best.membership();
+        reports.removeIf(report -> report != own && !membership.contains(report.id()));
+        if (isConclusive(membership, reports)) {
+            // A later survey may lower the floor: the first can name a leader's entry that died unwritten with it.
+            floor = surveyed && floor.isBefore(best.last()) ? floor : best.last();
+            floorTerm = surveyed ? floorTerm : highestTerm(reports);
+            surveyed = true;
+        }
+        if (surveyed && own.last().isBefore(floor)) {
+            waitingFor = "a leader to bring its log from " + own.last() + " up to " + floor
+                    + ", which it may have acknowledged";
+        } else if (surveyed) {
+            trust();
+        }
+    }
+
+    private boolean isConclusive(Membership membership, List<Report> reports) {
+        long term = highestTerm(reports);
+        boolean leaderHeard = reports.stream().anyMatch(report -> report.is(Flag.LEADS) && report.term() == term);
+        if (leaderHeard && membership.meetsEveryMajority(ids(reports, report -> report.is(Flag.SURVEYED)))) {
+            return true;
+        }
+        List<Integer> silent = new ArrayList<>(membership.everybody());
+        silent.removeAll(ids(reports, report -> true));
+        if (!silent.isEmpty() || membership.voters().isEmpty()) {
+            waitingFor = "sequencers " + silent + ": without them nobody can show that its disk is not an old one";
+            return false;
+        }
+        List<Integer> intact = ids(reports, report -> !report.is(Flag.LOST_DATA));
+        if (!membership.isMajority(intact)) {
+            waitingFor = "an operator: only sequencers " + intact + " have their data, so acknowledged orders may be"
+                    + " missing. A new cluster has to be started as one";
+            return false;
+        }
+        return true;
+    }
+
+    /** An operator declares that whatever the reachable members lack is lost. Returns where history now ends. */
+    public synchronized Position override(Report own, Collection<Report> reachable) {
+        if (trusted) {
+            throw new IllegalStateException("this sequencer is not waiting for anything");
+        }
+        List<Report> reports = new ArrayList<>(reachable);
+        reports.add(own);
+        floor = mostAdvanced(reports).last();
+        floorTerm = Math.max(floorTerm, highestTerm(reports));
+        surveyed = true;
+        return floor;
+    }
+
+    private void trust() {
+        trusted = true;
+        lostData = false;
+        founding = false;
+        floor = Position.NONE;
+    }
+
+    public synchronized boolean isSurveyed() {
+        return surveyed;
+    }
+
+    public synchronized boolean isTrusted() {
+        return trusted;
+    }
+
+    public synchronized boolean hasLostData() {
+        return lostData;
+    }
+
+    /** Leaders of earlier terms are refused. */
+    public synchronized long floorTerm() {
+        return floorTerm;
+    }
+
+    /** Whether a vote in this term could be given to a candidate with such a log. */
+    public synchronized boolean mayVote(long term, Position candidateLast) {
+        return surveyed && term > floorTerm && !candidateLast.isBefore(floor);
+    }
+
+    public synchronized Optional<String> whyNotTrusted() {
+        return trusted ? Optional.empty() : Optional.of("waiting for " + waitingFor);
+    }
+
+    private static Report mostAdvanced(List<Report> reports) {
+        return reports.stream().max(Comparator.comparing(Report::last)).orElseThrow();
+    }
+
+    private static long highestTerm(List<Report> reports) {
+        return reports.stream().mapToLong(Report::term).max().orElseThrow();
+    }
+
+    private static List<Integer> ids(List<Report> reports, Predicate<Report> test) {
+        return reports.stream().filter(test).map(Report::id).toList();
+    }
+}

@@ -1,0 +1,63 @@
+package meridian.sequencer.rejoin;
+
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * What a sequencer says about itself when a peer surveys it.
+ *
+ * @param last the end of the log that it really holds
+ * @param epochNanos its wall clock
+ * @param fingerprint its fingerprint at the index that the question named, or {@link #NO_FINGERPRINT}
+ */
+public record Report(
+        int id, long term, Position last, Membership membership, Set<Flag> flags, long epochNanos, long fingerprint) {
+    public static final long NO_FINGERPRINT = 0;
+
+    /** On the wire by ordinal: add at the end. */
+    public enum Flag {
+        /** It has finished its own survey, so its term covers every promise that it ever made. */
+        SURVEYED,
+        /** It holds all that it could have acknowledged, and may stand. */
+        TRUSTED,
+        /** It knows that its disk was empty or damaged, and has not caught up since. */
+        LOST_DATA,
+        LEADS,
+        /** It has lost its leader. */
+        LEADERLESS,
+        /** Its stream is up to date and undisputed, so it would make a good leader. */
+        CURRENT
+    }
+
+    public boolean is(Flag flag) {
+        return flags.contains(flag);
+    }
+
+    public byte[] encode() {
+        ByteBuffer out = ByteBuffer.allocate(2 * Integer.BYTES + 5 * Long.BYTES + membership.encodedBytes());
+        out.putInt(id).putLong(term);
+        last.encode(out);
+        membership.encode(out);
+        out.putInt(flags.stream().mapToInt(flag -> 1 << flag.ordinal()).sum());
+        return out.putLong(epochNanos).putLong(fingerprint).array();
+    }
+
+    public static Report decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return new Report(
+                in.getInt(),
+                in.getLong(),
+                Position.decode(in),
+                Membership.decode(in),
+                decodeFlags(in.getInt()),
+                in.getLong(),
+                in.getLong());
+    }
+
+    private static Set<Flag> decodeFlags(int bits) {
+        Set<Flag> flags = EnumSet.allOf(Flag.class);
+        flags.removeIf(flag -> (bits & 1 << flag.ordinal()) == 0);
+        return flags;
+    }
+}
