@@ -3,7 +3,7 @@ package meridian.platform;
 /** The keys of the cluster file's {@code [settings]} table, which spells them in lower case. */
 public enum Setting {
     // Sequencer
-    ELECTION_TIMEOUT_MS(150, 50, 60_000, "How long a follower waits for the leader before it stands"),
+    ELECTION_TIMEOUT_MS(250, 50, 60_000, "A leader that is silent for this long is replaced"),
 
     // Stream
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),

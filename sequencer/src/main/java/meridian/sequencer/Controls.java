@@ -27,6 +27,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.gauge("leader", "1 while this sequencer leads and takes input", () -> isTakingInput() ? 1 : 0);
         admin.gauge("term", "The Raft term", raft::term);
         admin.gauge("raft_committed", "The newest committed Raft entry", raft::committedIndex);
+        admin.gauge("raft_applied", "The newest Raft entry that is in the stream", applier::appliedIndex);
         admin.gauge(
                 "clock_error_ms",
                 "How far this machine's clock is ahead of venue time",

@@ -32,7 +32,7 @@ public final class Sequencer {
         StreamLog stream = StreamLog.open(node);
         node.onStop(stream);
 
-        CheckpointFile checkpoints = new CheckpointFile(node);
+        CheckpointFile checkpoints = new CheckpointFile(node, stream);
         RejoinGuard guard = new RejoinGuard(newCluster && stream.lastSequence() == 0);
         Peers peers = new Peers(node, consensusNetwork);
         RaftMember raft = new RaftMember(node, peers, guard, checkpoints::newest, streamNetwork::wakeUp);

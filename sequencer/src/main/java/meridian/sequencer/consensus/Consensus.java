@@ -52,7 +52,6 @@ public final class Consensus implements Duty {
     private RatisServer surveyedServer;
     private long openedNanos;
     private long surveyedNanos;
-    private long reviewedNanos;
     private long auditedIndex = Fingerprints.NO_INDEX;
     private long announcedTerm;
     private volatile long clockFaultNanos;
@@ -73,7 +72,6 @@ public final class Consensus implements Duty {
         this.fingerprints = fingerprints;
         clock = node.clock();
         surveyedNanos = clock.nanoTime();
-        reviewedNanos = surveyedNanos;
         survey = new Survey(peers, clock);
         audit = new Audit(node.config().id(), fingerprints);
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);

@@ -85,14 +85,6 @@ public final class Leadership implements ReplicatedLog {
         if (!members.contains(node.config())) {
             throw new IOException("the leader cannot remove itself: transfer first");
         }
-        List<Integer> answering = survey.reportsSince(node.clock().nanoTime() - FRESH_NANOS).stream()
-                .map(Report::id)
-                .toList();
-        for (NodeConfig member : members) {
-            if (!ratis.membership().contains(member.id()) && !answering.contains(member.id())) {
-                throw new IOException(member.name() + " does not answer: start it first");
-            }
-        }
         ratis.changeVoters(members.stream().map(NodeConfig::id).distinct().toList());
     }
 

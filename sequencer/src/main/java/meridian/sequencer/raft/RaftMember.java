@@ -244,9 +244,13 @@ public final class RaftMember implements Standing, AutoCloseable {
         return entry == null ? null : new Committed(entry);
     }
 
-    /** Drops the log up to an index that the durable checkpoint covers. Blocks on the disk. */
-    public synchronized void compact(Position checkpoint, long upToIndex) throws IOException {
+    /**
+     * Drops entries that the durable checkpoint covers: those up to {@code spareIndex} unless a follower is still
+     * catching up, and those up to {@code overdueIndex} in any case. Blocks on the disk.
+     */
+    public synchronized void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
         RatisServer open = server;
+        long upToIndex = Math.max(overdueIndex, Math.min(spareIndex, transport.oldestWantedIndex() - 1));
         if (open != null && open.isAlive()) {
             files.holdSegmentsUpTo(upToIndex);
             open.compact(checkpoint, upToIndex);
@@ -255,7 +259,7 @@ public final class RaftMember implements Standing, AutoCloseable {
     }
 
     @Override
-    public synchronized void close() throws IOException {
+    public synchronized void close() {
         closed = true;
         server = null;
         if (opened != null) {

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
+import org.agrona.CloseHelper;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -184,7 +185,7 @@ public final class RatisServer implements AutoCloseable {
     void stand(long term) throws IOException {
         RaftPeerId leader = division.getInfo().getLeaderId();
         RaftGroupMemberId from = RaftGroupMemberId.valueOf(leader == null ? server.getId() : leader, groupId);
-        if (followsIn(term) && last().term() == term) {
+        if (term > 0 && followsIn(term) && last().term() == term) {
             takeOver(StartLeaderElectionRequestProto.newBuilder()
                     .setServerRequest(Protos.envelope(from, server.getId()))
                     .setLeaderLastEntry(Protos.termIndex(last()).toProto())
@@ -219,8 +220,9 @@ public final class RatisServer implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
-        division.close(); // The server alone would return before the files are closed.
-        server.close();
+    public void close() {
+        division.close();
+        // The rest is thread pools, which take up to half a second to notice.
+        CompletableFuture.runAsync(() -> CloseHelper.quietClose(server));
     }
 }

@@ -28,7 +28,8 @@ final class RatisSettings {
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMillis * 2));
         // By default a server that was frozen for a minute shuts down for good.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(3650, TimeUnit.DAYS));
-        RaftServerConfigKeys.setStagingTimeout(properties, millis(30_000));
+        // A newcomer that is silent for this long is not added.
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(10_000));
 
         // Submitters number their batches, so Ratis need not remember its replies.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1));

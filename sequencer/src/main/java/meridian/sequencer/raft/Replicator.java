@@ -39,6 +39,8 @@ final class Replicator extends LogAppenderBase {
     /** Older entries may have left Ratis's cache, and the consensus thread must not wait for the disk. */
     private static final int RECENT_ENTRIES = 16;
 
+    private static final long AWAY_MILLIS = 5_000;
+
     private final Optional<Peer> peer;
     private final Node node;
     private final Runnable onProgress;
@@ -48,6 +50,8 @@ final class Replicator extends LogAppenderBase {
 
     private volatile boolean started;
     private volatile boolean stopped;
+
+    private volatile long reachedIndex = Long.MAX_VALUE;
 
     private Link link;
     private boolean probing;
@@ -237,6 +241,7 @@ final class Replicator extends LogAppenderBase {
 
     private void onAnswer(long call, AppendEntriesReplyProto reply) {
         if (reply.getResult() == AppendResult.INCONSISTENCY) {
+            reachedIndex = reply.getNextIndex() - 1;
             probeFrom(
                     Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()),
                     node.clock().nanoTime());
@@ -245,9 +250,15 @@ final class Replicator extends LogAppenderBase {
             answeredCall = calls;
         } else if (!reply.getIsHearbeat()) {
             answeredCall = call;
+            reachedIndex = reply.getMatchIndex();
             getFollower().updateMatchIndex(reply.getMatchIndex());
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
+    }
+
+    /** The log from here on is of use to the follower, as long as it answers. From any thread. */
+    long oldestWantedIndex() {
+        return getFollower().getLastRpcResponseTime().elapsedTimeMs() < AWAY_MILLIS ? reachedIndex : Long.MAX_VALUE;
     }
 
     boolean isStopped() {

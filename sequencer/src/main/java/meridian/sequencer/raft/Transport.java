@@ -60,6 +60,13 @@ final class Transport implements ServerFactory, RaftServerRpc {
         return work;
     }
 
+    long oldestWantedIndex() {
+        return replicators.stream()
+                .mapToLong(Replicator::oldestWantedIndex)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     boolean hasFollowers() {
         return !replicators.isEmpty();
     }

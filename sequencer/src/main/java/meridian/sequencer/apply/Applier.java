@@ -1,0 +1,264 @@
+package meridian.sequencer.apply;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.sequencer.numbering.Numbering;
+import meridian.sequencer.raft.Committed;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.rejoin.Membership;
+import meridian.sequencer.rejoin.Position;
+import meridian.stream.block.Block;
+import meridian.stream.log.StreamLog;
+import meridian.stream.net.StreamServer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The duty that makes the stream from committed entries and serves it. If its peers' fingerprints put its own in doubt
+ * it replays from its last checkpoint; if that does not help, or the log no longer reaches it, it takes a peer's.
+ */
+public final class Applier implements Duty {
+    private static final int BYTES_PER_CYCLE = 256 << 10;
+    private static final int ENTRIES_PER_CYCLE = 256;
+    private static final long CURRENT_WITHIN_ENTRIES = 256;
+    private static final long REBUILDING_IDLE_NANOS = 1_000_000;
+
+    private final Node node;
+    private final Network network;
+    private final StreamLog log;
+    private final StreamServer server;
+    private final RaftMember raft;
+    private final CheckpointFile file;
+    private final CheckpointExchange exchange;
+    private final Fingerprints fingerprints;
+    private final Checkpointer checkpointer;
+    private final UnsafeBuffer input = new UnsafeBuffer();
+
+    private Numbering numbering;
+    private Position applied;
+    private Membership membership;
+
+    /** At a start, the stream is cut back only when there is something to put in its place. */
+    private boolean streamAligned;
+
+    private StreamRefill refill;
+    private volatile Restore restore;
+    private volatile long outvotedAtIndex = Fingerprints.NO_INDEX;
+    private volatile boolean suspect;
+    private volatile long rebuilds;
+    private volatile boolean corruptionOrdered;
+
+    public Applier(
+            Node node,
+            Network network,
+            StreamLog log,
+            RaftMember raft,
+            CheckpointFile file,
+            CheckpointExchange exchange,
+            Fingerprints fingerprints) {
+        this.node = node;
+        this.network = network;
+        this.log = log;
+        this.raft = raft;
+        this.file = file;
+        this.exchange = exchange;
+        this.fingerprints = fingerprints;
+        server = new StreamServer(node, network, log, raft);
+        checkpointer = new Checkpointer(node, file, raft);
+        startFromCheckpoint();
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        int work = restore != null ? restore(nowNanos) : apply(nowNanos);
+        work += server.doWork(nowNanos);
+        if (restore == null) {
+            lookAfterItself();
+        }
+        return work;
+    }
+
+    @Override
+    public long idleNanos() {
+        return restore != null || refill != null || !log.hasRoom() ? REBUILDING_IDLE_NANOS : server.idleNanos();
+    }
+
+    private int apply(long nowNanos) {
+        if (applied.index() >= raft.committedIndex()) {
+            return 0;
+        }
+        if (!streamAligned) {
+            return alignStream(nowNanos);
+        }
+        int entries = 0;
+        for (int bytes = 0; bytes < BYTES_PER_CYCLE && entries < ENTRIES_PER_CYCLE && log.hasRoom(); entries++) {
+            Committed entry = raft.committed(applied.index() + 1);
+            if (entry == null) {
+                break;
+            }
+            bytes += apply(entry);
+        }
+        return entries;
+    }
+
+    private int apply(Committed entry) {
+        ByteBuffer bytes = entry.input();
+        int length = bytes == null ? 0 : bytes.remaining();
+        if (bytes != null) {
+            input.wrap(bytes, bytes.position(), length);
+            Block block = numbering.apply(input);
+            if (block != null) {
+                log.append(block);
+            }
+        } else if (entry.membership() != null) {
+            membership = entry.membership();
+        }
+        applied = entry.position();
+        fingerprints.add(applied.index(), numbering.fingerprint());
+        checkpointer.onEntry(length);
+        return length;
+    }
+
+    private int alignStream(long nowNanos) {
+        if (refill == null) {
+            refill = new StreamRefill(node, network, log, file.newest().state());
+        }
+        if (!refill.isDone()) {
+            return refill.doWork(nowNanos);
+        }
+        stopRefill();
+        streamAligned = true;
+        return 1;
+    }
+
+    private void lookAfterItself() {
+        if (corruptionOrdered) {
+            corruptionOrdered = false;
+            numbering.corrupt();
+        }
+        if (suspect && !raft.leads()) {
+            suspect = false;
+        }
+        if (checkpointer.isSaving()) {
+            return;
+        }
+        Fingerprints.Doubt doubt = fingerprints.doubt();
+        if (exchange.neededIndex() > applied.index()) {
+            beginRestore(exchange.neededIndex(), "the leader's log no longer reaches back to this member's");
+        } else if (doubt != null) {
+            onDoubt(doubt);
+        } else if (checkpointer.foundDamage()) {
+            replay("its session table was damaged in memory");
+        } else if (streamAligned
+                && !membership.isChanging()
+                && checkpointer.isDue(applied.index(), exchange.wantedIndex())) {
+            checkpointer.begin(new Checkpoint(applied, membership, numbering.state()));
+        } else {
+            checkpointer.saveIfConfirmed(fingerprints.confirmedIndex());
+        }
+    }
+
+    private void onDoubt(Fingerprints.Doubt doubt) {
+        if (!doubt.outvoted()) {
+            replay("it disagrees with a peer at entry " + doubt.index() + ", and no majority can say who is right");
+            return;
+        }
+        suspect = true;
+        if (fingerprints.confirmedIndex() >= outvotedAtIndex) {
+            outvotedAtIndex = doubt.index();
+            replay("a majority disagrees with it at entry " + doubt.index());
+        } else {
+            StreamRefill.cutBack(log, file.newest().state());
+            beginRestore(doubt.index(), "a majority still disagrees with it after a replay");
+        }
+    }
+
+    private void replay(String reason) {
+        rebuilds++;
+        node.admin().event("diverged", numbering.sequence(), "replaying from its checkpoint: " + reason);
+        startFromCheckpoint();
+        StreamRefill.cutBack(log, file.newest().state());
+    }
+
+    private void beginRestore(long oldestIndex, String reason) {
+        node.admin().event("restore", numbering.sequence(), "fetching a peer's checkpoint: " + reason);
+        stopRefill();
+        restore = new Restore(node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId()));
+    }
+
+    private int restore(long nowNanos) {
+        if (!restore.isDone()) {
+            return restore.doWork(nowNanos);
+        }
+        startFromCheckpoint();
+        raft.reopenSoon();
+        restore = null;
+        node.admin().event("restored", numbering.sequence(), "carrying on from " + applied);
+        return 1;
+    }
+
+    private void startFromCheckpoint() {
+        Checkpoint checkpoint = file.newest();
+        numbering = new Numbering(checkpoint.state());
+        applied = checkpoint.position();
+        membership = checkpoint.membership();
+        fingerprints.restartAt(applied.index(), numbering.fingerprint());
+        checkpointer.reset();
+        stopRefill();
+        streamAligned = false;
+    }
+
+    private void stopRefill() {
+        if (refill != null) {
+            refill.close();
+            refill = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        stopRefill();
+        if (restore != null) {
+            restore.close();
+        }
+        server.close();
+    }
+
+    // The rest is for other threads.
+
+    public Optional<String> whyNotCurrent() {
+        if (restore != null) {
+            return Optional.of("fetching a checkpoint and the stream from its peers; at " + log.lastSequence());
+        }
+        long behind = raft.committedIndex() - fingerprints.lastIndex();
+        if (behind > CURRENT_WITHIN_ENTRIES || fingerprints.confirmedIndex() < outvotedAtIndex) {
+            return Optional.of("applying its log; " + Math.max(behind, 0) + " entries to go");
+        }
+        return Optional.empty();
+    }
+
+    /** A member whose memory has just proved unreliable should not lead. */
+    public Optional<String> whyUnfitToLead() {
+        return suspect ? Optional.of("it disagreed with its peers") : Optional.empty();
+    }
+
+    public long sequence() {
+        return log.lastSequence();
+    }
+
+    public long appliedIndex() {
+        return fingerprints.lastIndex();
+    }
+
+    public long rebuilds() {
+        return rebuilds;
+    }
+
+    /** For fault injection. */
+    public void corrupt() {
+        corruptionOrdered = true;
+        network.wakeUp();
+    }
+}

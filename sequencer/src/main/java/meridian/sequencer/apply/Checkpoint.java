@@ -1,0 +1,48 @@
+package meridian.sequencer.apply;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import meridian.sequencer.numbering.NumberingState;
+import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.rejoin.Membership;
+import meridian.sequencer.rejoin.Position;
+
+/** With the stream up to its sequence number, this stands in for the Raft log up to its position. */
+public record Checkpoint(Position position, Membership membership, NumberingState state) implements RaftMember.Base {
+    static final Checkpoint NONE = new Checkpoint(Position.NONE, Membership.UNKNOWN, NumberingState.EMPTY);
+
+    private static final int FORMAT = 1;
+
+    byte[] encode() {
+        ByteBuffer out = ByteBuffer.allocate(
+                2 * Integer.BYTES + 2 * Long.BYTES + membership.encodedBytes() + state.encodedBytes());
+        out.putInt(0).putInt(FORMAT);
+        position.encode(out);
+        membership.encode(out);
+        state.encode(out);
+        return out.putInt(0, checksum(out.array())).array();
+    }
+
+    static Checkpoint decode(byte[] bytes) throws IOException {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        if (bytes.length < 2 * Integer.BYTES || in.getInt() != checksum(bytes)) {
+            throw new IOException("the checkpoint's checksum is wrong");
+        }
+        int format = in.getInt();
+        if (format != FORMAT) {
+            throw new IllegalStateException("this binary cannot read checkpoints of format " + format);
+        }
+        Checkpoint checkpoint = new Checkpoint(Position.decode(in), Membership.decode(in), NumberingState.decode(in));
+        if (!checkpoint.state.isIntact()) {
+            throw new IOException("the checkpoint's tables do not match their hash");
+        }
+        return checkpoint;
+    }
+
+    private static int checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+        return (int) crc.getValue();
+    }
+}

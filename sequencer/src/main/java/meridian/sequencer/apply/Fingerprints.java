@@ -1,0 +1,66 @@
+package meridian.sequencer.apply;
+
+import meridian.sequencer.rejoin.Report;
+
+/**
+ * Where the applier's thread and the consensus thread meet: the one notes its fingerprint after each entry, the other
+ * compares them with peers' and leaves its verdicts.
+ */
+public final class Fingerprints {
+    public static final long NO_INDEX = -1;
+
+    private static final int KEPT = 1 << 16;
+
+    private final long[] recent = new long[KEPT];
+    private long firstIndex;
+    private long lastIndex = NO_INDEX;
+    private long confirmedIndex = NO_INDEX;
+    private Doubt doubt;
+
+    /** @param outvoted a majority agrees on something else; otherwise there is no majority either way */
+    record Doubt(long index, boolean outvoted) {}
+
+    /** Forgets everything: the applier starts again from a checkpoint. */
+    synchronized void restartAt(long index, long fingerprint) {
+        firstIndex = Math.max(index, 0);
+        confirmedIndex = index;
+        doubt = null;
+        add(index, fingerprint);
+    }
+
+    synchronized void add(long index, long fingerprint) {
+        // Odd, so that it is never taken for "none".
+        recent[(int) index & (KEPT - 1)] = fingerprint | 1;
+        lastIndex = index;
+    }
+
+    public synchronized long lastIndex() {
+        return lastIndex;
+    }
+
+    public synchronized long at(long index) {
+        boolean known = index >= firstIndex && index <= lastIndex && lastIndex - index < KEPT;
+        return known ? recent[(int) index & (KEPT - 1)] : Report.NO_FINGERPRINT;
+    }
+
+    /** A verdict names the fingerprint that it is about, which may have been replaced since. */
+    public synchronized void confirm(long index, long fingerprint) {
+        if (at(index) == fingerprint) {
+            confirmedIndex = Math.max(confirmedIndex, index);
+        }
+    }
+
+    public synchronized void doubt(long index, long fingerprint, boolean outvoted) {
+        if (at(index) == fingerprint) {
+            doubt = new Doubt(index, outvoted);
+        }
+    }
+
+    synchronized long confirmedIndex() {
+        return confirmedIndex;
+    }
+
+    synchronized Doubt doubt() {
+        return doubt;
+    }
+}

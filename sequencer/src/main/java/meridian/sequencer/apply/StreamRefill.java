@@ -1,0 +1,94 @@
+package meridian.sequencer.apply;
+
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.sequencer.numbering.NumberingState;
+import meridian.stream.block.Block;
+import meridian.stream.log.StreamLog;
+import meridian.stream.net.StreamReader;
+
+/**
+ * Makes the stream end exactly at a checkpoint, cutting it or fetching blocks from relays and peers. The checkpoint's
+ * digest vouches for all of them.
+ */
+final class StreamRefill implements AutoCloseable {
+    private final Node node;
+    private final Network network;
+    private final StreamLog log;
+    private final NumberingState target;
+    private StreamReader reader;
+
+    StreamRefill(Node node, Network network, StreamLog log, NumberingState target) {
+        this.node = node;
+        this.network = network;
+        this.log = log;
+        this.target = target;
+        cutBack(log, target);
+    }
+
+    static void cutBack(StreamLog log, NumberingState target) {
+        if (log.oldestSequence() > target.sequence() + 1) {
+            log.restartAfter(target.sequence(), target.digest());
+        } else if (log.lastSequence() > target.sequence()) {
+            log.truncateAfter(target.sequence());
+        }
+    }
+
+    boolean isDone() {
+        return log.lastSequence() == target.sequence() && log.lastDigest() == target.digest();
+    }
+
+    int doWork(long nowNanos) {
+        if (log.lastSequence() >= target.sequence()) {
+            startOver();
+        }
+        if (reader == null) {
+            readFrom(log.lastSequence() + 1);
+        } else if (reader.gone()) {
+            skipTo(reader.oldest());
+        }
+        return reader != null && log.hasRoom() ? reader.doWork(nowNanos) : 0;
+    }
+
+    /** Retention has dropped what lies between. */
+    private void skipTo(long oldest) {
+        close();
+        if (oldest > target.sequence()) {
+            log.restartAfter(target.sequence(), target.digest());
+        } else {
+            readFrom(oldest);
+        }
+    }
+
+    private void readFrom(long sequence) {
+        reader = new StreamReader(node.clock(), network, StreamReader.sourcesFor(node), sequence, this::onBlock);
+    }
+
+    private void onBlock(Block block) {
+        if (block.firstSequence() > log.lastSequence() + 1) {
+            log.restartAfter(block.firstSequence() - 1, block.previousDigest());
+        }
+        if (block.firstSequence() != log.lastSequence() + 1 || block.previousDigest() != log.lastDigest()) {
+            startOver();
+            return;
+        }
+        log.append(block);
+        if (log.lastSequence() >= target.sequence()) {
+            close();
+        }
+    }
+
+    private void startOver() {
+        close();
+        node.admin().event("damage", log.lastSequence(), "the stream files hold another history; fetching them again");
+        log.restartAfter(0, Block.INITIAL_DIGEST);
+    }
+
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}

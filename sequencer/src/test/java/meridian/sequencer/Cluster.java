@@ -1,0 +1,242 @@
+package meridian.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.node.LiveNode;
+import meridian.protocol.RecordKind;
+import meridian.stream.log.SegmentReader;
+import meridian.stream.log.StreamLog;
+import org.apache.ratis.util.FileUtils;
+
+/** Real sequencers with real sockets and disks in this JVM, and two traders. Segments are small, so logs compact. */
+final class Cluster implements AutoCloseable {
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private final Map<String, LiveNode> running = new TreeMap<>();
+    private final LiveNode gateway;
+    private final List<Trader> traders;
+    private ClusterConfig config;
+
+    static Cluster of(Path directory, int sequencers) throws IOException {
+        return new Cluster(directory, sequencers, sequencers);
+    }
+
+    /** The founders start with a cluster file that lists only them. The traders' lists everybody. */
+    Cluster(Path directory, int founders, int sequencers) throws IOException {
+        ClusterConfig full = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, sequencers)
+                .nodes(NodeRole.GATEWAY, 1)
+                .set(Setting.SEGMENT_MB, 1)
+                .build();
+        List<NodeConfig> first = full.nodes(NodeRole.SEQUENCER).subList(0, founders);
+        config = new ClusterConfig(full.name(), full.operatorCredential(), first, full.settings());
+        for (NodeConfig founder : first) {
+            start(founder.name(), true);
+        }
+        config = full;
+        gateway = LiveNode.embedded(full, "gateway-1");
+        traders = List.of(new Trader(gateway, 1), new Trader(gateway, 2));
+        awaitAllReady();
+    }
+
+    void start(String name) throws IOException {
+        start(name, false);
+    }
+
+    void start(String name, boolean newCluster) throws IOException {
+        LiveNode node = LiveNode.embedded(config, name);
+        running.put(name, node);
+        Sequencer.start(node, newCluster);
+    }
+
+    /** Without a handover or a last word. */
+    void crash(String name) {
+        running.get(name).isolate(true);
+        stop(name);
+    }
+
+    void stop(String name) {
+        LiveNode node = running.remove(name);
+        assertThat(node.haltReason()).isNotDone();
+        node.close();
+    }
+
+    void isolate(String name, boolean cutOff) {
+        running.get(name).isolate(cutOff);
+    }
+
+    Path directory(String name) {
+        return config.node(name).orElseThrow().directory();
+    }
+
+    void wipe(String name) throws IOException {
+        FileUtils.deleteFully(directory(name));
+    }
+
+    /** Stops the member for the copy and starts it again. */
+    Path copyDisk(String name) throws IOException {
+        stop(name);
+        Path copy = directory(name).resolveSibling(name + "-copy");
+        try (Stream<Path> paths = Files.walk(directory(name))) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copy.resolve(directory(name).relativize(path).toString()));
+            }
+        }
+        start(name);
+        awaitAllReady();
+        return copy;
+    }
+
+    void restoreDisk(String name, Path copy) throws IOException {
+        wipe(name);
+        Files.move(copy, directory(name));
+    }
+
+    Object post(String name, String path, Map<String, String> parameters) throws Exception {
+        return running.get(name).admin().actionAt(path).perform(parameters);
+    }
+
+    Map<String, Object> status(String name) {
+        return running.get(name).admin().status();
+    }
+
+    long gauge(String name, String gauge) {
+        return (Long) status(name).get(gauge);
+    }
+
+    String whyNotReady(String name) {
+        return String.join("; ", running.get(name).admin().reasonsNotReady());
+    }
+
+    List<String> names() {
+        return List.copyOf(running.keySet());
+    }
+
+    List<String> leaders() {
+        return names().stream()
+                .filter(name -> !running.get(name).isolated() && gauge(name, "leader") == 1)
+                .toList();
+    }
+
+    String leader() {
+        List<String> found = new ArrayList<>();
+        await("one leader", () -> {
+            found.clear();
+            found.addAll(leaders());
+            return found.size() == 1;
+        });
+        return found.get(0);
+    }
+
+    List<String> followers() {
+        String leader = leader();
+        return names().stream().filter(name -> !name.equals(leader)).toList();
+    }
+
+    List<Trader> traders() {
+        return traders;
+    }
+
+    /** Each trader sends this many more, and has them all acknowledged. */
+    void trade(long requests) {
+        traders.forEach(trader -> trader.send(requests));
+        awaitAcknowledged();
+    }
+
+    void awaitAcknowledged() {
+        await("every request to be acknowledged", () -> traders.stream().allMatch(Trader::isAcknowledged));
+    }
+
+    void awaitProgress() {
+        String leader = leader();
+        long sequence = gauge(leader, "sequence");
+        await("more trading", () -> gauge(leader, "sequence") > sequence + 2_000);
+    }
+
+    void awaitAllReady() {
+        await("all to be ready", () -> names().stream().allMatch(name -> whyNotReady(name).isEmpty()));
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > PATIENCE_NANOS) {
+                throw new AssertionError("waited in vain for " + what + ": "
+                        + names().stream().map(name -> name + " " + whyNotReady(name)).toList());
+            }
+            pause(5);
+        }
+    }
+
+    static void pause(long millis) {
+        try {
+            Thread.sleep(millis);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /**
+     * Stops everything, and checks on every member's disk that each acknowledged request is there exactly once and in
+     * order, under the same number and time everywhere. Returns the times.
+     */
+    List<Long> stopAndCheckStreams() {
+        traders.forEach(Trader::stopSending);
+        awaitAcknowledged();
+        awaitAllReady();
+        long committed = gauge(leader(), "raft_committed");
+        List<String> members = names();
+        await("all to apply it", () -> members.stream().allMatch(name -> gauge(name, "raft_applied") >= committed));
+        long last = members.stream().mapToLong(name -> gauge(name, "sequence")).min().orElseThrow();
+        members.forEach(this::crash);
+        List<List<Long>> times =
+                members.stream().map(name -> checkStream(name, last)).toList();
+        assertThat(times.stream().distinct().count()).as("different histories").isOne();
+        return times.get(0);
+    }
+
+    private List<Long> checkStream(String name, long last) {
+        Map<Integer, Long> newest = new HashMap<>();
+        List<Long> times = new ArrayList<>();
+        SegmentReader.replay(
+                StreamLog.directoryIn(directory(name)),
+                1,
+                last,
+                (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+                    times.add(timeNanos);
+                    boolean inOrder = kind != RecordKind.REQUEST
+                            || payload.getLong(offset) == newest.merge(writerId, 1L, Long::sum);
+                    if (sequence != times.size() || !inOrder) {
+                        throw new AssertionError(name + " has a gap or a duplicate at " + sequence);
+                    }
+                });
+        assertThat(times).hasSize((int) last).isSorted();
+        for (Trader trader : traders) {
+            assertThat(newest.getOrDefault(trader.sessionId(), 0L)).as(name).isEqualTo(trader.acknowledged());
+        }
+        return times;
+    }
+
+    @Override
+    public void close() {
+        gateway.close();
+        running.values().forEach(node -> node.isolate(true));
+        running.values().forEach(LiveNode::close);
+    }
+}

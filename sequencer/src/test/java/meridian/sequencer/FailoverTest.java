@@ -1,0 +1,137 @@
+package meridian.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailoverTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void everyRequestIsNumberedOnceHoweverTheLeaderIsLost() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.traders().forEach(Trader::keepSending);
+            cluster.awaitProgress();
+
+            String crashed = cluster.leader();
+            cluster.crash(crashed);
+            cluster.awaitProgress();
+            cluster.start(crashed);
+            cluster.awaitAllReady();
+
+            String cutOff = cluster.leader();
+            cluster.isolate(cutOff, true);
+            cluster.awaitProgress();
+            cluster.isolate(cutOff, false);
+            cluster.awaitAllReady();
+
+            String stopped = cluster.leader();
+            cluster.stop(stopped);
+            cluster.awaitProgress();
+            cluster.start(stopped);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void theLeadCanBeHandedToANamedMember() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.traders().forEach(Trader::keepSending);
+            cluster.awaitProgress();
+            String successor = cluster.followers().get(1);
+            assertThatThrownBy(() -> cluster.post(successor, "/admin/transfer", Map.of()))
+                    .hasMessageContaining("not the leader");
+
+            cluster.post(cluster.leader(), "/admin/transfer", Map.of("to", successor));
+
+            assertThat(cluster.leader()).isEqualTo(successor);
+            cluster.awaitProgress();
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void nothingIsAcknowledgedWithoutAMajority() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            List<String> followers = cluster.followers();
+            followers.forEach(name -> cluster.isolate(name, true));
+            Trader trader = cluster.traders().get(0);
+
+            trader.send(100);
+            cluster.await("the trader to be told", () -> !trader.seesALeader());
+            assertThat(trader.acknowledged()).isEqualTo(100);
+
+            followers.forEach(name -> cluster.isolate(name, false));
+            cluster.stopAndCheckStreams();
+            assertThat(trader.acknowledged()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aLeaderWhoseClockIsAnHourAheadDoesNotDragVenueTime() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String leader = cluster.leader();
+            cluster.post(leader, "/fault/clock", Map.of("offset_s", "3600"));
+            cluster.await("it to be outvoted", () -> cluster.gauge(leader, "clock_error_ms") > 3_500_000);
+            cluster.trade(1_000);
+            cluster.crash(cluster.followers().get(0));
+            Cluster.pause(700);
+            cluster.trade(1_000);
+
+            List<Long> times = cluster.stopAndCheckStreams();
+
+            long aheadNanos = times.get(times.size() - 1) - TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+            assertThat(Math.abs(aheadNanos)).isLessThan(TimeUnit.MINUTES.toNanos(5));
+        }
+    }
+
+    @Test
+    void aCorruptedLeaderStepsAsideAndRebuilds() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.traders().forEach(Trader::keepSending);
+            cluster.awaitProgress();
+            String corrupted = cluster.leader();
+
+            cluster.post(corrupted, "/fault/corrupt", Map.of());
+
+            cluster.await("it to notice", () -> cluster.gauge(corrupted, "rebuilds") > 0);
+            cluster.await("another leader", () -> !cluster.leader().equals(corrupted));
+            cluster.awaitProgress();
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void twoMembersThatDisagreeWithNobodyToDecideBothReplay() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(1_000);
+            cluster.crash(cluster.followers().get(0));
+            String corrupted = cluster.followers().get(0);
+
+            cluster.post(corrupted, "/fault/corrupt", Map.of());
+            cluster.trade(1_000);
+
+            cluster.await("it to replay", () -> cluster.gauge(corrupted, "rebuilds") > 0);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void oneSequencerAloneIsAGroupToo() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 1)) {
+            cluster.trade(1_000);
+            cluster.crash("sequencer-1");
+            cluster.start("sequencer-1");
+            cluster.trade(1_000);
+            cluster.stopAndCheckStreams();
+        }
+    }
+}

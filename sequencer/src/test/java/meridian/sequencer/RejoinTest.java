@@ -1,0 +1,208 @@
+package meridian.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Members that come back with less than they had. */
+class RejoinTest {
+    /** Enough for several checkpoints, so that the start of the Raft log is gone. */
+    private static final int PAST_COMPACTION = 20_000;
+
+    /** Several times what an election takes. */
+    private static final long LONG_ENOUGH_TO_ELECT_MILLIS = 1_500;
+
+    @TempDir
+    Path directory;
+
+    enum Disk {
+        OLD,
+        EMPTY
+    }
+
+    /** The schedule in which plain Ratis lost 120,000 acknowledged messages. */
+    @ParameterizedTest
+    @EnumSource
+    void aForgetfulMemberDoesNotElectALaggard(Disk disk) throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(500);
+            Path copy = cluster.copyDisk(cluster.followers().get(0));
+            String forgetful = copy.getFileName().toString().replace("-copy", "");
+            String leader = cluster.leader();
+            String laggard = cluster.followers().stream()
+                    .filter(name -> !name.equals(forgetful))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.isolate(laggard, true);
+            Cluster.pause(1_100); // Its links are given up, so nothing waits in them for its return.
+            cluster.trade(2_000);
+
+            cluster.crash(leader);
+            cluster.crash(forgetful);
+            if (disk == Disk.OLD) {
+                cluster.restoreDisk(forgetful, copy);
+            } else {
+                cluster.wipe(forgetful);
+            }
+            cluster.start(forgetful);
+            cluster.isolate(laggard, false);
+
+            cluster.await("it to say why", () -> cluster.whyNotReady(forgetful).contains("not an old one"));
+            Cluster.pause(LONG_ENOUGH_TO_ELECT_MILLIS);
+            assertThat(cluster.leaders()).isEmpty();
+
+            cluster.start(leader);
+            cluster.trade(500);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void aColdStartWithOneStaleDiskAndOneLaggardLosesNothing() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(500);
+            Path copy = cluster.copyDisk("sequencer-1");
+            cluster.crash("sequencer-2");
+            cluster.trade(2_000);
+            cluster.names().forEach(cluster::crash);
+            cluster.restoreDisk("sequencer-1", copy);
+
+            cluster.start("sequencer-1");
+            cluster.start("sequencer-2");
+            Cluster.pause(LONG_ENOUGH_TO_ELECT_MILLIS);
+            assertThat(cluster.leaders()).isEmpty();
+            cluster.start("sequencer-3");
+
+            cluster.trade(500);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void aWipedMemberComesBackByItselfWithTheWholeStream() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(PAST_COMPACTION);
+            cluster.traders().forEach(Trader::keepSending);
+            String wiped = cluster.followers().get(0);
+            cluster.crash(wiped);
+            cluster.wipe(wiped);
+
+            cluster.start(wiped, true); // Even if it is wrongly told that the cluster is new.
+            cluster.awaitAllReady();
+            assertThat(cluster.status(wiped).get("events").toString()).contains("restored");
+
+            cluster.crash(cluster.leader());
+            cluster.awaitProgress();
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void damagedFilesAreReplacedFromPeers() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(PAST_COMPACTION);
+            for (String damaged : List.of("log_inprogress", "log_\\d+-", "checkpoint", "raft-meta$")) {
+                String member = cluster.followers().get(0);
+                cluster.crash(member);
+                scribbleOnOldest(cluster.directory(member), damaged);
+                cluster.start(member);
+                cluster.trade(2_000);
+                cluster.awaitAllReady();
+            }
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void twoEmptyDisksOfThreeWaitForAnOperator() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(1_000);
+            long committed = cluster.gauge(cluster.leader(), "raft_committed");
+            cluster.await("the survivor", () -> cluster.gauge("sequencer-3", "raft_committed") >= committed);
+            assertThatThrownBy(() -> cluster.post("sequencer-1", "/admin/override", Map.of("reason", "none")))
+                    .hasMessageContaining("not waiting");
+            List<String> members = cluster.names();
+            members.forEach(cluster::crash);
+            cluster.wipe("sequencer-1");
+            cluster.wipe("sequencer-2");
+            for (String member : members) {
+                cluster.start(member);
+            }
+            cluster.await("all to say why", () -> members.stream()
+                    .allMatch(member -> cluster.whyNotReady(member).contains("an operator")));
+
+            for (String member : members) {
+                cluster.post(member, "/admin/override", Map.of("reason", "both disks burnt"));
+            }
+
+            cluster.trade(1_000);
+            assertThat(cluster.directory("sequencer-1").resolve("overrides.log"))
+                    .content()
+                    .contains("both disks burnt");
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void threeGrowToFiveAndOneIsReplacedWhileTrading() throws Exception {
+        try (Cluster cluster = new Cluster(directory, 3, 6)) {
+            cluster.trade(PAST_COMPACTION);
+            for (String founder : cluster.names()) { // So that they read the longer cluster file.
+                cluster.stop(founder);
+                cluster.start(founder);
+                cluster.awaitAllReady();
+            }
+            cluster.traders().forEach(Trader::keepSending);
+            cluster.start("sequencer-4");
+            cluster.start("sequencer-5");
+            changeMembersToTheRunning(cluster, "sequencer-4", "sequencer-5");
+
+            cluster.crash("sequencer-1");
+            cluster.start("sequencer-6");
+            changeMembersToTheRunning(cluster, "sequencer-6");
+
+            cluster.crash("sequencer-2");
+            cluster.awaitProgress();
+            String restarted = cluster.followers().get(0);
+            cluster.crash(restarted);
+            cluster.start(restarted); // One of five is dead, and the other three can vouch for it.
+            cluster.awaitAllReady();
+            cluster.crash(cluster.leader());
+            cluster.awaitProgress();
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    private static void changeMembersToTheRunning(Cluster cluster, String... newcomers) throws Exception {
+        for (String newcomer : newcomers) {
+            cluster.await("it to wait", () -> cluster.whyNotReady(newcomer).contains("not a member"));
+        }
+        cluster.post(cluster.leader(), "/admin/members", Map.of("set", String.join(",", cluster.names())));
+        cluster.awaitAllReady();
+        assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(cluster.names());
+    }
+
+    private static void scribbleOnOldest(Path directory, String namePattern) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            Path victim = paths.filter(path -> path.getFileName().toString().matches(namePattern + ".*"))
+                    .min(Comparator.comparing(path -> path.toFile().lastModified()))
+                    .orElseThrow();
+            try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
+                file.seek(file.length() / 2);
+                file.write(new byte[] {-1, -2, -3, -4, -5, -6, -7, -8, -9, -10, -11, -12, -13, -14, -15, -16});
+            }
+        }
+    }
+}
