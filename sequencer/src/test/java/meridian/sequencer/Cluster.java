@@ -45,11 +45,12 @@ final class Cluster implements AutoCloseable {
                 .set(Setting.SEGMENT_MB, 1)
                 .build();
         List<NodeConfig> first = full.nodes(NodeRole.SEQUENCER).subList(0, founders);
-        config = new ClusterConfig(full.name(), full.operatorCredential(), first, full.settings());
+        String name = directory.toString(); // Ratis registers its groups by name, for the whole JVM.
+        config = new ClusterConfig(name, "", first, full.settings());
         for (NodeConfig founder : first) {
             start(founder.name(), true);
         }
-        config = full;
+        config = new ClusterConfig(name, "", full.nodes(), full.settings());
         gateway = LiveNode.embedded(full, "gateway-1");
         traders = List.of(new Trader(gateway, 1), new Trader(gateway, 2));
         awaitAllReady();
@@ -170,7 +171,9 @@ final class Cluster implements AutoCloseable {
     }
 
     void awaitAllReady() {
-        await("all to be ready", () -> names().stream().allMatch(name -> whyNotReady(name).isEmpty()));
+        await(
+                "all to be ready",
+                () -> names().stream().allMatch(name -> whyNotReady(name).isEmpty()));
     }
 
     void await(String what, BooleanSupplier condition) {
@@ -178,7 +181,9 @@ final class Cluster implements AutoCloseable {
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - startNanos > PATIENCE_NANOS) {
                 throw new AssertionError("waited in vain for " + what + ": "
-                        + names().stream().map(name -> name + " " + whyNotReady(name)).toList());
+                        + names().stream()
+                                .map(name -> name + " " + whyNotReady(name))
+                                .toList());
             }
             pause(5);
         }
@@ -203,7 +208,10 @@ final class Cluster implements AutoCloseable {
         long committed = gauge(leader(), "raft_committed");
         List<String> members = names();
         await("all to apply it", () -> members.stream().allMatch(name -> gauge(name, "raft_applied") >= committed));
-        long last = members.stream().mapToLong(name -> gauge(name, "sequence")).min().orElseThrow();
+        long last = members.stream()
+                .mapToLong(name -> gauge(name, "sequence"))
+                .min()
+                .orElseThrow();
         members.forEach(this::crash);
         List<List<Long>> times =
                 members.stream().map(name -> checkStream(name, last)).toList();

@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Members that come back with less than they had. */
+@Timeout(180)
 class RejoinTest {
     /** Enough for several checkpoints, so that the start of the Raft log is gone. */
     private static final int PAST_COMPACTION = 20_000;
@@ -140,8 +142,10 @@ class RejoinTest {
             for (String member : members) {
                 cluster.start(member);
             }
-            cluster.await("all to say why", () -> members.stream()
-                    .allMatch(member -> cluster.whyNotReady(member).contains("an operator")));
+            cluster.await(
+                    "all to say why",
+                    () -> members.stream()
+                            .allMatch(member -> cluster.whyNotReady(member).contains("an operator")));
 
             for (String member : members) {
                 cluster.post(member, "/admin/override", Map.of("reason", "both disks burnt"));

@@ -16,22 +16,70 @@ import org.apache.ratis.util.TimeDuration;
 /** Ratis needs a metrics provider to start; this one records nothing. */
 public final class NoRatisMetrics extends MetricRegistries {
     private record Registry(MetricRegistryInfo getMetricRegistryInfo) implements RatisMetricRegistry, LongCounter {
-        @Override public Timekeeper timer(String name) { return () -> () -> 0; }
-        @Override public LongCounter counter(String name) { return this; }
-        @Override public boolean remove(String name) { return true; }
-        @Override public <T> void gauge(String name, Supplier<Supplier<T>> gauge) {}
-        @Override public void inc(long n) {}
-        @Override public void dec(long n) {}
-        @Override public long getCount() { return 0; }
+        @Override
+        public Timekeeper timer(String name) {
+            return () -> () -> 0;
+        }
+
+        @Override
+        public LongCounter counter(String name) {
+            return this;
+        }
+
+        @Override
+        public boolean remove(String name) {
+            return true;
+        }
+
+        @Override
+        public <T> void gauge(String name, Supplier<Supplier<T>> gauge) {}
+
+        @Override
+        public void inc(long n) {}
+
+        @Override
+        public void dec(long n) {}
+
+        @Override
+        public long getCount() {
+            return 0;
+        }
     }
 
-    @Override public RatisMetricRegistry create(MetricRegistryInfo info) { return new Registry(info); }
-    @Override public Optional<RatisMetricRegistry> get(MetricRegistryInfo info) { return Optional.empty(); }
-    @Override public boolean remove(MetricRegistryInfo info) { return true; }
-    @Override public Set<MetricRegistryInfo> getMetricRegistryInfos() { return Set.of(); }
-    @Override public Collection<RatisMetricRegistry> getMetricRegistries() { return List.of(); }
-    @Override public void addReporterRegistration(Consumer<RatisMetricRegistry> start, Consumer<RatisMetricRegistry> stop) {}
-    @Override public void clear() {}
-    @Override public void enableJmxReporter() {}
-    @Override public void enableConsoleReporter(TimeDuration rate) {}
+    @Override
+    public RatisMetricRegistry create(MetricRegistryInfo info) {
+        return new Registry(info);
+    }
+
+    @Override
+    public Optional<RatisMetricRegistry> get(MetricRegistryInfo info) {
+        return Optional.empty();
+    }
+
+    @Override
+    public boolean remove(MetricRegistryInfo info) {
+        return true;
+    }
+
+    @Override
+    public Set<MetricRegistryInfo> getMetricRegistryInfos() {
+        return Set.of();
+    }
+
+    @Override
+    public Collection<RatisMetricRegistry> getMetricRegistries() {
+        return List.of();
+    }
+
+    @Override
+    public void addReporterRegistration(Consumer<RatisMetricRegistry> start, Consumer<RatisMetricRegistry> stop) {}
+
+    @Override
+    public void clear() {}
+
+    @Override
+    public void enableJmxReporter() {}
+
+    @Override
+    public void enableConsoleReporter(TimeDuration rate) {}
 }

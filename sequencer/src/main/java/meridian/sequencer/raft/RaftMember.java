@@ -14,9 +14,7 @@ import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.stream.net.Standing;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import meridian.stream.net.Standing;
 import org.apache.ratis.protocol.RaftGroup;
-import meridian.stream.net.Standing;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -57,8 +55,8 @@ public final class RaftMember implements Standing, AutoCloseable {
         this.peers = peers;
         this.guard = guard;
         this.base = base;
-        groupId = RaftGroupId.valueOf(
-                UUID.nameUUIDFromBytes(node.cluster().name().getBytes(StandardCharsets.UTF_8)));
+        groupId =
+                RaftGroupId.valueOf(UUID.nameUUIDFromBytes(node.cluster().name().getBytes(StandardCharsets.UTF_8)));
         files = new RaftFiles(node.config().directory(), groupId);
         lane = new SlowLane(node.background());
         onProgress = () -> {

@@ -41,6 +41,7 @@ public final class RatisServer implements AutoCloseable {
     private final Hooks hooks;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
+    private volatile Position last = Position.NONE;
 
     RatisServer(RaftServer server, RaftGroupId groupId, Hooks hooks) throws IOException {
         this.server = server;
@@ -110,10 +111,18 @@ public final class RatisServer implements AutoCloseable {
         return log().getFlushIndex();
     }
 
+    /** Once Ratis has closed the log, which it may do at any moment, this is the last answer again. */
     public Position last() {
-        Position logged = Protos.position(log().getLastEntryTermIndex());
-        SnapshotInfo snapshot = hooks.getLatestSnapshot();
-        return logged.equals(Position.NONE) && snapshot != null ? Protos.position(snapshot.getTermIndex()) : logged;
+        try {
+            Position logged = Protos.position(log().getLastEntryTermIndex());
+            SnapshotInfo snapshot = hooks.getLatestSnapshot();
+            last = logged.equals(Position.NONE) && snapshot != null ? Protos.position(snapshot.getTermIndex()) : logged;
+        } catch (IllegalStateException e) {
+            if (log().isOpened()) {
+                throw e;
+            }
+        }
+        return last;
     }
 
     public Membership membership() {

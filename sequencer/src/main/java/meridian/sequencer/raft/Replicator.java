@@ -120,7 +120,8 @@ final class Replicator extends LogAppenderBase {
     /** An empty append: a probe, a heartbeat, or news of a commit, which inside a full one would wait for an fsync. */
     private int queueSignal(long nowNanos) {
         boolean heartbeat = nowNanos - heartbeatDueNanos >= 0;
-        long applicable = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
+        long applicable =
+                Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
         if (!heartbeat && (probing || applicable <= toldCommit)) {
             return 0;
         }
@@ -184,15 +185,15 @@ final class Replicator extends LogAppenderBase {
 
     private boolean queue(List<LogEntryProto> entries, long call) {
         TermIndex previous = previous();
-        if (previous == null && nextIndex > 0) {
+        if (previous == null && (nextIndex > 0 || getRaftLog().getStartIndex() > 0)) {
             sayBehind();
             return false;
         }
+        // Never marked as initializing: a newcomer would refuse to vote if this leader died just after admitting it.
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(envelope)
                 .setLeaderTerm(term)
                 .setLeaderCommit(Math.min(getRaftLog().getLastCommittedIndex(), nextIndex - 1 + entries.size()))
-                .setInitializing(getLeaderState().isFollowerBootstrapping(getFollower()))
                 .addAllEntries(entries);
         if (previous != null) {
             request.setPreviousLog(previous.toProto());
