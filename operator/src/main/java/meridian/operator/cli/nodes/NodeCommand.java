@@ -1,0 +1,65 @@
+package meridian.operator.cli.nodes;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import meridian.operator.OperatorException;
+import meridian.operator.Roles;
+import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.local.Distribution;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.config.ClusterFile;
+import meridian.platform.node.LiveNode;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = "Run one process of a cluster file, in the foreground, until SIGTERM.",
+        footer = {"", "Exits " + LiveNode.HALT_STATUS + " if the node stops itself because carrying on could be wrong."})
+public final class NodeCommand extends ClusterCommand {
+    @Parameters(paramLabel = "NAME", description = "Its name in the cluster file.")
+    private String name;
+
+    @Option(names = "--new-cluster", description = "For each founding sequencer, on the cluster's very first start only.")
+    private boolean newCluster;
+
+    @Option(names = "--insecure", description = "Listen beyond loopback although the cluster has no keys.")
+    private boolean insecure;
+
+    @Option(names = "--fault-injection", description = "For tests: let the admin port corrupt and isolate this node.")
+    private boolean faultInjection;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfig cluster = ClusterFile.read(target.file());
+        NodeConfig config = Cluster.nodeNamed(cluster, name);
+        refuseUnsafeSetup(cluster, config);
+        String build = Distribution.current().buildId();
+        LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
+        node.admin().fact("build", () -> build);
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+        LoggerFactory.getLogger(NodeCommand.class).info("{} starts: build {} on Java {}", name, build, Runtime.version());
+        Roles.start(node, newCluster);
+        node.markStarted();
+        node.haltReason().join(); // A halt or a signal ends the process first.
+        return LiveNode.HALT_STATUS;
+    }
+
+    private void refuseUnsafeSetup(ClusterConfig cluster, NodeConfig config) {
+        if (cluster.operatorCredential().isEmpty()) {
+            throw new OperatorException(target.file() + ": 'operator_credential' is empty; 'meridian credential' makes one");
+        }
+        InetAddress address = config.adminAddress().getAddress();
+        if (address == null) {
+            throw new OperatorException(target.file() + ": the 'host' of " + name + ", " + config.host() + ", does not resolve; give an address of this machine");
+        }
+        if (!address.isLoopbackAddress() && cluster.keys().isEmpty() && !insecure) {
+            throw new OperatorException(name + " would listen on " + config.host() + " without TLS, where anybody could write to the sequence."
+                    + " Add keys = \"keys\" to " + target.file() + " and run 'meridian keys', or pass --insecure");
+        }
+    }
+}

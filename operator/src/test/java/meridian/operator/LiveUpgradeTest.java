@@ -1,0 +1,126 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.client.Order;
+import meridian.client.Response;
+import meridian.client.TraderClient;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.upgrade.RollingUpgrade;
+import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeRole;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's day on real processes that speak TLS, from the previous distribution to the current and back. */
+class LiveUpgradeTest {
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void startOnThePreviousDistribution(@TempDir Path directory) {
+        var layout = LocalCluster.standardLayout(directory)
+                .nodes(NodeRole.RISK, 1)
+                .nodes(NodeRole.MARKETDATA, 1)
+                .nodes(NodeRole.DROPCOPY, 0)
+                .nodes(NodeRole.SNAPSHOTTER, 1)
+                .withKeys();
+        cluster = LocalCluster.create(layout, node -> Launch.supervised().with(Distribution.previous()).withFlags("-XX:TieredStopAtLevel=1"));
+        cluster.form(Set.of());
+        cluster.awaitReady(Duration.ofMinutes(3));
+        ExampleVenue.seed(cluster.venue());
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void theVenueIsUpgradedAndRolledBackWhileItTrades() {
+        assertThat(meridian("order buy 0.01 BTC-USD")).contains("filled 0.0100 at 60030.00, fee 0.300150 USD");
+        assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, gateway-1");
+        assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("FeatureNotActive");
+
+        whileBobTrades(() -> {
+            assertThatThrownBy(() -> rollOneNode(Distribution.current())).isInstanceOf(CancellationException.class);
+            cluster.process("marketdata-1").stop(); // As if a second run had been interrupted in mid-step.
+            int replaced = new RollingUpgrade(cluster, Distribution.current(), line -> {}).run();
+            assertThat(replaced).isEqualTo(cluster.config().nodes().size() - 1);
+        });
+        assertThat(cluster.cluster().statuses(cluster.config().nodes())).allSatisfy(status -> {
+            assertThat(status.text("build")).isEqualTo(Distribution.current().buildId());
+            assertThat(status.json().path("fences")).isEmpty();
+        });
+
+        assertThat(meridian("activate 2 --books BTC-USD")).contains("BTC-USD switched to rules 2");
+        assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("1.0000 rests in the book");
+        assertThat(meridian("order buy 1 ETH-USD 2999 --display 0.1")).contains("FeatureNotActive");
+        assertThat(meridian("book BTC-USD")).contains("0.1000  59990.00");
+        assertThatThrownBy(() -> rollOneNode(Distribution.previous())).hasMessageContaining("needs rules version 2");
+
+        assertThat(meridian("rollback")).contains("switched to rules 1");
+        assertThat(meridian("account")).contains("0 open orders", "10.01000000 BTC");
+        assertThatThrownBy(() -> rollOneNode(Distribution.previous())).isInstanceOf(CancellationException.class);
+        assertThat(meridian("status")).containsPattern("risk-1 .* knows rules up to 1").contains("13 of 13 nodes are ready");
+    }
+
+    private void rollOneNode(Distribution target) {
+        new RollingUpgrade(cluster, target, line -> {
+                    if (line.startsWith("[1/")) {
+                        throw new CancellationException();
+                    }
+                })
+                .run();
+    }
+
+    /** Every order that Bob sends meanwhile must have exactly one outcome, in order. */
+    private void whileBobTrades(Runnable work) {
+        List<Long> answered = new ArrayList<>();
+        AtomicBoolean done = new AtomicBoolean();
+        int sent;
+        try (TraderClient bob = cluster.venue().as(ExampleVenue.BOB).trader(response -> note(response, answered))) {
+            CompletableFuture<Integer> orders = CompletableFuture.supplyAsync(() -> {
+                int count = 0;
+                for (; !done.get(); count++) {
+                    bob.place(Order.limit(1, Side.Buy, 5_900_000, 1).timeInForce(TimeInForce.ImmediateOrCancel));
+                    Await.pause(Duration.ofMillis(5));
+                }
+                return count;
+            });
+            try {
+                work.run();
+            } finally {
+                done.set(true);
+            }
+            sent = orders.join();
+            bob.awaitOutcomes(Duration.ofMinutes(1));
+        }
+        assertThat(answered).hasSize(sent).doesNotHaveDuplicates().isSorted();
+    }
+
+    private static void note(Response response, List<Long> answered) {
+        if (response.clientOrderId() != 0) {
+            answered.add(response.clientOrderId());
+        }
+    }
+
+    private String meridian(String command) {
+        return Shell.run((command + " --cluster " + cluster.directory()).split(" ")).output();
+    }
+}
