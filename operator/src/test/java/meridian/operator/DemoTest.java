@@ -9,7 +9,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DemoTest {
     @Test
     void theDemoLosesNothingAndLeavesNothingBehind(@TempDir Path directory) {
-        Shell.Result demo = Shell.run("demo", "--data", directory.resolve("demo").toString());
+        Shell.Result demo =
+                Shell.run("demo", "--data", directory.resolve("demo").toString());
 
         assertThat(demo.output()).contains("kill -9 the leader", "Nothing was lost or doubled.");
         assertThat(demo.status()).isZero();

@@ -40,7 +40,9 @@ class LiveUpgradeTest {
                 .nodes(NodeRole.DROPCOPY, 0)
                 .nodes(NodeRole.SNAPSHOTTER, 1)
                 .withKeys();
-        cluster = LocalCluster.create(layout, node -> Launch.supervised().with(Distribution.previous()).withFlags("-XX:TieredStopAtLevel=1"));
+        cluster = LocalCluster.create(
+                layout,
+                node -> Launch.supervised().with(Distribution.previous()).withFlags("-XX:TieredStopAtLevel=1"));
         cluster.form(Set.of());
         cluster.awaitReady(Duration.ofMinutes(3));
         ExampleVenue.seed(cluster.venue());
@@ -77,7 +79,9 @@ class LiveUpgradeTest {
         assertThat(meridian("rollback")).contains("switched to rules 1");
         assertThat(meridian("account")).contains("0 open orders", "10.01000000 BTC");
         assertThatThrownBy(() -> rollOneNode(Distribution.previous())).isInstanceOf(CancellationException.class);
-        assertThat(meridian("status")).containsPattern("risk-1 .* knows rules up to 1").contains("13 of 13 nodes are ready");
+        assertThat(meridian("status"))
+                .containsPattern("risk-1 .* knows rules up to 1")
+                .contains("13 of 13 nodes are ready");
     }
 
     private void rollOneNode(Distribution target) {
@@ -121,6 +125,7 @@ class LiveUpgradeTest {
     }
 
     private String meridian(String command) {
-        return Shell.run((command + " --cluster " + cluster.directory()).split(" ")).output();
+        return Shell.run((command + " --cluster " + cluster.directory()).split(" "))
+                .output();
     }
 }

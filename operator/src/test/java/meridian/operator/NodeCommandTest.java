@@ -18,7 +18,8 @@ class NodeCommandTest {
         Path file = Files.copy(Path.of("../deploy/cluster.toml"), directory.resolve("cluster.toml"));
         assertThat(refusal(file)).contains("'operator_credential' is empty; 'meridian credential' makes one");
 
-        String credential = Shell.run("credential", "--cluster", file.toString()).output();
+        String credential =
+                Shell.run("credential", "--cluster", file.toString()).output();
         Files.writeString(file, Files.readString(file).replace("operator_credential = \"\"", credential));
         assertThat(refusal(file)).contains("make it with 'meridian keys'");
 

@@ -1,6 +1,5 @@
 package meridian.operator.cli;
 
-import meridian.operator.cli.nodes.SequencerCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -9,6 +8,7 @@ import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
 import meridian.operator.cli.nodes.KeysCommand;
 import meridian.operator.cli.nodes.NodeCommand;
+import meridian.operator.cli.nodes.SequencerCommands;
 import meridian.operator.cli.nodes.StatusCommand;
 import meridian.operator.cli.nodes.UpCommand;
 import meridian.operator.cli.nodes.UpgradeCommands;
@@ -29,7 +29,8 @@ import picocli.CommandLine.Command;
 public final class Commands {
     private static final List<Group> GROUPS = List.of(
             new Group("Try it", List.of(DemoCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class)),
-            new Group("Trade", List.of(OrderCommand.class, CancelCommand.class, BookCommand.class, AccountCommand.class)),
+            new Group(
+                    "Trade", List.of(OrderCommand.class, CancelCommand.class, BookCommand.class, AccountCommand.class)),
             new Group(
                     "Run the venue",
                     List.of(
@@ -63,18 +64,25 @@ public final class Commands {
                             CredentialCommand.class,
                             KeysCommand.class,
                             UpgradeCommands.Snapshot.class,
-                            WitnessCommand.class, SequencerCommands.Transfer.class, SequencerCommands.Members.class, SequencerCommands.OverrideGuard.class)),
+                            WitnessCommand.class,
+                            SequencerCommands.Transfer.class,
+                            SequencerCommands.Members.class,
+                            SequencerCommands.OverrideGuard.class)),
             new Group("Measure and check", fromOtherModules()));
 
     private Commands() {}
 
     /** Picocli takes a while to inspect each command, so a call that names one gets only that one. */
     public static void addTo(CommandLine meridian, String firstArgument) {
-        List<Class<?>> all = GROUPS.stream().flatMap(group -> group.commands().stream()).toList();
-        List<Class<?>> named = all.stream().filter(type -> describe(type).name().equals(firstArgument)).toList();
+        List<Class<?>> all =
+                GROUPS.stream().flatMap(group -> group.commands().stream()).toList();
+        List<Class<?>> named = all.stream()
+                .filter(type -> describe(type).name().equals(firstArgument))
+                .toList();
         (named.isEmpty() ? all : named).forEach(meridian::addSubcommand);
         meridian.getHelpSectionMap().remove(CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
-        meridian.getHelpSectionMap().put(CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> overview());
+        meridian.getHelpSectionMap()
+                .put(CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> overview());
     }
 
     private static String overview() {
@@ -82,7 +90,8 @@ public final class Commands {
         for (Group group : GROUPS) {
             text.append(group.commands().isEmpty() ? "" : "%n%s%n".formatted(group.heading()));
             for (Class<?> type : group.commands()) {
-                text.append("  %-16s %s%n".formatted(describe(type).name(), describe(type).description()[0]));
+                text.append("  %-16s %s%n"
+                        .formatted(describe(type).name(), describe(type).description()[0]));
             }
         }
         return text.toString();

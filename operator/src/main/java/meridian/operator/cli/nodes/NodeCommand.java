@@ -19,12 +19,15 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "node",
         description = "Run one process of a cluster file, in the foreground, until SIGTERM.",
-        footer = {"", "Exits " + LiveNode.HALT_STATUS + " if the node stops itself because carrying on could be wrong."})
+        footer = {"", "Exits " + LiveNode.HALT_STATUS + " if the node stops itself because carrying on could be wrong."
+        })
 public final class NodeCommand extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "Its name in the cluster file.")
     private String name;
 
-    @Option(names = "--new-cluster", description = "For each founding sequencer, on the cluster's very first start only.")
+    @Option(
+            names = "--new-cluster",
+            description = "For each founding sequencer, on the cluster's very first start only.")
     private boolean newCluster;
 
     @Option(names = "--insecure", description = "Listen beyond loopback although the cluster has no keys.")
@@ -42,7 +45,8 @@ public final class NodeCommand extends ClusterCommand {
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
         node.admin().fact("build", () -> build);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-        LoggerFactory.getLogger(NodeCommand.class).info("{} starts: build {} on Java {}", name, build, Runtime.version());
+        LoggerFactory.getLogger(NodeCommand.class)
+                .info("{} starts: build {} on Java {}", name, build, Runtime.version());
         Roles.start(node, newCluster);
         node.markStarted();
         node.haltReason().join(); // A halt or a signal ends the process first.
@@ -51,15 +55,18 @@ public final class NodeCommand extends ClusterCommand {
 
     private void refuseUnsafeSetup(ClusterConfig cluster, NodeConfig config) {
         if (cluster.operatorCredential().isEmpty()) {
-            throw new OperatorException(target.file() + ": 'operator_credential' is empty; 'meridian credential' makes one");
+            throw new OperatorException(
+                    target.file() + ": 'operator_credential' is empty; 'meridian credential' makes one");
         }
         InetAddress address = config.adminAddress().getAddress();
         if (address == null) {
-            throw new OperatorException(target.file() + ": the 'host' of " + name + ", " + config.host() + ", does not resolve; give an address of this machine");
+            throw new OperatorException(target.file() + ": the 'host' of " + name + ", " + config.host()
+                    + ", does not resolve; give an address of this machine");
         }
         if (!address.isLoopbackAddress() && cluster.keys().isEmpty() && !insecure) {
-            throw new OperatorException(name + " would listen on " + config.host() + " without TLS, where anybody could write to the sequence."
-                    + " Add keys = \"keys\" to " + target.file() + " and run 'meridian keys', or pass --insecure");
+            throw new OperatorException(name + " would listen on " + config.host()
+                    + " without TLS, where anybody could write to the sequence." + " Add keys = \"keys\" to "
+                    + target.file() + " and run 'meridian keys', or pass --insecure");
         }
     }
 }
