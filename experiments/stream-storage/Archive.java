@@ -40,6 +40,7 @@ public class Archive {
                 (long) node.admin().status().get("archive_bytes") / messages);
         Network network = node.newNetwork();
         ArchiveClient client = new ArchiveClient(node, network);
+        for (int i = 0; i < 1000; i++) network.poll(client.poll(System.nanoTime()) + 1_000_000); // Connects.
         for (int firstKey : new int[] {0, 0, 100_000, 119_500}) {
             long[] got = {0, 0};
             start = System.nanoTime();
