@@ -112,11 +112,14 @@ public final class Checker implements RecordHandler, AutoCloseable {
         }
     }
 
-    private static List<Hearing> hearings(Trial trial) {
-        int shares = Math.min(MAX_SHARES, Runtime.getRuntime().availableProcessors());
+    /** Each share decodes its whole recording, so a recording gets no more shares than it can keep cores busy. */
+ private static List<Hearing> hearings(Trial trial) {
+        long allBytes = trial.evidence.recordings().stream().mapToLong(path -> path.toFile().length()).sum();
         List<Hearing> hearings = new ArrayList<>();
         for (Path recording : trial.evidence.recordings()) {
-            for (int share = 0; share < shares; share++) {
+            long fairCores = Runtime.getRuntime().availableProcessors() * recording.toFile().length() / (allBytes + 1);
+ int shares = (int) Math.min(MAX_SHARES, fairCores + 1);
+ for (int share = 0; share < shares; share++) {
                 hearings.add(new Hearing(trial, recording, share, shares));
             }
         }

@@ -29,7 +29,7 @@ final class Nodes {
     void genesis(int rules) {
         GenesisEncoder genesis = tape.start(new GenesisEncoder()).rules((short) rules);
         for (int place = 0; place < GenesisEncoder.witnessesLength(); place++) {
-            genesis.witnesses(place, (short) (place == 0 ? 1 : dice.between(0, 6)));
+            genesis.witnesses(place, (short) (place == 0 ? 1 : dice.oneOf(0, 0, 1, 2, 3, 4, 5, -1, 1_023, 1_024)));
         }
         service(genesis);
     }
@@ -68,6 +68,13 @@ final class Nodes {
         tape.request(
                 World.OPERATOR,
                 tape.start(new ActivateEncoder()).rules(dice.spoilShort(rules)).putBooks(books, 0, books.length));
+    }
+
+    /** Asks for a switch at the last moment at which a node counts as live, or just after it. */
+    void activateAsNodesExpire() {
+        alive();
+        tape.nowNanos += 5_000 * Tape.MILLISECOND + dice.between(0, 1) * Tape.MILLISECOND;
+        activate(2, true);
     }
 
     void movePrice(Market market, int perMille) {

@@ -24,18 +24,24 @@ import meridian.reference.generate.World.Trader;
 /** Listings, accounts, money and market controls. */
 final class Operators {
     private static final int[] ASSET_DECIMALS = {0, 6, 8, 4};
+ private static final long LARGEST_TERM = 1_000_000_000_000L;
+ private static final long LARGEST_VALUE = 900_000_000_000_000L;
     private static final List<InstrumentStatus> STATUSES =
             List.of(InstrumentStatus.CancelOnly, InstrumentStatus.Halted, InstrumentStatus.NULL_VAL);
 
     private final Dice dice;
     private final World world;
     private final Tape tape;
+    /** Some venues count their money in single atoms, so that margins are met exactly and rounding matters. */
+    private final boolean pennies;
+
     private int lastSessionId = World.CLEARING;
 
     Operators(Dice dice, World world, Tape tape) {
         this.dice = dice;
         this.world = world;
         this.tape = tape;
+        pennies = dice.oneIn(4);
     }
 
     void openVenue() {
@@ -55,23 +61,17 @@ final class Operators {
                         .decimals(dice.spoilShort(decimals)));
     }
 
-    /** An ordinary market, one priced a few ticks above zero, or one whose products come close to 64 bits. */
+    
     void listInstrument(boolean perpetual) {
         Market market = new Market();
         market.id = dice.oneIn(20) ? 1_023 : dice.between(1, 1_023);
         market.perpetual = perpetual;
-        market.tick = dice.oneOf(1, 1, 5, 25);
-        market.lot = dice.oneOf(1, 1, 3, 10);
-        int priceDecimals = dice.between(2, 3);
-        int quantityDecimals = dice.between(2, 3);
+        market.tick = pennies ? 1 : dice.oneOf(1, 1, 5, 25);
+        market.lot = pennies ? 1 : dice.oneOf(1, 1, 3, 10);
+        int priceDecimals = pennies ? 3 : dice.between(2, 3);
+        int quantityDecimals = pennies ? 3 : dice.between(2, 3);
         long multiplier = (long) Math.pow(10, ASSET_DECIMALS[1] - priceDecimals - quantityDecimals);
-        int shape = dice.between(0, 7);
-        market.mid = market.tick * (shape == 0 ? dice.between(2, 12) : dice.between(300, 40_000));
-        market.maxPrice = market.mid * dice.oneOf(1, 2, 10, 10, 10) + 5 * market.tick;
-        market.maxQuantity = shape == 1
-                ? Math.min(1_000_000_000_000L, 900_000_000_000_000L / multiplier / market.maxPrice)
-                : market.lot * dice.oneOf(300, 20_000, 100_000);
-        market.usualLots = shape == 1 ? market.maxQuantity / market.lot / 10 : 100;
+        chooseScale(market, multiplier);
         long lotNotional = market.mid * market.lot * multiplier;
         int takerFee = dice.oneOf(0, 5, 7, 30, 1_000);
         int initialMargin = dice.oneOf(100, 200, 500, 1_000, 10_000);
@@ -117,7 +117,7 @@ final class Operators {
         for (int count = dice.between(1, 2); count > 0; count--) {
             openTrader(owner, dice.oneOf(0, 0, 0, 30, 1_000));
         }
-        long wealth = dice.scaleUpTo(1 << 24) * dice.oneOf(1_000, 100_000, 10_000_000);
+        long wealth = pennies ? dice.scaleUpTo(500) : dice.scaleUpTo(1 << 24) * dice.oneOf(1_000, 100_000, 10_000_000);
         for (int assetId = 1; assetId < ASSET_DECIMALS.length; assetId++) {
             deposit(accountId, assetId, wealth);
         }
@@ -135,7 +135,7 @@ final class Operators {
     void moveMoney() {
         int accountId = dice.pick(world.owners).accountId;
         int assetId = dice.oneOf(1, 1, 1, 2, 3);
-        long amount = dice.scaleUpTo(dice.oneIn(100) ? Long.MAX_VALUE : 1L << 40);
+        long amount = dice.scaleUpTo(pennies ? 100 : dice.oneIn(100) ? Long.MAX_VALUE : 1L << 40);
         if (dice.oneIn(2)) {
             deposit(accountId, assetId, amount);
         } else {
@@ -183,6 +183,19 @@ final class Operators {
 
     void changeCredential() {
         tape.request(OPERATOR, tape.start(new ChangeCredentialEncoder()).sessionId(dice.spoilInt(dice.between(1, 99))));
+    }
+
+    /** An ordinary market, one priced a few ticks above zero, or one whose products come close to 64 bits. */
+    private void chooseScale(Market market, long multiplier) {
+        boolean huge = !pennies && dice.oneIn(6);
+        market.mid = market.tick * (pennies || dice.oneIn(8) ? dice.between(2, 40) : dice.between(300, 40_000));
+        market.maxPrice = market.mid * dice.oneOf(1, 2, 10, 10, 10) + 5 * market.tick;
+        if (huge && dice.oneIn(3)) {
+            market.maxPrice = LARGEST_TERM;
+            market.mid = LARGEST_TERM / dice.oneOf(1, 2, 10);
+        }
+        market.maxQuantity = huge ? Math.min(LARGEST_TERM, LARGEST_VALUE / multiplier / market.maxPrice) : market.lot * dice.oneOf(300, 20_000, 100_000);
+        market.usualLots = huge ? market.maxQuantity / market.lot / 10 : pennies ? 8 : 100;
     }
 
     private Owner openAccount(int accountId, int maxOpenOrders) {

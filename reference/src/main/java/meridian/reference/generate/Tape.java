@@ -77,7 +77,10 @@ final class Tape {
     private int damage(int length) {
         header.wrap(buffer, 0);
         switch (dice.between(0, 7)) {
-            case 0 -> header.templateId(dice.between(0, 70));
+            case 0 -> {
+                header.templateId(dice.between(0, 70));
+                return dice.oneIn(10) ? reframe(HEADER) : length;
+            }
             case 1 -> header.version(dice.between(0, 3));
             case 2 -> buffer.putByte(dice.between(0, length - 1), (byte) dice.between(0, 255));
             case 3 -> buffer.putByte(dice.between(0, length - 1), (byte) dice.between(0, 5));
