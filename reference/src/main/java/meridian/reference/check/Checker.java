@@ -15,7 +15,6 @@ import meridian.reference.check.Expected.Stream;
 import meridian.reference.check.Violations.Kind;
 import meridian.reference.model.Exchange;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Judges a run (docs/checker.md). Feed it the sequence from record 1, during the run or after it, at least as far as
@@ -25,9 +24,10 @@ public final class Checker implements RecordHandler, AutoCloseable {
     private static final int MAX_SHARES = 8;
 
     private final Violations violations = new Violations();
-    private final UnsafeBuffer request = new UnsafeBuffer(0, 0);
+
     private final Spill spill;
     private final Expected expected;
+    private final Conveyor conveyor;
     private final Exchange model;
     private long lastSequence;
     private long lastTimeNanos;
@@ -35,8 +35,9 @@ public final class Checker implements RecordHandler, AutoCloseable {
     /** Keeps a scratch file in the directory, of about 45 bytes a record, until it is closed. */
     public Checker(Path scratchDirectory) throws IOException {
         spill = new Spill(Files.createDirectories(scratchDirectory).resolve("checker-" + UUID.randomUUID()));
-        expected = new Expected(spill);
-        model = new Exchange(expected);
+        expected = new Expected(spill, violations);
+        conveyor = new Conveyor(expected);
+        model = new Exchange(conveyor);
     }
 
     /** The last record fed. */
@@ -62,13 +63,14 @@ public final class Checker implements RecordHandler, AutoCloseable {
         lastSequence = sequence;
         lastTimeNanos = timeNanos;
         if (kind == RecordKind.REQUEST) {
-            onRequest(writerId, payload, offset, length);
+            conveyor.onRequest(sequence, writerId, payload, offset, length);
         }
         model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
     }
 
     /** Call it once. It reads the recordings on all cores. */
     public Verdict judge(Evidence evidence) {
+        conveyor.drain();
         spill.flush();
         if (lastSequence < evidence.drainedThrough()) {
             violations.add(Kind.SEQUENCE, "it ends at record %d, short of %d", lastSequence, evidence.drainedThrough());
@@ -95,31 +97,22 @@ public final class Checker implements RecordHandler, AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        conveyor.close();
         spill.close();
     }
 
-    private void onRequest(int sessionId, DirectBuffer payload, int offset, int length) {
-        request.wrap(payload, offset, length);
-        long id = expected.onRequest(lastSequence, sessionId, request);
-        if (Messages.clientOrderId(request) != id) {
-            violations.add(
-                    Kind.SEQUENCE,
-                    "record %d should be request %d of session %d, and is %s",
-                    lastSequence,
-                    id,
-                    sessionId,
-                    request);
-        }
-    }
-
     /** Each share decodes its whole recording, so a recording gets no more shares than it can keep cores busy. */
- private static List<Hearing> hearings(Trial trial) {
-        long allBytes = trial.evidence.recordings().stream().mapToLong(path -> path.toFile().length()).sum();
+    private static List<Hearing> hearings(Trial trial) {
+        long allBytes = trial.evidence.recordings().stream()
+                .mapToLong(path -> path.toFile().length())
+                .sum();
         List<Hearing> hearings = new ArrayList<>();
         for (Path recording : trial.evidence.recordings()) {
-            long fairCores = Runtime.getRuntime().availableProcessors() * recording.toFile().length() / (allBytes + 1);
- int shares = (int) Math.min(MAX_SHARES, fairCores + 1);
- for (int share = 0; share < shares; share++) {
+            long fairCores = Runtime.getRuntime().availableProcessors()
+                    * recording.toFile().length()
+                    / (allBytes + 1);
+            int shares = (int) Math.min(MAX_SHARES, fairCores + 1);
+            for (int share = 0; share < shares; share++) {
                 hearings.add(new Hearing(trial, recording, share, shares));
             }
         }

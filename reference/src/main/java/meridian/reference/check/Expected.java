@@ -4,14 +4,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import meridian.protocol.Channel;
-import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** The stamps of every request in the sequence, and of everything that the model says in answer. */
-final class Expected implements OutputHandler {
+final class Expected {
     enum Stream {
         RESPONSES,
         FEED,
@@ -27,12 +25,13 @@ final class Expected implements OutputHandler {
     final RuleSightings rules = new RuleSightings();
 
     private final Spill spill;
+    private final Violations violations;
     private final Map<Stream, Int2ObjectHashMap<Spill.Column>> columns = new EnumMap<>(Stream.class);
     private final long[] fingerprints = new long[Short.MAX_VALUE];
     private final Stamp stamp = new Stamp();
-    private final UnsafeBuffer message = new UnsafeBuffer(0, 0);
 
-    Expected(Spill spill) {
+    Expected(Spill spill, Violations violations) {
+        this.violations = violations;
         this.spill = spill;
         executions = new Executions(spill.new Column());
         for (Stream stream : Stream.values()) {
@@ -40,15 +39,21 @@ final class Expected implements OutputHandler {
         }
     }
 
-    /** Returns the client order ID that the request uses up. */
-    long onRequest(long sequence, int sessionId, DirectBuffer request) {
+    void onRequest(long sequence, int sessionId, DirectBuffer request) {
         append(Stream.DEADLINES, sessionId, Messages.deadline(request));
-        return append(Stream.REQUESTS, sessionId, Stamp.of(sequence, stamp.digestOfRequest(request)));
+        long id = append(Stream.REQUESTS, sessionId, Stamp.of(sequence, stamp.digestOfRequest(request)));
+        if (Messages.clientOrderId(request) != id) {
+            violations.add(
+                    Violations.Kind.SEQUENCE,
+                    "record %d should be request %d of session %d, and is %s",
+                    sequence,
+                    id,
+                    sessionId,
+                    request);
+        }
     }
 
-    @Override
-    public void onOutput(Channel channel, int key, long number, DirectBuffer buffer, int offset, int length) {
-        message.wrap(buffer, offset, length);
+    void onOutput(Channel channel, int key, DirectBuffer message) {
         long sequence = Messages.sequence(message);
         executions.expect(key, message);
         switch (channel) {

@@ -24,8 +24,8 @@ import meridian.reference.generate.World.Trader;
 /** Listings, accounts, money and market controls. */
 final class Operators {
     private static final int[] ASSET_DECIMALS = {0, 6, 8, 4};
- private static final long LARGEST_TERM = 1_000_000_000_000L;
- private static final long LARGEST_VALUE = 900_000_000_000_000L;
+    private static final long LARGEST_TERM = 1_000_000_000_000L;
+    private static final long LARGEST_VALUE = 900_000_000_000_000L;
     private static final List<InstrumentStatus> STATUSES =
             List.of(InstrumentStatus.CancelOnly, InstrumentStatus.Halted, InstrumentStatus.NULL_VAL);
 
@@ -61,7 +61,6 @@ final class Operators {
                         .decimals(dice.spoilShort(decimals)));
     }
 
-    
     void listInstrument(boolean perpetual) {
         Market market = new Market();
         market.id = dice.oneIn(20) ? 1_023 : dice.between(1, 1_023);
@@ -194,7 +193,9 @@ final class Operators {
             market.maxPrice = LARGEST_TERM;
             market.mid = LARGEST_TERM / dice.oneOf(1, 2, 10);
         }
-        market.maxQuantity = huge ? Math.min(LARGEST_TERM, LARGEST_VALUE / multiplier / market.maxPrice) : market.lot * dice.oneOf(300, 20_000, 100_000);
+        market.maxQuantity = huge
+                ? Math.min(LARGEST_TERM, LARGEST_VALUE / multiplier / market.maxPrice)
+                : market.lot * dice.oneOf(300, 20_000, 100_000);
         market.usualLots = huge ? market.maxQuantity / market.lot / 10 : pennies ? 8 : 100;
     }
 

@@ -64,7 +64,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(10, this::grow);
         weigh(1, () -> delist(dice.pick(world.markets)));
         weigh(1, this::deepBook);
- weigh(1, nodes::activateAsNodesExpire);
+        weigh(1, nodes::activateAsNodesExpire);
         weigh(1, () -> tape.nowNanos += dice.oneOf(300, 3_000, 70_000) * Tape.MILLISECOND);
     }
 

@@ -17,6 +17,7 @@ final class Account {
     int openOrders;
     long liquidations;
 
+    private final Funds marginFunds = new Funds();
     private final Int2ObjectHashMap<Funds> fundsByAsset = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Position> positionsByInstrument = new Int2ObjectHashMap<>();
 
@@ -29,10 +30,13 @@ final class Account {
         this.id = id;
         this.clearingSessionId = clearingSessionId;
         this.maxOpenOrders = maxOpenOrders;
+        fundsByAsset.put(Numbers.MARGIN_ASSET, marginFunds);
     }
 
     Funds funds(int assetId) {
-        return fundsByAsset.computeIfAbsent(assetId, unused -> new Funds());
+        return assetId == Numbers.MARGIN_ASSET
+                ? marginFunds
+                : fundsByAsset.computeIfAbsent(assetId, unused -> new Funds());
     }
 
     Map<Integer, Funds> allFunds() {
@@ -92,6 +96,10 @@ final class Account {
     }
 
     private long sum(ToLongFunction<Position> figure) {
-        return perpetuals.stream().mapToLong(figure).sum();
+        long sum = 0;
+        for (Position position : perpetuals) {
+            sum += figure.applyAsLong(position);
+        }
+        return sum;
     }
 }

@@ -1,8 +1,6 @@
 package meridian.reference.model;
 
 import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import meridian.protocol.sbe.Side;
@@ -11,9 +9,11 @@ import meridian.protocol.sbe.Side;
 final class BookSide {
     private final TreeMap<Long, Level> levels;
 
-    private static final class Level {
-        final Set<Order> queue = new LinkedHashSet<>();
-        long shown;
+    /** A queue, linked through its orders. */
+    static final class Level {
+        private Order first;
+        private Order last;
+        private long shown;
     }
 
     BookSide(Side side) {
@@ -22,16 +22,14 @@ final class BookSide {
 
     /** Null if the side is empty. */
     Order best() {
-        return levels.isEmpty()
-                ? null
-                : levels.firstEntry().getValue().queue.iterator().next();
+        return levels.isEmpty() ? null : levels.firstEntry().getValue().first;
     }
 
     /** Visits at most {@code limit} orders, for as long as the visitor returns true. */
     void walk(int limit, Predicate<Order> visitor) {
         int visited = 0;
         for (Level level : levels.values()) {
-            for (Order order : level.queue) {
+            for (Order order = level.first; order != null; order = order.behind) {
                 if (visited++ == limit || !visitor.test(order)) {
                     return;
                 }
@@ -42,23 +40,39 @@ final class BookSide {
     /** Puts the order at the back of its level, and returns the level's quantity. */
     long join(Order order, long shown) {
         Level level = levels.computeIfAbsent(order.price, price -> new Level());
-        level.queue.add(order);
+        order.level = level;
         order.shown = shown;
+        link(level, level.last, order);
+        link(level, order, null);
         level.shown += shown;
         return level.shown;
     }
 
     /** An order that then shows nothing leaves. Returns the level's quantity. */
     long reduce(Order order, long quantity) {
-        Level level = levels.get(order.price);
+        Level level = order.level;
         order.shown -= quantity;
         level.shown -= quantity;
         if (order.shown == 0) {
-            level.queue.remove(order);
+            link(level, order.ahead, order.behind);
         }
-        if (level.queue.isEmpty()) {
+        if (level.first == null) {
             levels.remove(order.price);
         }
         return level.shown;
+    }
+
+    /** Null stands for an end of the queue. */
+    private static void link(Level level, Order ahead, Order behind) {
+        if (ahead == null) {
+            level.first = behind;
+        } else {
+            ahead.behind = behind;
+        }
+        if (behind == null) {
+            level.last = ahead;
+        } else {
+            behind.ahead = ahead;
+        }
     }
 }

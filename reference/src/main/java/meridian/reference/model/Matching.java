@@ -23,7 +23,7 @@ final class Matching {
 
     void open(Order order) {
         order.session.ordersByRef.put(order.ref, order);
-        order.position.orders.add(order);
+        order.position.add(order);
         order.account.openOrders++;
         order.reserve();
     }
@@ -164,7 +164,7 @@ final class Matching {
 
     private void close(Order order) {
         order.session.ordersByRef.remove(order.ref);
-        order.position.orders.remove(order);
+        order.position.remove(order);
         order.account.openOrders--;
     }
 }

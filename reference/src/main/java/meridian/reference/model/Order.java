@@ -26,6 +26,11 @@ final class Order {
     /** What the book shows; 0 unless the order rests. */
     long shown;
 
+    BookSide.Level level;
+    Order ahead;
+    Order behind;
+    int placeInPosition;
+
     Order(long id, Account account, Instrument instrument, Side side, long price, long quantity) {
         this.id = id;
         this.account = account;

@@ -1,13 +1,15 @@
 package meridian.reference.model;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import meridian.protocol.sbe.Side;
 
 /** An account's open orders on one instrument and, if that is a perpetual, its position (section 7). */
 final class Position {
     final Instrument instrument;
-    final Set<Order> orders = new LinkedHashSet<>();
+    /** In no particular order. */
+    final List<Order> orders = new ArrayList<>();
+
     long size;
     long buys;
     long sells;
@@ -19,6 +21,19 @@ final class Position {
 
     Position(Instrument instrument) {
         this.instrument = instrument;
+    }
+
+    void add(Order order) {
+        order.placeInPosition = orders.size();
+        orders.add(order);
+    }
+
+    void remove(Order order) {
+        Order last = orders.remove(orders.size() - 1);
+        if (last != order) {
+            last.placeInPosition = order.placeInPosition;
+            orders.set(last.placeInPosition, last);
+        }
     }
 
     long unrealised() {

@@ -2,10 +2,9 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
-import java.util.HashMap;
-import java.util.Map;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import org.agrona.collections.Long2ObjectHashMap;
 
 final class Session {
     final int id;
@@ -14,7 +13,7 @@ final class Session {
     final Account account;
 
     final boolean cancelOnDisconnect;
-    final Map<Long, Order> ordersByRef = new HashMap<>();
+    final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();
     int epoch;
     boolean loggedIn;
     long requests;
