@@ -79,7 +79,7 @@ class MarketChecksTest extends PlantedBugs {
     @Test
     void aLateJoinersSnapshotMustSpliceExactly() throws IOException {
         List<Seen> snapshot = joinLate();
-        run.upTo(RECORDS + 2_000);
+        run.upTo(run.sequence.size() + 2_000);
         for (Seen event : run.all(event -> event.kind == EventKind.FEED_RECEIVED
                 && event.party == Run.SUBSCRIBER
                 && event.sequence > snapshot.get(0).sequence

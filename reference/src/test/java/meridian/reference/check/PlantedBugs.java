@@ -14,7 +14,7 @@ abstract class PlantedBugs {
     static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
     static final int RECORDS = 8_000;
 
-    final Run run = new Run(3).upTo(RECORDS);
+    final Run run = new Run(3).upTo(RECORDS).untilEventful();
 
     @TempDir
     Path directory;

@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import meridian.protocol.Channel;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.InstrumentUpdateDecoder;
+import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.reference.generate.SequenceGenerator;
 import meridian.reference.model.Exchange;
 import meridian.reference.record.EventKind;
@@ -34,6 +37,7 @@ final class Run {
     long drainedThrough;
 
     private final SequenceGenerator generator;
+    private final Set<Short> switchedTo = new HashSet<>();
 
     static final class Sequenced {
         long number;
@@ -64,6 +68,16 @@ final class Run {
     Run upTo(int records) {
         generator.generateUpTo(records);
         drainedThrough = sequence.size();
+        return this;
+    }
+
+    /** Goes on until somebody has been liquidated, and a book has gone over to each version of the rules. */
+    Run untilEventful() {
+        while (switchedTo.size() < 2
+                || all(event -> event.template() == LiquidatedDecoder.TEMPLATE_ID)
+                        .isEmpty()) {
+            upTo(sequence.size() + 1_000);
+        }
         return this;
     }
 
@@ -162,7 +176,13 @@ final class Run {
             if (number == 1) {
                 insert(events.size(), EventKind.FEED_SUBSCRIBED, SUBSCRIBER).first = key;
             }
-            insert(events.size(), EventKind.FEED_RECEIVED, SUBSCRIBER, message).first = key;
+            Seen event = insert(events.size(), EventKind.FEED_RECEIVED, SUBSCRIBER, message);
+            event.first = key;
+            if (event.template() == InstrumentUpdateDecoder.TEMPLATE_ID
+                    && Messages.template(recordOf(event).payload) == ActivateDecoder.TEMPLATE_ID) {
+                switchedTo.add(
+                        Messages.read(new InstrumentUpdateDecoder(), message).rules());
+            }
         } else if (Messages.template(message) == ClearingFillDecoder.TEMPLATE_ID) {
             insert(events.size(), EventKind.REPORT_RECEIVED, key, message).first = number;
         }
