@@ -1,7 +1,11 @@
 package meridian.sequencer.apply;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
@@ -23,6 +27,7 @@ public final class Applier implements Duty {
     private static final int BYTES_PER_CYCLE = 256 << 10;
     private static final int ENTRIES_PER_CYCLE = 256;
     private static final long CURRENT_WITHIN_ENTRIES = 256;
+    private static final int FENCES_KEPT = 16;
     private static final long REBUILDING_IDLE_NANOS = 1_000_000;
 
     private final Node node;
@@ -35,6 +40,7 @@ public final class Applier implements Duty {
     private final Fingerprints fingerprints;
     private final Checkpointer checkpointer;
     private final UnsafeBuffer input = new UnsafeBuffer();
+    private final List<Map<String, Object>> fences = new CopyOnWriteArrayList<>();
 
     private Numbering numbering;
     private Position applied;
@@ -116,7 +122,7 @@ public final class Applier implements Duty {
             membership = entry.membership();
         }
         applied = entry.position();
-        fingerprints.add(applied.index(), numbering.fingerprint());
+        fingerprints.add(applied.index(), numbering.fingerprint(), numbering.sequence());
         checkpointer.onEntry(length);
         return length;
     }
@@ -166,6 +172,7 @@ public final class Applier implements Duty {
             return;
         }
         suspect = true;
+        noteFence();
         if (fingerprints.confirmedIndex() >= outvotedAtIndex) {
             outvotedAtIndex = doubt.index();
             replay("a majority disagrees with it at entry " + doubt.index());
@@ -173,6 +180,20 @@ public final class Applier implements Duty {
             StreamRefill.cutBack(log, file.newest().state());
             beginRestore(doubt.index(), "a majority still disagrees with it after a replay");
         }
+    }
+
+    /** Fingerprints are compared now and then, so the number is the first that may have been wrong. */
+    private void noteFence() {
+        if (fences.size() == FENCES_KEPT) {
+            fences.remove(0);
+        }
+        fences.add(Map.of(
+                "first_divergent_seq",
+                fingerprints.confirmedSequence() + 1,
+                "reason",
+                "a majority of sequencers disagreed with it",
+                "at_ms",
+                TimeUnit.NANOSECONDS.toMillis(node.clock().epochNanos())));
     }
 
     private void replay(String reason) {
@@ -204,7 +225,7 @@ public final class Applier implements Duty {
         numbering = new Numbering(checkpoint.state());
         applied = checkpoint.position();
         membership = checkpoint.membership();
-        fingerprints.restartAt(applied.index(), numbering.fingerprint());
+        fingerprints.restartAt(applied.index(), numbering.fingerprint(), numbering.sequence());
         checkpointer.reset();
         stopRefill();
         streamAligned = false;
@@ -250,6 +271,10 @@ public final class Applier implements Duty {
 
     public long appliedIndex() {
         return fingerprints.lastIndex();
+    }
+
+    public List<Map<String, Object>> fences() {
+        return List.copyOf(fences);
     }
 
     public long rebuilds() {

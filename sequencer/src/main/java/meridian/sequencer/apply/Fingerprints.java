@@ -12,25 +12,29 @@ public final class Fingerprints {
     private static final int KEPT = 1 << 16;
 
     private final long[] recent = new long[KEPT];
+    private final long[] sequences = new long[KEPT];
     private long firstIndex;
     private long lastIndex = NO_INDEX;
     private long confirmedIndex = NO_INDEX;
+    private long confirmedSequence;
     private Doubt doubt;
 
     /** @param outvoted a majority agrees on something else; otherwise there is no majority either way */
     record Doubt(long index, boolean outvoted) {}
 
     /** Forgets everything: the applier starts again from a checkpoint. */
-    synchronized void restartAt(long index, long fingerprint) {
+    synchronized void restartAt(long index, long fingerprint, long sequence) {
         firstIndex = Math.max(index, 0);
         confirmedIndex = index;
         doubt = null;
-        add(index, fingerprint);
+        confirmedSequence = sequence;
+        add(index, fingerprint, sequence);
     }
 
-    synchronized void add(long index, long fingerprint) {
+    synchronized void add(long index, long fingerprint, long sequence) {
         // Odd, so that it is never taken for "none".
         recent[(int) index & (KEPT - 1)] = fingerprint | 1;
+        sequences[(int) index & (KEPT - 1)] = sequence;
         lastIndex = index;
     }
 
@@ -45,8 +49,9 @@ public final class Fingerprints {
 
     /** A verdict names the fingerprint that it is about, which may have been replaced since. */
     public synchronized void confirm(long index, long fingerprint) {
-        if (at(index) == fingerprint) {
-            confirmedIndex = Math.max(confirmedIndex, index);
+        if (at(index) == fingerprint && index > confirmedIndex) {
+            confirmedIndex = index;
+            confirmedSequence = sequences[(int) index & (KEPT - 1)];
         }
     }
 
@@ -58,6 +63,10 @@ public final class Fingerprints {
 
     synchronized long confirmedIndex() {
         return confirmedIndex;
+    }
+
+    synchronized long confirmedSequence() {
+        return confirmedSequence;
     }
 
     synchronized Doubt doubt() {

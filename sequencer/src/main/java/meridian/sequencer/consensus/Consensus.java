@@ -14,6 +14,7 @@ import meridian.platform.net.Wire;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Fingerprints;
 import meridian.sequencer.intake.Intake;
+import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
@@ -33,6 +34,7 @@ public final class Consensus implements Duty {
     /** A clock reading that took longer than this to fetch says too little. */
     private static final long PROMPT_NANOS = 100_000_000;
 
+    private static final long CLOSE_BEHIND_ENTRIES = 16;
     private static final long IDLE_NANOS = 2_000_000;
 
     private final Node node;
@@ -188,14 +190,23 @@ public final class Consensus implements Duty {
         if (ratis == null) {
             return Optional.of("opening its Raft log");
         }
-        boolean excluded = survey.reportsSince(clock.nanoTime() - FRESH_NANOS).stream()
-                .anyMatch(peer -> peer.is(Flag.LEADS)
-                        && !peer.membership().contains(node.config().id()));
-        if (excluded) {
+        int self = node.config().id();
+        Optional<Report> leader = survey.reportsSince(clock.nanoTime() - FRESH_NANOS).stream()
+                .filter(peer -> peer.is(Flag.LEADS) && peer.term() >= ratis.term())
+                .findFirst();
+        if (leader.isPresent() && !leader.get().membership().contains(self)) {
             return Optional.of("not a member: the leader's `members` action adds it");
         }
-        boolean led = ratis.leads() ? leadership.leadingTerm() != 0 : !watch.isLeaderless() && raft.leaderId() != 0;
-        return guard.whyNotTrusted().or(() -> led ? Optional.empty() : Optional.of("there is no leader"));
+        if (!guard.isTrusted() || leadership.leadingTerm() != ReplicatedLog.NOT_LEADING) {
+            return guard.whyNotTrusted();
+        }
+        if (leader.isEmpty() || watch.isLeaderless()) {
+            return Optional.of("there is no leader");
+        }
+        long behind = leader.get().last().index() - ratis.last().index();
+        return behind > CLOSE_BEHIND_ENTRIES || !ratis.membership().contains(self)
+                ? Optional.of("catching up with the leader; " + Math.max(behind, 0) + " entries to go")
+                : Optional.empty();
     }
 
     /** Returns where history now ends. */

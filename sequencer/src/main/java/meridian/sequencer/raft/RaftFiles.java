@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import meridian.platform.disk.SharedDisk;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
 
@@ -43,7 +44,7 @@ final class RaftFiles {
     void discardLog() throws IOException {
         Files.deleteIfExists(current.resolve("raft-meta.conf"));
         for (Path segment : segments()) {
-            Files.delete(segment);
+            SharedDisk.delete(segment);
         }
     }
 
@@ -71,7 +72,7 @@ final class RaftFiles {
 
     void freeSpent() throws IOException {
         for (Path held : list(spent)) {
-            Files.deleteIfExists(held);
+            SharedDisk.delete(held);
         }
     }
 

@@ -246,13 +246,16 @@ public final class RaftMember implements Standing, AutoCloseable {
      * Drops entries that the durable checkpoint covers: those up to {@code spareIndex} unless a follower is still
      * catching up, and those up to {@code overdueIndex} in any case. Blocks on the disk.
      */
-    public synchronized void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
+    public void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
+        purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, transport.oldestWantedIndex() - 1)));
+        files.freeSpent();
+    }
+
+    private synchronized void purge(Position checkpoint, long upToIndex) throws IOException {
         RatisServer open = server;
-        long upToIndex = Math.max(overdueIndex, Math.min(spareIndex, transport.oldestWantedIndex() - 1));
         if (open != null && open.isAlive()) {
             files.holdSegmentsUpTo(upToIndex);
             open.compact(checkpoint, upToIndex);
-            files.freeSpent();
         }
     }
 

@@ -28,6 +28,8 @@ final class RatisSettings {
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMillis * 2));
         // By default a server that was frozen for a minute shuts down for good.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        // Ratis lets a newcomer vote only once it has the entry that admits it, so it must be close behind by then.
+        RaftServerConfigKeys.setStagingCatchupGap(properties, 16);
         // A newcomer that is silent for this long is not added.
         RaftServerConfigKeys.setStagingTimeout(properties, millis(10_000));
 
