@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Liquidator {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MIN_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final int ACCOUNTS_PER_STEP = 128;
+    private static final int ACCOUNTS_PER_STEP = 512;
     private static final int REVIEWS_PER_STEP = 32;
 
     /** At most 2,000 a second: under 1% of peak traffic, however many accounts a crash puts under water at once. */
