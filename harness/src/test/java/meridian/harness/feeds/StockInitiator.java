@@ -1,0 +1,77 @@
+package meridian.harness.feeds;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import quickfix.ApplicationAdapter;
+import quickfix.ConfigError;
+import quickfix.DefaultMessageFactory;
+import quickfix.FieldNotFound;
+import quickfix.Initiator;
+import quickfix.MemoryStoreFactory;
+import quickfix.Message;
+import quickfix.Session;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.ThreadedSocketInitiator;
+import quickfix.field.ExecID;
+import quickfix.field.Password;
+import quickfix.field.Username;
+import quickfix.fix44.Logon;
+import quickfix.fix44.Reject;
+
+/** QuickFIX/J as a clearing firm would set it up, with every check against the FIX 4.4 dictionary on. */
+final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
+    final Queue<String> execIds = new ConcurrentLinkedQueue<>();
+    final Queue<String> rejects = new ConcurrentLinkedQueue<>();
+
+    private final SessionID id = new SessionID("FIX.4.4", "CLEARCO", "MERIDIAN");
+    private final int sessionId;
+    private final Initiator initiator;
+
+    StockInitiator(List<InetSocketAddress> replicas, int sessionId) throws ConfigError {
+        this.sessionId = sessionId;
+        SessionSettings settings = new SessionSettings();
+        settings.setString(id, "ConnectionType", "initiator");
+        settings.setString(id, "NonStopSession", "Y");
+        settings.setString(id, "HeartBtInt", "2");
+        settings.setString(id, "ReconnectInterval", "1");
+        settings.setString(id, "UseDataDictionary", "Y");
+        settings.setString(id, "DataDictionary", "FIX44.xml");
+        for (int index = 0; index < replicas.size(); index++) {
+            String suffix = index == 0 ? "" : Integer.toString(index);
+            settings.setString(
+                    id, "SocketConnectHost" + suffix, replicas.get(index).getHostString());
+            settings.setLong(
+                    id, "SocketConnectPort" + suffix, replicas.get(index).getPort());
+        }
+        initiator = new ThreadedSocketInitiator(
+                this, new MemoryStoreFactory(), settings, null, new DefaultMessageFactory());
+        initiator.start();
+    }
+
+    Session session() {
+        return Session.lookupSession(id);
+    }
+
+    @Override
+    public void toAdmin(Message message, SessionID session) {
+        if (message instanceof Logon logon) {
+            logon.set(new Username(Integer.toString(sessionId)));
+            logon.set(new Password(Listings.PASSWORD));
+        } else if (message instanceof Reject) {
+            rejects.add(message.toString());
+        }
+    }
+
+    @Override
+    public void fromApp(Message report, SessionID session) throws FieldNotFound {
+        execIds.add(report.getString(ExecID.FIELD));
+    }
+
+    @Override
+    public void close() {
+        initiator.stop(true);
+    }
+}
