@@ -24,7 +24,8 @@ final class Follower implements RecordHandler {
     private final StreamTail tail;
     private final ChainHistory chains;
     private final Certifier certifier;
-    private final boolean stopsAtMarkers;
+    private final Foresight foresight;
+ private final boolean stopsAtMarkers;
     private boolean atMarker;
     private long requests;
     private long scrubbedAtNanos;
@@ -34,13 +35,14 @@ final class Follower implements RecordHandler {
         this.tail = tail;
         this.chains = chains;
         this.stopsAtMarkers = stopsAtMarkers;
-        chains.restart(core.sequence(), core.chain());
+        foresight = new Foresight(core, this);
+ chains.restart(core.sequence(), core.chain());
         certifier = new Certifier(chains, core.control().witnesses());
         tail.seek(core.sequence() + 1);
     }
 
     int apply() {
-        return atMarker ? 0 : tail.poll(this, RECORDS_PER_CYCLE);
+        return atMarker ? 0 : tail.poll(foresight.wanted() ? foresight : this, RECORDS_PER_CYCLE);
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class Replica implements Duty {
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long ORDER_PATH_IDLE_NANOS = 50_000;
     private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
-    private static final OutputHandler NOBODY = (channel, key, number, message, offset, length) -> {};
+    
 
     private final Node node;
     private final long startNanos;
@@ -192,7 +192,7 @@ public final class Replica implements Duty {
     private int serve(long nowNanos) {
         Certifier certifier = follower.certifier();
         if (serving == null) {
-            recent.release(certifier.certified(), NOBODY);
+            recent.release(certifier.certified(), OutputHandler.NOBODY);
             if (progress.current(nowNanos) && certifier.certified() >= recent.lostThrough()) {
                 Network guarded = new GuardedNetwork(network, damage -> damageFoundByRole = damage);
                 serving = new Serving(node, guarded, ingress, follower, recent, roles);
