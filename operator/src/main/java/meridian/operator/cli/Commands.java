@@ -1,5 +1,8 @@
 package meridian.operator.cli;
 
+import meridian.operator.cli.history.HashesCommand;
+import meridian.operator.cli.history.ReplayCommand;
+import meridian.operator.cli.history.RehearseCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -55,7 +58,7 @@ public final class Commands {
                             UpgradeCommands.Drain.class,
                             UpgradeCommands.ReadyToStop.class,
                             UpgradeCommands.AwaitReady.class,
-                            RulesCommands.Activate.class,
+                            RehearseCommand.class, RulesCommands.Activate.class,
                             RulesCommands.Rollback.class)),
             new Group(
                     "Run the cluster",
@@ -68,7 +71,7 @@ public final class Commands {
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
                             SequencerCommands.OverrideGuard.class)),
-            new Group("Measure and check", fromOtherModules()));
+            new Group("Look back", List.of(HashesCommand.class, ReplayCommand.class)), new Group("Measure and check", fromOtherModules()));
 
     private Commands() {}
 

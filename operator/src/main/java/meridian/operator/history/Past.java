@@ -1,0 +1,143 @@
+package meridian.operator.history;
+
+import meridian.platform.ClusterConfig;
+import meridian.operator.cluster.NodeStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import meridian.core.Core;
+import meridian.platform.Clock;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.platform.net.Tls;
+import meridian.protocol.Envelope;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordHandler;
+import meridian.replica.peer.Peers;
+import meridian.replica.snapshot.SnapshotStore;
+import meridian.stream.net.StreamReader;
+
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Cluster;
+
+/** A running cluster's history, read from its relays and snapshotters. Nothing here publishes anything. */
+public final class Past implements AutoCloseable {
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Snapshot(long sequence, NodeConfig holder) {}
+
+    private final Cluster cluster;
+    private final Network network;
+    private final Peers peers;
+
+    public Past(Cluster cluster) {
+        this.cluster = cluster;
+        network = new NettyNetwork(nodeIdentity(cluster.config()));
+        peers = new Peers(network, Clock.SYSTEM);
+    }
+
+    /** History shows every account's orders, so it is for those who hold a node's key. */
+    private static Tls nodeIdentity(ClusterConfig config) {
+        return config.nodes().stream()
+                .filter(node -> config.keys().map(keys -> Files.isReadable(keys.node(node.name()).privateKey())).orElse(true))
+                .findFirst()
+                .map(node -> Tls.forNode(config, node.name()))
+                .orElseThrow(() -> new OperatorException("run this on one of the cluster's machines: it needs a node's key"));
+    }
+
+    public long head() {
+        return cluster.statuses(cluster.config().nodes(NodeRole.RELAY)).stream()
+                .filter(NodeStatus::answered)
+                .mapToLong(NodeStatus::sequence)
+                .max()
+                .orElseThrow(() -> new OperatorException("no relay answers"));
+    }
+
+    public void read(long from, long to, RecordHandler handler) {
+        readWhile(from, to, () -> true, handler);
+    }
+
+    public void readWhile(long from, long to, BooleanSupplier wanted, RecordHandler handler) {
+        RecordHandler bounded = (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+            if (sequence <= to && wanted.getAsBoolean()) {
+                handler.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            }
+        };
+        List<InetSocketAddress> relays = cluster.config().nodes(NodeRole.RELAY).stream().map(NodeConfig::peerAddress).toList();
+        try (StreamReader reader = StreamReader.ofRecords(Clock.SYSTEM, network, relays, from, bounded)) {
+            long progressNanos = System.nanoTime();
+            while (reader.nextSequence() <= to && wanted.getAsBoolean()) {
+                long nowNanos = System.nanoTime();
+                boolean progressed = reader.doWork(nowNanos) > 0;
+                progressNanos = progressed ? nowNanos : progressNanos;
+                if (reader.gone()) {
+                    throw new OperatorException("record " + reader.nextSequence() + " is no longer online; the oldest is " + reader.oldest());
+                }
+                if (nowNanos - progressNanos > PATIENCE_NANOS) {
+                    throw new OperatorException("no relay has record " + reader.nextSequence());
+                }
+                network.poll(progressed ? 0 : POLL_NANOS);
+            }
+        }
+    }
+
+    /** The exchange as it was after a record. The handler gets the output of later records only. */
+    public Core coreAt(long sequence, OutputHandler laterOutput) {
+        OutputHandler outputs = (channel, key, number, message, offset, length) -> {
+            if (Envelope.sequence(message, offset) > sequence) {
+                laterOutput.onOutput(channel, key, number, message, offset, length);
+            }
+        };
+        Core core = cluster.config().nodes(NodeRole.SNAPSHOTTER).stream()
+                .flatMap(holder -> LongStream.of(await(peers.snapshots(holder))).mapToObj(held -> new Snapshot(held, holder)))
+                .filter(snapshot -> snapshot.sequence() <= sequence)
+                .max(Comparator.comparingLong(Snapshot::sequence))
+                .map(snapshot -> load(snapshot, outputs))
+                .orElseGet(() -> new Core(outputs));
+        read(core.sequence() + 1, sequence, core);
+        return core;
+    }
+
+    private Core load(Snapshot snapshot, OutputHandler outputs) {
+        try {
+            Path file = Files.createTempFile("meridian", ".snapshot");
+            try {
+                byte[] part;
+                do {
+                    part = await(peers.snapshotPart(snapshot.holder(), snapshot.sequence(), Files.size(file)));
+                    Files.write(file, part, StandardOpenOption.APPEND);
+                } while (part.length > 0);
+                return SnapshotStore.read(file, outputs);
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private <T> T await(CompletableFuture<T> answer) {
+        while (!answer.isDone()) {
+            network.poll(POLL_NANOS);
+            peers.expire(System.nanoTime());
+        }
+        return answer.join();
+    }
+
+    @Override
+    public void close() {
+        network.close();
+    }
+}

@@ -1,0 +1,47 @@
+package meridian.operator.history;
+
+import java.time.Instant;
+import meridian.protocol.Channel;
+import meridian.protocol.MessageText;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import org.agrona.DirectBuffer;
+
+import java.io.PrintWriter;
+
+/** Prints records, and under each the output that it caused. */
+public final class Transcript implements RecordHandler, OutputHandler {
+    private final PrintWriter out;
+
+    public Transcript(PrintWriter out) {
+        this.out = out;
+    }
+
+    @Override
+    public void onRecord(long sequence, long timeNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+        String who = switch (kind) {
+            case REQUEST, LOGIN -> "session " + writerId;
+            case LOGOUT -> "session " + writerId + " logs out";
+            case SERVICE -> "node " + writerId;
+            case TICK -> "tick";
+        };
+        String what = length == 0 ? "" : "  " + MessageText.describe(payload, offset, length);
+        out.println(sequence + "  " + Instant.EPOCH.plusNanos(timeNanos) + "  " + who + what);
+    }
+
+    @Override
+    public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        String stream = switch (channel) {
+            case RESPONSE -> "to session ";
+            case FEED -> "feed of instrument ";
+            case CLEARING -> "to clearing session ";
+        };
+        out.println("    " + stream + key + " #" + number + "  " + withoutStamp(MessageText.describe(message, offset, length)));
+    }
+
+    /** Number and time are on the record's line already. */
+    static String withoutStamp(String output) {
+        return output.replaceFirst(" sequence=\\d+ time=\\d+", "");
+    }
+}
