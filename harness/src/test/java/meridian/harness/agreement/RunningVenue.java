@@ -1,0 +1,108 @@
+package meridian.harness.agreement;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.platform.Setting;
+import meridian.protocol.sbe.Side;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import meridian.client.Order;
+import meridian.client.Response;
+import meridian.client.TraderClient;
+import meridian.operator.Main;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.Venue;
+import meridian.platform.config.ClusterLayout;
+
+/** The example venue on real processes, with what these tests do to it. */
+final class RunningVenue implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofMinutes(2);
+    static final int BITCOIN = 1;
+    /** Far below the market maker's bids, so that orders there only rest. */
+    static final long QUIET_PRICE = 5_000_000;
+
+    final LocalCluster cluster;
+
+    RunningVenue(ClusterLayout layout) {
+        cluster = LocalCluster.create(layout.set(Setting.RECENT_OUTPUT_MB, 8), node -> Launch.supervised());
+        cluster.form(Set.of());
+        awaitReady();
+        ExampleVenue.seed(cluster.venue());
+    }
+
+    void awaitReady() {
+        cluster.awaitReady(PATIENCE);
+    }
+
+    TraderClient trader(int sessionId) {
+        return cluster.venue().as(sessionId).trader(response -> {});
+    }
+
+    static Order quietBid(long quantity) {
+        return Order.limit(BITCOIN, Side.Buy, QUIET_PRICE, quantity);
+    }
+
+    /** Places and cancels orders, and returns the number of the last record. */
+    long churn(int orders) {
+        try (TraderClient bob = trader(ExampleVenue.BOB)) {
+            IntStream.range(0, orders).mapToObj(order -> bob.place(quietBid(10))).toList().forEach(Venue::outcome);
+            Response.MassCancelled done = Venue.outcome(bob.massCancel(BITCOIN));
+            assertThat(done.count()).isEqualTo(orders);
+            return done.sequence();
+        }
+    }
+
+    NodeStatus status(String node) {
+        return cluster.cluster().status(cluster.cluster().node(node));
+    }
+
+    void fault(String node, String fault, Map<String, ?> parameters) {
+        cluster.cluster().fault(cluster.cluster().node(node), fault, parameters);
+    }
+
+    Path directory(String node) {
+        return cluster.cluster().node(node).directory();
+    }
+
+    void await(String goal, BooleanSupplier reached) {
+        Await.until(goal, PATIENCE, () -> Await.unless(reached.getAsBoolean(), "not yet"));
+    }
+
+    void awaitEvent(String node, String kind) {
+        await(kind + " on " + node, () -> status(node).json().path("events").findValuesAsText("kind").contains(kind));
+    }
+
+    /** Waits until the replica has been fenced and is live again, and returns its record of that. */
+    JsonNode awaitFenceAndRebuild(String node) {
+        await("a fence and rebuild of " + node, () -> status(node).number("times_fenced") > 0 && status(node).ready());
+        return status(node).json().path("fences").get(0);
+    }
+
+    /** Runs the command line, expecting the given exit status, and returns what it printed. */
+    String meridian(int expectedStatus, Object... arguments) {
+        String[] line = Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.clusterFile())).map(String::valueOf).toArray(String[]::new);
+        StringWriter printed = new StringWriter();
+        PrintWriter out = new PrintWriter(printed, true);
+        int status = Main.commandLine(line[0]).setOut(out).setErr(out).execute(line);
+        assertThat(status).as(printed.toString()).isEqualTo(expectedStatus);
+        return printed.toString();
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}
