@@ -5,12 +5,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-
-import java.util.regex.Pattern;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** Any message of the schema, for people. It is slow, and never shows a credential. */
@@ -38,7 +37,8 @@ public final class MessageText {
         block.putBytes(0, message, offset + Envelope.HEADER_BYTES, length - Envelope.HEADER_BYTES);
         decoder.wrap(block, 0, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         String fields = CODEC_DETAILS.matcher(decoder.toString()).replaceFirst("");
-        return name + " " + CREDENTIAL.matcher(fields).replaceAll("credential=hidden").replace('|', ' ');
+        return name + " "
+                + CREDENTIAL.matcher(fields).replaceAll("credential=hidden").replace('|', ' ');
     }
 
     private static MessageDecoderFlyweight decoderFor(String name) {

@@ -25,7 +25,7 @@ final class Follower implements RecordHandler {
     private final ChainHistory chains;
     private final Certifier certifier;
     private final Foresight foresight;
- private final boolean stopsAtMarkers;
+    private final boolean stopsAtMarkers;
     private boolean atMarker;
     private long requests;
     private long scrubbedAtNanos;
@@ -36,7 +36,7 @@ final class Follower implements RecordHandler {
         this.chains = chains;
         this.stopsAtMarkers = stopsAtMarkers;
         foresight = new Foresight(core, this);
- chains.restart(core.sequence(), core.chain());
+        chains.restart(core.sequence(), core.chain());
         certifier = new Certifier(chains, core.control().witnesses());
         tail.seek(core.sequence() + 1);
     }

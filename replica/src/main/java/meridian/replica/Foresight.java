@@ -1,11 +1,10 @@
 package meridian.replica;
 
+import meridian.core.Core;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-
-import meridian.core.Core;
 
 /** Fault injection. To switch rules one record early a core must see ahead, so this keeps it one record behind. */
 final class Foresight implements RecordHandler {
@@ -23,7 +22,14 @@ final class Foresight implements RecordHandler {
     }
 
     @Override
-    public void onRecord(long sequence, long timeNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
         core.foresee(kind, writerId, payload, offset, length);
         if (held != null) {
             held.run();

@@ -42,7 +42,6 @@ public final class Replica implements Duty {
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long ORDER_PATH_IDLE_NANOS = 50_000;
     private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
-    
 
     private final Node node;
     private final long startNanos;

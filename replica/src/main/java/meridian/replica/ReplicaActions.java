@@ -45,9 +45,10 @@ final class ReplicaActions {
         }));
         admin.fault("corrupt", onReplicaThread.apply(parameters -> {
             if (parameters.containsKey("record")) {
- return Map.of("damaged", follower.get().core().corrupt(parameters.get("record"), parameters.get("field")));
-}
-if (!"output".equals(parameters.get("what"))) {
+                return Map.of(
+                        "damaged", follower.get().core().corrupt(parameters.get("record"), parameters.get("field")));
+            }
+            if (!"output".equals(parameters.get("what"))) {
                 return Map.of("damaged", follower.get().core().corrupt(number(parameters, "seed", chains.newest())));
             }
             int session = (int) number(parameters, "session", 1);

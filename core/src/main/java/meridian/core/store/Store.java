@@ -3,8 +3,10 @@ package meridian.core.store;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** All the tables, and the hash of their logical content. */
 public final class Store {
@@ -61,17 +63,22 @@ public final class Store {
         invariant(sum[0] == hash, "the records add up to the state hash");
     }
 
+    /** Goes by the rows themselves and checks nothing, since the states most worth reading are the damaged ones. */
     public void dump(Consumer<String> lines) {
         for (Table table : savedTables()) {
-            List<Column> columns = table.columns();
-            table.forEach(row -> {
-                if (!table.isBlank(row)) {
-                    StringBuilder line = new StringBuilder(table.label(row)).append(':');
-                    columns.forEach(column ->
-                            line.append(' ').append(column.name()).append('=').append(table.get(row, column)));
-                    lines.accept(line.toString());
-                }
-            });
+            IntStream.rangeClosed(1, table.highestRow())
+                    .filter(row -> table.isAllocated(row) && table.key(row) != 0 && !table.isBlank(row))
+                    .boxed()
+                    .sorted(Comparator.comparingLong(table::key))
+                    .forEach(row -> lines.accept(describe(table, row)));
         }
+    }
+
+    private static String describe(Table table, int row) {
+        StringBuilder line = new StringBuilder(table.label(row)).append(':');
+        table.columns()
+                .forEach(column ->
+                        line.append(' ').append(column.name()).append('=').append(table.get(row, column)));
+        return line.toString();
     }
 }

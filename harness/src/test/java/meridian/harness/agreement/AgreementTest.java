@@ -1,5 +1,11 @@
 package meridian.harness.agreement;
 
+import static meridian.harness.agreement.RunningVenue.BITCOIN;
+import static meridian.harness.agreement.RunningVenue.PATIENCE;
+import static meridian.harness.agreement.RunningVenue.quietBid;
+import static meridian.operator.venue.ExampleVenue.ALICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,30 +13,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import meridian.platform.NodeRole;
-import meridian.platform.Setting;
-import meridian.protocol.sbe.Side;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-
-import static meridian.harness.agreement.RunningVenue.BITCOIN;
-import static meridian.harness.agreement.RunningVenue.PATIENCE;
-import static meridian.harness.agreement.RunningVenue.quietBid;
-import static meridian.operator.venue.ExampleVenue.ALICE;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import meridian.client.Order;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Venue;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Damages replicas of a running cluster, and looks at what clients and operators then see. */
 class AgreementTest {
@@ -56,22 +54,31 @@ class AgreementTest {
     @AfterEach
     void everyReplicaAgreesAgain() {
         venue.awaitReady();
-        assertThat(venue.meridian(0, "hashes", "--replay")).contains("all that answered agree").doesNotContain(" - ");
+        assertThat(venue.meridian(0, "hashes", "--replay"))
+                .contains("all that answered agree")
+                .doesNotContain(" - ");
     }
 
     @Test
     void aCorruptedBalanceIsNeverReportedAndTheEvidenceNamesIt() throws IOException {
-        var before = venue.cluster.venue().query(client -> client.account(ALICE)).balances();
+        var before =
+                venue.cluster.venue().query(client -> client.account(ALICE)).balances();
 
         venue.fault("risk-1", "corrupt", Map.of("record", "balance " + ALICE + "/3", "field", "balance"));
 
-        assertThat(venue.cluster.venue().query(client -> client.account(ALICE)).balances()).isEqualTo(before);
+        assertThat(venue.cluster.venue().query(client -> client.account(ALICE)).balances())
+                .isEqualTo(before);
         venue.awaitFenceAndRebuild("risk-1");
         try (Stream<Path> evidence = Files.list(venue.directory("risk-1").resolve("evidence"))) {
-            assertThat(venue.meridian(1, "replay", "--diff", evidence.findFirst().orElseThrow()))
+            assertThat(venue.meridian(
+                            1, "replay", "--diff", evidence.findFirst().orElseThrow()))
                     .contains("- balance 11/3", "+ balance 11/3", "2 lines differ");
         }
-        assertThat(venue.meridian(0, "replay", "--from", Math.max(1, venue.status("risk-1").sequence() - 2_000)))
+        assertThat(venue.meridian(
+                        0,
+                        "replay",
+                        "--from",
+                        Math.max(1, venue.status("risk-1").sequence() - 2_000)))
                 .contains("Fence firstDivergentSequence=");
     }
 
@@ -81,17 +88,22 @@ class AgreementTest {
         Response.OrderAccepted accepted;
         try (TraderClient alice = venue.trader(ALICE)) {
             accepted = Venue.outcome(alice.place(quietBid(10)));
-            venue.await("both gateways to have it", () -> venue.status("gateway-1").number("certified") >= accepted.sequence());
+            venue.await(
+                    "both gateways to have it",
+                    () -> venue.status("gateway-1").number("certified") >= accepted.sequence());
             venue.fault("gateway-1", "corrupt", Map.of("what", "output", "session", ALICE));
         }
 
         SessionConfig onlyThere = new SessionConfig(
-                        List.of(venue.cluster.cluster().node("gateway-1").serviceAddress()), ALICE, venue.cluster.passwords().of(ALICE))
+                        List.of(venue.cluster.cluster().node("gateway-1").serviceAddress()),
+                        ALICE,
+                        venue.cluster.passwords().of(ALICE))
                 .resumingFrom(accepted.header().number());
         try (TraderClient alice = TraderClient.connect(onlyThere, PATIENCE, heard::add)) {
             assertThat(heard.get(0)).isEqualTo(accepted);
         }
-        assertThat(venue.awaitFenceAndRebuild("gateway-1").path("reason").asText()).contains("retained output");
+        assertThat(venue.awaitFenceAndRebuild("gateway-1").path("reason").asText())
+                .contains("retained output");
     }
 
     @Test
@@ -134,13 +146,16 @@ class AgreementTest {
     void historyIsDroppedBehindSnapshotsAndADamagedOneIsReplaced() throws IOException {
         venue.await("history to be dropped", () -> {
             venue.churn(10_000);
-            return venue.status("relay-1").number("stream_oldest") > 1 && venue.status("relay-2").number("stream_oldest") > 1;
+            return venue.status("relay-1").number("stream_oldest") > 1
+                    && venue.status("relay-2").number("stream_oldest") > 1;
         });
         assertThat(venue.meridian(1, "replay", "--from", 1, "--to", 5)).contains("no longer online");
 
         Path newest;
         try (Stream<Path> files = Files.list(venue.directory("snapshotter-1").resolve("snapshots"))) {
-            newest = files.filter(file -> file.toString().endsWith(".snapshot")).max(Comparator.naturalOrder()).orElseThrow();
+            newest = files.filter(file -> file.toString().endsWith(".snapshot"))
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
         }
         byte[] sound = Files.readAllBytes(newest);
         byte[] damaged = sound.clone();
@@ -167,7 +182,15 @@ class AgreementTest {
         }
 
         assertThat(venue.meridian(0, "replay", "--order", orderId))
-                .containsSubsequence("NewOrder", "OrderAccepted", "BookTrade", "OrderFilled", "openQuantity=20", "CancelOrder", "OrderCancelled", "finished")
+                .containsSubsequence(
+                        "NewOrder",
+                        "OrderAccepted",
+                        "BookTrade",
+                        "OrderFilled",
+                        "openQuantity=20",
+                        "CancelOrder",
+                        "OrderCancelled",
+                        "finished")
                 .doesNotContain("to session 12");
     }
 }

@@ -1,20 +1,14 @@
 package meridian.harness.agreement;
 
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import meridian.platform.NodeRole;
-import meridian.platform.Setting;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-
 import static meridian.harness.agreement.RunningVenue.QUIET_PRICE;
 import static meridian.harness.agreement.RunningVenue.quietBid;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.OperatorClient;
@@ -22,8 +16,13 @@ import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Venue;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Rules change at one number on a running cluster, whatever else goes wrong at that moment. */
 class RuleSwitchTest {
@@ -59,7 +58,8 @@ class RuleSwitchTest {
             try (TraderClient alice = venue.trader(ALICE)) {
                 long orderRef = Venue.outcome(alice.place(quietBid(100_000))).orderRef();
                 for (long quantity = 99_999; trading.get(); quantity--) {
-                    replaces.add((Response.OrderReplaced) Venue.outcome(alice.replace(orderRef, QUIET_PRICE, quantity)));
+                    replaces.add(
+                            (Response.OrderReplaced) Venue.outcome(alice.replace(orderRef, QUIET_PRICE, quantity)));
                 }
             }
         });
@@ -69,8 +69,14 @@ class RuleSwitchTest {
 
         long switchedAt = venue.cluster.venue().request(operator -> operator.activate(2));
 
-        assertThat(venue.awaitFenceAndRebuild("gateway-1").path("first_divergent_seq").asLong()).isEqualTo(switchedAt - 1);
-        assertThat(venue.awaitFenceAndRebuild("gateway-2").path("first_divergent_seq").asLong()).isEqualTo(switchedAt);
+        assertThat(venue.awaitFenceAndRebuild("gateway-1")
+                        .path("first_divergent_seq")
+                        .asLong())
+                .isEqualTo(switchedAt - 1);
+        assertThat(venue.awaitFenceAndRebuild("gateway-2")
+                        .path("first_divergent_seq")
+                        .asLong())
+                .isEqualTo(switchedAt);
         trading.set(false);
         trader.join();
         assertThat(replaces).allMatch(replace -> replace.keptPlace() == replace.sequence() > switchedAt);
@@ -80,7 +86,8 @@ class RuleSwitchTest {
     @Test
     void anActivationInFlightWhenTheLeaderDiesSwitchesOnce() {
         long from = venue.status("relay-1").sequence();
-        String leader = venue.cluster.cluster().awaitLeader(RunningVenue.PATIENCE).name();
+        String leader =
+                venue.cluster.cluster().awaitLeader(RunningVenue.PATIENCE).name();
         long switchedAt;
         try (OperatorClient operator = venue.cluster.venue().operator()) {
             CompletableFuture<Response.Done> activation = operator.activate(2);
@@ -90,7 +97,9 @@ class RuleSwitchTest {
         venue.cluster.start(leader);
         venue.churn(10);
 
-        assertThat(venue.meridian(0, "replay", "--from", from).lines().filter(line -> line.contains("Activate") && line.contains("rules=2")))
+        assertThat(venue.meridian(0, "replay", "--from", from)
+                        .lines()
+                        .filter(line -> line.contains("Activate") && line.contains("rules=2")))
                 .singleElement()
                 .asString()
                 .startsWith(switchedAt + " ");
@@ -102,12 +111,17 @@ class RuleSwitchTest {
             long first = Venue.outcome(alice.place(quietBid(100))).sequence();
             long orderRef = Venue.outcome(alice.place(quietBid(100))).orderRef();
             Venue.outcome(alice.replace(orderRef, QUIET_PRICE, 50));
-            alice.place(quietBid(100).displaying(10)).exceptionally(rejection -> null).join();
+            alice.place(quietBid(100).displaying(10))
+                    .exceptionally(rejection -> null)
+                    .join();
             long records = venue.status("relay-1").sequence() - first + 100;
 
             assertThat(venue.meridian(0, "rehearse", 2, "--last", records))
-                    .contains("OrderReplaced becomes OrderReplaced (kept its place)", "Rejected (FeatureNotActive) becomes OrderAccepted");
-            assertThat(((Response.OrderReplaced) Venue.outcome(alice.replace(orderRef, QUIET_PRICE, 40))).keptPlace()).isFalse();
+                    .contains(
+                            "OrderReplaced becomes OrderReplaced (kept its place)",
+                            "Rejected (FeatureNotActive) becomes OrderAccepted");
+            assertThat(((Response.OrderReplaced) Venue.outcome(alice.replace(orderRef, QUIET_PRICE, 40))).keptPlace())
+                    .isFalse();
         }
     }
 }

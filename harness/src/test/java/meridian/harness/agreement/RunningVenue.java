@@ -1,5 +1,10 @@
 package meridian.harness.agreement;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -7,14 +12,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.platform.Setting;
-import meridian.protocol.sbe.Side;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import meridian.client.Order;
 import meridian.client.Response;
 import meridian.client.TraderClient;
@@ -25,7 +22,9 @@ import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.Venue;
+import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.protocol.sbe.Side;
 
 /** The example venue on real processes, with what these tests do to it. */
 final class RunningVenue implements AutoCloseable {
@@ -58,7 +57,10 @@ final class RunningVenue implements AutoCloseable {
     /** Places and cancels orders, and returns the number of the last record. */
     long churn(int orders) {
         try (TraderClient bob = trader(ExampleVenue.BOB)) {
-            IntStream.range(0, orders).mapToObj(order -> bob.place(quietBid(10))).toList().forEach(Venue::outcome);
+            IntStream.range(0, orders)
+                    .mapToObj(order -> bob.place(quietBid(10)))
+                    .toList()
+                    .forEach(Venue::outcome);
             Response.MassCancelled done = Venue.outcome(bob.massCancel(BITCOIN));
             assertThat(done.count()).isEqualTo(orders);
             return done.sequence();
@@ -82,18 +84,28 @@ final class RunningVenue implements AutoCloseable {
     }
 
     void awaitEvent(String node, String kind) {
-        await(kind + " on " + node, () -> status(node).json().path("events").findValuesAsText("kind").contains(kind));
+        await(
+                kind + " on " + node,
+                () -> status(node)
+                        .json()
+                        .path("events")
+                        .findValuesAsText("kind")
+                        .contains(kind));
     }
 
     /** Waits until the replica has been fenced and is live again, and returns its record of that. */
     JsonNode awaitFenceAndRebuild(String node) {
-        await("a fence and rebuild of " + node, () -> status(node).number("times_fenced") > 0 && status(node).ready());
+        await(
+                "a fence and rebuild of " + node,
+                () -> status(node).number("times_fenced") > 0 && status(node).ready());
         return status(node).json().path("fences").get(0);
     }
 
     /** Runs the command line, expecting the given exit status, and returns what it printed. */
     String meridian(int expectedStatus, Object... arguments) {
-        String[] line = Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.clusterFile())).map(String::valueOf).toArray(String[]::new);
+        String[] line = Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.clusterFile()))
+                .map(String::valueOf)
+                .toArray(String[]::new);
         StringWriter printed = new StringWriter();
         PrintWriter out = new PrintWriter(printed, true);
         int status = Main.commandLine(line[0]).setOut(out).setErr(out).execute(line);

@@ -1,12 +1,12 @@
 package meridian.operator.cli;
 
-import meridian.operator.cli.history.HashesCommand;
-import meridian.operator.cli.history.ReplayCommand;
-import meridian.operator.cli.history.RehearseCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import meridian.operator.Subcommand;
+import meridian.operator.cli.history.HashesCommand;
+import meridian.operator.cli.history.RehearseCommand;
+import meridian.operator.cli.history.ReplayCommand;
 import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
 import meridian.operator.cli.nodes.KeysCommand;
@@ -58,7 +58,8 @@ public final class Commands {
                             UpgradeCommands.Drain.class,
                             UpgradeCommands.ReadyToStop.class,
                             UpgradeCommands.AwaitReady.class,
-                            RehearseCommand.class, RulesCommands.Activate.class,
+                            RehearseCommand.class,
+                            RulesCommands.Activate.class,
                             RulesCommands.Rollback.class)),
             new Group(
                     "Run the cluster",
@@ -71,7 +72,8 @@ public final class Commands {
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
                             SequencerCommands.OverrideGuard.class)),
-            new Group("Look back", List.of(HashesCommand.class, ReplayCommand.class)), new Group("Measure and check", fromOtherModules()));
+            new Group("Look back", List.of(HashesCommand.class, ReplayCommand.class)),
+            new Group("Measure and check", fromOtherModules()));
 
     private Commands() {}
 

@@ -1,8 +1,11 @@
 package meridian.operator.history;
 
+import static meridian.protocol.Envelope.HEADER_BYTES;
+
 import java.util.ArrayList;
 import java.util.List;
 import meridian.core.Core;
+import meridian.operator.OperatorException;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
@@ -21,10 +24,6 @@ import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-
-import static meridian.protocol.Envelope.HEADER_BYTES;
-
-import meridian.operator.OperatorException;
 
 /** Follows one order from the record that created it until it is filled, cancelled or still open at the head. */
 public final class OrderTrail implements OutputHandler {
@@ -45,7 +44,9 @@ public final class OrderTrail implements OutputHandler {
     public boolean follow(Past past, long to) {
         Core core = past.coreAt(orderId - 1, this);
         past.readWhile(orderId, to, () -> !finished, (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
-            int templateId = kind == RecordKind.REQUEST && length >= Envelope.MIN_REQUEST_BYTES ? Envelope.templateId(payload, offset) : 0;
+            int templateId = kind == RecordKind.REQUEST && length >= Envelope.MIN_REQUEST_BYTES
+                    ? Envelope.templateId(payload, offset)
+                    : 0;
             if (sequence == orderId) {
                 if (templateId != NewOrderDecoder.TEMPLATE_ID) {
                     throw new OperatorException("record " + orderId + " is no new order");
@@ -65,7 +66,10 @@ public final class OrderTrail implements OutputHandler {
     }
 
     private boolean names(int templateId, DirectBuffer request, int offset, int length) {
-        int refAt = HEADER_BYTES + (templateId == CancelOrderDecoder.TEMPLATE_ID ? CancelOrderDecoder.orderRefEncodingOffset() : ReplaceOrderDecoder.orderRefEncodingOffset());
+        int refAt = HEADER_BYTES
+                + (templateId == CancelOrderDecoder.TEMPLATE_ID
+                        ? CancelOrderDecoder.orderRefEncodingOffset()
+                        : ReplaceOrderDecoder.orderRefEncodingOffset());
         return (templateId == CancelOrderDecoder.TEMPLATE_ID || templateId == ReplaceOrderDecoder.TEMPLATE_ID)
                 && length >= refAt + Long.BYTES
                 && request.getLong(offset + refAt) == orderRef;
@@ -89,7 +93,8 @@ public final class OrderTrail implements OutputHandler {
                 message.getLong(block + OrderFilledDecoder.orderRefEncodingOffset()) == orderRef;
             case BookOrderAddedDecoder.TEMPLATE_ID, BookOrderReducedDecoder.TEMPLATE_ID, BookTradeDecoder.TEMPLATE_ID ->
                 message.getLong(block + BookTradeDecoder.orderIdEncodingOffset()) == orderId;
-            case ClearingFillDecoder.TEMPLATE_ID -> message.getLong(block + ClearingFillDecoder.orderIdEncodingOffset()) == orderId;
+            case ClearingFillDecoder.TEMPLATE_ID ->
+                message.getLong(block + ClearingFillDecoder.orderIdEncodingOffset()) == orderId;
             default -> false;
         };
     }
@@ -97,7 +102,8 @@ public final class OrderTrail implements OutputHandler {
     private boolean endsOrder(DirectBuffer message, int offset) {
         return switch (Envelope.templateId(message, offset)) {
             case OrderCancelledDecoder.TEMPLATE_ID -> true;
-            case OrderFilledDecoder.TEMPLATE_ID -> message.getLong(offset + HEADER_BYTES + OrderFilledDecoder.openQuantityEncodingOffset()) == 0;
+            case OrderFilledDecoder.TEMPLATE_ID ->
+                message.getLong(offset + HEADER_BYTES + OrderFilledDecoder.openQuantityEncodingOffset()) == 0;
             case RejectedDecoder.TEMPLATE_ID -> Envelope.outcomeId(message, offset) == orderRef;
             default -> false;
         };

@@ -1,7 +1,5 @@
 package meridian.operator.history;
 
-import meridian.platform.ClusterConfig;
-import meridian.operator.cluster.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -15,7 +13,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import meridian.core.Core;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
 import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.NettyNetwork;
@@ -27,9 +29,6 @@ import meridian.protocol.RecordHandler;
 import meridian.replica.peer.Peers;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.stream.net.StreamReader;
-
-import meridian.operator.OperatorException;
-import meridian.operator.cluster.Cluster;
 
 /** A running cluster's history, read from its relays and snapshotters. Nothing here publishes anything. */
 public final class Past implements AutoCloseable {
@@ -51,10 +50,13 @@ public final class Past implements AutoCloseable {
     /** History shows every account's orders, so it is for those who hold a node's key. */
     private static Tls nodeIdentity(ClusterConfig config) {
         return config.nodes().stream()
-                .filter(node -> config.keys().map(keys -> Files.isReadable(keys.node(node.name()).privateKey())).orElse(true))
+                .filter(node -> config.keys()
+                        .map(keys -> Files.isReadable(keys.node(node.name()).privateKey()))
+                        .orElse(true))
                 .findFirst()
                 .map(node -> Tls.forNode(config, node.name()))
-                .orElseThrow(() -> new OperatorException("run this on one of the cluster's machines: it needs a node's key"));
+                .orElseThrow(() ->
+                        new OperatorException("run this on one of the cluster's machines: it needs a node's key"));
     }
 
     public long head() {
@@ -75,7 +77,9 @@ public final class Past implements AutoCloseable {
                 handler.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             }
         };
-        List<InetSocketAddress> relays = cluster.config().nodes(NodeRole.RELAY).stream().map(NodeConfig::peerAddress).toList();
+        List<InetSocketAddress> relays = cluster.config().nodes(NodeRole.RELAY).stream()
+                .map(NodeConfig::peerAddress)
+                .toList();
         try (StreamReader reader = StreamReader.ofRecords(Clock.SYSTEM, network, relays, from, bounded)) {
             long progressNanos = System.nanoTime();
             while (reader.nextSequence() <= to && wanted.getAsBoolean()) {
@@ -83,7 +87,8 @@ public final class Past implements AutoCloseable {
                 boolean progressed = reader.doWork(nowNanos) > 0;
                 progressNanos = progressed ? nowNanos : progressNanos;
                 if (reader.gone()) {
-                    throw new OperatorException("record " + reader.nextSequence() + " is no longer online; the oldest is " + reader.oldest());
+                    throw new OperatorException("record " + reader.nextSequence()
+                            + " is no longer online; the oldest is " + reader.oldest());
                 }
                 if (nowNanos - progressNanos > PATIENCE_NANOS) {
                     throw new OperatorException("no relay has record " + reader.nextSequence());
@@ -101,7 +106,8 @@ public final class Past implements AutoCloseable {
             }
         };
         Core core = cluster.config().nodes(NodeRole.SNAPSHOTTER).stream()
-                .flatMap(holder -> LongStream.of(await(peers.snapshots(holder))).mapToObj(held -> new Snapshot(held, holder)))
+                .flatMap(holder ->
+                        LongStream.of(await(peers.snapshots(holder))).mapToObj(held -> new Snapshot(held, holder)))
                 .filter(snapshot -> snapshot.sequence() <= sequence)
                 .max(Comparator.comparingLong(Snapshot::sequence))
                 .map(snapshot -> load(snapshot, outputs))

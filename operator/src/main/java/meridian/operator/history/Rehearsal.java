@@ -1,12 +1,13 @@
 package meridian.operator.history;
 
-import meridian.core.view.ControlView;
+import java.io.PrintWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.core.Core;
+import meridian.core.view.ControlView;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.MessageText;
@@ -18,8 +19,6 @@ import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-
-import java.io.PrintWriter;
 
 /** Runs real traffic through the rules that it met and through candidate rules, and compares what traders would hear. */
 public final class Rehearsal {
@@ -56,17 +55,32 @@ public final class Rehearsal {
 
         private static String kindOf(UnsafeBuffer outcome) {
             MessageHeaderDecoder header = new MessageHeaderDecoder();
-            return MessageText.nameOf(outcome, 0) + switch (Envelope.templateId(outcome, 0)) {
-                case RejectedDecoder.TEMPLATE_ID -> " (" + new RejectedDecoder().wrapAndApplyHeader(outcome, 0, header).reason() + ")";
-                case OrderReplacedDecoder.TEMPLATE_ID -> new OrderReplacedDecoder().wrapAndApplyHeader(outcome, 0, header).keptPlace() == Flag.Yes ? " (kept its place)" : "";
-                default -> "";
-            };
+            return MessageText.nameOf(outcome, 0)
+                    + switch (Envelope.templateId(outcome, 0)) {
+                        case RejectedDecoder.TEMPLATE_ID ->
+                            " ("
+                                    + new RejectedDecoder()
+                                            .wrapAndApplyHeader(outcome, 0, header)
+                                            .reason() + ")";
+                        case OrderReplacedDecoder.TEMPLATE_ID ->
+                            new OrderReplacedDecoder()
+                                                    .wrapAndApplyHeader(outcome, 0, header)
+                                                    .keptPlace()
+                                            == Flag.Yes
+                                    ? " (kept its place)"
+                                    : "";
+                        default -> "";
+                    };
         }
 
         void print(String side, PrintWriter out) {
             messages.stream().map(UnsafeBuffer::new).forEach(message -> {
                 int length = message.capacity() - Integer.BYTES;
-                out.printf("  %-9s to session %d  %s%n", side, message.getInt(length), Transcript.withoutStamp(MessageText.describe(message, 0, length)));
+                out.printf(
+                        "  %-9s to session %d  %s%n",
+                        side,
+                        message.getInt(length),
+                        Transcript.withoutStamp(MessageText.describe(message, 0, length)));
             });
         }
     }
@@ -82,7 +96,8 @@ public final class Rehearsal {
         Transcript transcript = new Transcript(out);
         past.read(from, to, (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
             ControlView control = candidateCore.control();
-            if (control.started() && (sequence == from || control.rules() != rules || control.lastSwitchSequence() == sequence - 1)) {
+            if (control.started()
+                    && (sequence == from || control.rules() != rules || control.lastSwitchSequence() == sequence - 1)) {
                 // The candidate stays in force through any Genesis or Activate in the traffic itself.
                 candidateCore.forceRules(rules);
             }
@@ -90,7 +105,8 @@ public final class Rehearsal {
             candidate.messages.clear();
             actualCore.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             candidateCore.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
-            if (!actual.messages.equals(candidate.messages) && changes.merge(kindOfChange(), 1L, Long::sum) <= EXAMPLES_OF_EACH) {
+            if (!actual.messages.equals(candidate.messages)
+                    && changes.merge(kindOfChange(), 1L, Long::sum) <= EXAMPLES_OF_EACH) {
                 transcript.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
                 actual.print("was", out);
                 candidate.print("would be", out);

@@ -1,6 +1,10 @@
 package meridian.operator.history;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,11 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 import java.util.zip.GZIPInputStream;
 import org.agrona.collections.LongHashSet;
 
@@ -27,7 +26,8 @@ public interface StateListing {
     /** What a fenced replica left in its {@code evidence} directory. */
     static StateListing ofEvidence(Path file) {
         return lines -> {
-            try (BufferedReader text = new BufferedReader(new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), StandardCharsets.UTF_8))) {
+            try (BufferedReader text = new BufferedReader(
+                    new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), StandardCharsets.UTF_8))) {
                 text.lines().filter(line -> !line.startsWith("#")).forEach(lines);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

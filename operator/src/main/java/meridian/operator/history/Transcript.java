@@ -1,5 +1,6 @@
 package meridian.operator.history;
 
+import java.io.PrintWriter;
 import java.time.Instant;
 import meridian.protocol.Channel;
 import meridian.protocol.MessageText;
@@ -7,8 +8,6 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import org.agrona.DirectBuffer;
-
-import java.io.PrintWriter;
 
 /** Prints records, and under each the output that it caused. */
 public final class Transcript implements RecordHandler, OutputHandler {
@@ -19,7 +18,14 @@ public final class Transcript implements RecordHandler, OutputHandler {
     }
 
     @Override
-    public void onRecord(long sequence, long timeNanos, RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
         String who = switch (kind) {
             case REQUEST, LOGIN -> "session " + writerId;
             case LOGOUT -> "session " + writerId + " logs out";
@@ -37,7 +43,8 @@ public final class Transcript implements RecordHandler, OutputHandler {
             case FEED -> "feed of instrument ";
             case CLEARING -> "to clearing session ";
         };
-        out.println("    " + stream + key + " #" + number + "  " + withoutStamp(MessageText.describe(message, offset, length)));
+        out.println("    " + stream + key + " #" + number + "  "
+                + withoutStamp(MessageText.describe(message, offset, length)));
     }
 
     /** Number and time are on the record's line already. */

@@ -2,7 +2,6 @@ package meridian.operator.cli.history;
 
 import java.util.Map;
 import meridian.core.Core;
-
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.Table;
@@ -22,7 +21,11 @@ public final class RehearseCommand extends ClusterCommand {
     @Parameters(arity = "0..1", paramLabel = "VERSION", description = "Default: the newest that this binary has.")
     private int rules = Core.newestRules();
 
-    @Option(names = "--last", paramLabel = "N", defaultValue = "1000000", description = "How many records. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--last",
+            paramLabel = "N",
+            defaultValue = "1000000",
+            description = "How many records. Default: ${DEFAULT-VALUE}.")
     private long records;
 
     @Override
@@ -34,8 +37,12 @@ public final class RehearseCommand extends ClusterCommand {
             long last = past.head();
             long first = Math.max(1, last - records + 1);
             Map<String, Long> changes = new Rehearsal().run(past, rules, first, last, out());
-            out().printf("%nUnder rules %d, %,d of the records %d to %d would have gone differently.%n",
-                    rules, changes.values().stream().mapToLong(Long::longValue).sum(), first, last);
+            out().printf(
+                            "%nUnder rules %d, %,d of the records %d to %d would have gone differently.%n",
+                            rules,
+                            changes.values().stream().mapToLong(Long::longValue).sum(),
+                            first,
+                            last);
             if (!changes.isEmpty()) {
                 Table table = new Table(">RECORDS", "CHANGE");
                 changes.forEach((change, count) -> table.row(count, change));

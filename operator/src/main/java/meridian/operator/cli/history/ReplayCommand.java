@@ -6,15 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.core.Core;
-import meridian.protocol.OutputHandler;
-import meridian.stream.log.SegmentReader;
-
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.history.OrderTrail;
 import meridian.operator.history.Past;
 import meridian.operator.history.StateListing;
 import meridian.operator.history.Transcript;
+import meridian.protocol.OutputHandler;
+import meridian.stream.log.SegmentReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,10 +42,14 @@ public final class ReplayCommand extends ClusterCommand {
             names = "--diff",
             arity = "1..2",
             paramLabel = "STATE",
-            description = "Show the records that differ between two states, each a sequence number or a fenced replica's evidence file. A file alone is compared with the true state at its number.")
+            description =
+                    "Show the records that differ between two states, each a sequence number or a fenced replica's evidence file. A file alone is compared with the true state at its number.")
     private List<String> states;
 
-    @Option(names = "--files", paramLabel = "DIR", description = "Print from stream files, such as an archive, instead of the cluster.")
+    @Option(
+            names = "--files",
+            paramLabel = "DIR",
+            description = "Print from stream files, such as an archive, instead of the cluster.")
     private Path files;
 
     @Override
