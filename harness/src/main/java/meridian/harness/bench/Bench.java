@@ -20,6 +20,7 @@ import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
+import org.slf4j.LoggerFactory;
 
 /** Provides a {@link Run} with a cluster and load processes, and publishes its report. */
 public final class Bench {
@@ -38,6 +39,7 @@ public final class Bench {
     }
 
     public Report run() throws Exception {
+        LoggerFactory.getILoggerFactory(); // Or the threads that come to start it at once would make it complain.
         try (Workspace workspace = new Workspace(options.data, workload)) {
             progress("running " + workload.name() + "; the logs are in " + workspace.logs());
             Files.writeString(workspace.logs().resolve("workload.toml"), WorkloadFile.format(workload));

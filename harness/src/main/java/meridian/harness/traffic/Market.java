@@ -26,8 +26,8 @@ public final class Market {
 
     private static final int LEVERAGED_ONE_IN = 10;
     private static final int CANCEL_ON_DISCONNECT_ONE_IN = 5;
-    private static final long LOWEST_MID_TICKS = 10_000;
-    private static final int MID_IN_BOOK_DEPTHS = 50;
+    private static final long LOWEST_MID_TICKS = 2_000;
+    private static final int MID_IN_BOOK_DEPTHS = 20;
 
     private final Workload workload;
     private final int[] perpetualIds;

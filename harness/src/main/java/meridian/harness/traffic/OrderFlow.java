@@ -44,6 +44,7 @@ public final class OrderFlow {
     private final double icebergShare;
     private final double tradedAwayShare;
     private double marketableShare;
+    private double priceMovePct;
     private double priceFactor = 1;
     private long invalidSent;
 
@@ -71,6 +72,7 @@ public final class OrderFlow {
     public void enter(Phase phase) {
         sweepSize.aimAt(phase.sweepLevels());
         marketableShare = phase.sweepLevels();
+        priceMovePct = phase.priceMovePct();
     }
 
     public void movePrices(double factor) {
@@ -103,7 +105,7 @@ public final class OrderFlow {
 
     /** Opening books look like books that have been traded: what lay nearest to the mid is gone. */
     public void writeOpeningOrder(Trader trader, long clientOrderId) {
-        passive(trader, clientOrderId, openingOdds.instrumentId(random), tradedAwayShare);
+        passive(trader, clientOrderId, openingOdds.instrumentId(random), anySide(), tradedAwayShare);
     }
 
     /** History is the first phase's traffic without its clock. */
@@ -115,7 +117,7 @@ public final class OrderFlow {
         Kind kind = holdingBookSize(intended, trader.openOrders.size() > 0);
         sent[kind.ordinal()]++;
         switch (kind) {
-            case LIMIT -> passive(trader, clientOrderId, instrumentId, 0);
+            case LIMIT -> passive(trader, clientOrderId, instrumentId, intended == kind ? anySide() : lastingSide(), 0);
             case CANCEL -> cancel(trader.openOrders, clientOrderId);
             case REPLACE -> replace(trader.openOrders, clientOrderId);
             case IOC, FOK, MARKET -> aggressive(trader, clientOrderId, instrumentId, kind);
@@ -154,8 +156,7 @@ public final class OrderFlow {
         };
     }
 
-    private void passive(Trader trader, long clientOrderId, int instrumentId, double nearestShareLeftOut) {
-        Side side = random.nextBoolean() ? Side.Buy : Side.Sell;
+    private void passive(Trader trader, long clientOrderId, int instrumentId, Side side, double nearestShareLeftOut) {
         long price = passivePrice(instrumentId, side, nearestShareLeftOut);
         int lots = restingLots();
         NewOrderEncoder order = request.order(clientOrderId, instrumentId, side, price, lots);
@@ -188,7 +189,7 @@ public final class OrderFlow {
 
     /** Its price reaches through the whole book, so that its size decides how far it goes. */
     private void aggressive(Trader trader, long clientOrderId, int instrumentId, Kind kind) {
-        Side side = random.nextBoolean() ? Side.Buy : Side.Sell;
+        Side side = anySide();
         int ticksFromMid = random.nextDouble() < marketableShare ? -bookLevels : bookLevels;
         int lots = (int) Math.max(1, Math.round(sweepSize.meanLots() * (0.5 + random.nextDouble())));
         NewOrderEncoder order = request.order(
@@ -212,6 +213,15 @@ public final class OrderFlow {
     private long price(int instrumentId, Side side, int ticksFromMid) {
         long offset = (side == Side.Buy ? -ticksFromMid : ticksFromMid) * Market.TICK;
         return Math.max(Market.TICK, market.mid(instrumentId, priceFactor) + offset);
+    }
+
+    private Side anySide() {
+        return random.nextBoolean() ? Side.Buy : Side.Sell;
+    }
+
+    /** An order in the way of a moving price is soon traded, and takes another with it, so it would refill nothing. */
+    private Side lastingSide() {
+        return priceMovePct == 0 ? anySide() : priceMovePct > 0 ? Side.Buy : Side.Sell;
     }
 
     private int restingLots() {
