@@ -79,9 +79,24 @@ class LiveUpgradeTest {
         assertThat(meridian("rollback")).contains("switched to rules 1");
         assertThat(meridian("account")).contains("0 open orders", "10.01000000 BTC");
         assertThatThrownBy(() -> rollOneNode(Distribution.previous())).isInstanceOf(CancellationException.class);
+        restartRiskBeforeItsSnapshotter();
         assertThat(meridian("status"))
                 .containsPattern("risk-1 .* knows rules up to 1")
                 .contains("13 of 13 nodes are ready");
+    }
+
+    /** As in a cold start: it must not give up on the rolled-back rules in history before it has seen a snapshot. */
+    private void restartRiskBeforeItsSnapshotter() {
+        cluster.process("snapshotter-1").stop();
+        cluster.process("risk-1").stop();
+        cluster.start("risk-1");
+        Await.until(
+                "risk-1 to meet the activation",
+                Duration.ofMinutes(1),
+                () -> Await.unless(
+                        cluster.process("risk-1").lastWords().contains("looking for a snapshot"), "it has not"));
+        cluster.start("snapshotter-1");
+        cluster.awaitReady(Duration.ofMinutes(1));
     }
 
     private void rollOneNode(Distribution target) {

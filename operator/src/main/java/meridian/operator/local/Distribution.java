@@ -55,6 +55,10 @@ public record Distribution(List<String> classPath) {
                 || entry.endsWith(Path.of(NEWEST_RULES_MODULE, "target", "classes"));
     }
 
+    boolean exists() {
+        return classPath.stream().anyMatch(entry -> Files.exists(Path.of(entry)));
+    }
+
     /** Equal for copies of one build, wherever they lie. Every node reports its own as {@code build}. */
     public String buildId() {
         long sum =

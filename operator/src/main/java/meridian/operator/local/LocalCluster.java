@@ -199,6 +199,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills every process and deletes the cluster's files, leaving any others that share its directory. */
     public void erase() {
+        stopTogether(config().nodes(NodeRole.RELAY)); // Killed, they would leave their shared memory behind.
         kill(processes.values());
         config().nodes().forEach(node -> Directories.delete(node.directory()));
         config().keys().ifPresent(keys -> Directories.delete(keys.directory()));
@@ -218,8 +219,11 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** The launcher keeps only its last few builds, so the one that a node ran long ago may be gone. */
     private Launch launchOf(String name) {
-        return process(name).launch().orElseGet(() -> firstLaunch.apply(cluster.node(name)));
+        Launch first = firstLaunch.apply(cluster.node(name));
+        Launch last = process(name).launch().orElse(first);
+        return last.distribution().exists() ? last : last.with(first.distribution());
     }
 
     private void start(NodeConfig node, Launch launch, boolean newCluster) {

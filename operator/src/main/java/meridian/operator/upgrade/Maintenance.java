@@ -25,7 +25,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
         NodeStatus status = cluster.status(node);
         if (status.leads()) {
             cluster.action(node, "transfer", Map.of());
-        } else if (node.role() == NodeRole.GATEWAY && status.ready()) {
+        } else if (node.role() == NodeRole.GATEWAY && (status.ready() || status.number("sessions") > 0)) {
             cluster.action(node, "drain", Map.of());
         }
         Await.until(node.name() + " to be ready to stop", patience, () -> safety().whyNotReadyToStop(node));

@@ -1,5 +1,9 @@
 package meridian.operator.upgrade;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +55,19 @@ public final class RollingUpgrade {
 
     /** Returns how many processes it replaced. If one fails on the new build, it gets its old one back and this throws. */
     public int run() {
+        // Two runs could each find it safe to stop a different member of one quorum.
+        Path lockFile = local.directory().resolve("run").resolve("upgrade.lock");
+        try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new OperatorException("another upgrade of this cluster is running");
+            }
+            return replaceAll();
+        } catch (IOException e) {
+            throw new OperatorException("cannot lock " + lockFile + ": " + e, e);
+        }
+    }
+
+    private int replaceAll() {
         List<NodeConfig> plan = plan();
         if (plan.stream().anyMatch(node -> node.role().isReplica())) {
             snapshotPastLastSwitch();
@@ -71,10 +88,11 @@ public final class RollingUpgrade {
 
     /** Nodes in trouble go first, since the others cannot stop without them. The leader goes last: one handover. */
     private List<NodeConfig> plan() {
-        List<NodeConfig> everStarted = cluster.config().nodes().stream()
-                .filter(node -> local.process(node.name()).launch().isPresent())
-                .toList();
-        return cluster.statuses(everStarted).stream()
+        StopSafety now = maintenance.safety();
+        return now.statuses().stream()
+                .filter(status -> local.process(status.name()).launch().isPresent())
+                .filter(status -> status.node().role() != NodeRole.SEQUENCER
+                        || now.sequencers().contains(status))
                 .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
                 .sorted(Comparator.comparing(NodeStatus::ready)
                         .thenComparing(status -> ORDER.indexOf(status.node().role()))

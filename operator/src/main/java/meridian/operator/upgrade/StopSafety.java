@@ -45,7 +45,7 @@ public record StopSafety(List<NodeStatus> statuses) {
     }
 
     /** The cluster file may list sequencers that are not members yet, or no longer. Only the leader knows for sure. */
-    private List<NodeStatus> sequencers() {
+    List<NodeStatus> sequencers() {
         List<NodeStatus> listed = ofRole(NodeRole.SEQUENCER);
         return listed.stream()
                 .filter(NodeStatus::leads)

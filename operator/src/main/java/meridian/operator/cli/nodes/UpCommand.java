@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
@@ -70,6 +71,10 @@ public final class UpCommand extends ClusterCommand {
 
     @Override
     public Integer call() {
+        if (!target.file().endsWith(LocalCluster.CLUSTER_FILE)) {
+            throw new OperatorException(
+                    "'up' takes a directory, and writes its own cluster file; 'node' runs one of yours");
+        }
         try (LocalCluster cluster = Files.exists(target.file()) ? resume() : create()) {
             if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()
                     && !cluster.indexFeed().isAlive()) {
