@@ -15,7 +15,7 @@ import sys
 import time
 
 PATIENCE_S = 0.7
-ORDER_LIFETIME_NS = 1_800_000_000
+ORDER_LIFETIME_NS = 1_500_000_000
 FATAL_NOTICES = {"not_authorized", "gone", "in_the_future", "protocol_error"}
 RESPONSES = {  # The fields that follow sequence, time and client order ID.
     100: ("LoggedIn", "<qii", "nextClientOrderId accountId epoch"),

@@ -69,6 +69,32 @@ class GatewayFaultTest {
         assertThat(venue.count(RecordKind.LOGOUT, CAUTIOUS)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aGatewayThatFallsBehindShedsItsClientsUnlessMostGatewaysDo(int lagging) {
+        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+        for (int tenth = 1; tenth <= 60; tenth++) {
+            for (int gateway = 1; gateway <= lagging; gateway++) {
+                venue.gateway(gateway).lagNanos = MILLISECONDS.toNanos(50L * tenth);
+            }
+            venue.runMillis(100);
+        }
+
+        assertThat(alice.codes().contains(Code.CUT_OFF)).isEqualTo(lagging == 1);
+    }
+
+    @Test
+    void aSlowReplayIsWaitedFor() {
+        loggedIn(venue, 1, ALICE, 0);
+        venue.gateway(2).replaysWait = true;
+        BareClient resuming = loggedIn(venue, 2, ALICE, 1);
+        venue.runMillis(5_000);
+        venue.gateway(2).replaysWait = false;
+        venue.runMillis(5);
+
+        assertThat(resuming.responses).hasSize(3);
+    }
+
     @Test
     void aResendKeepsItsDeadline() {
         LibraryClient alice = new LibraryClient(venue, ALICE);

@@ -31,6 +31,8 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     boolean frozen;
     boolean cutFromSequencers;
     boolean cutFromStream;
+    long lagNanos;
+    boolean replaysWait;
     long oldestRetained = 1;
 
     private final SteppedVenue venue;
@@ -42,6 +44,7 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     private final FrontDesk desk;
     private final Core core = new Core(this::onOutput);
     private final Map<Integer, List<DirectBuffer>> responses = new HashMap<>();
+    private final List<Runnable> waitingReplays = new ArrayList<>();
     private Role role;
     private long steps;
 
@@ -90,6 +93,10 @@ final class SteppedGateway implements Node, ReplicaContext, History {
             ingress.service(alive, 0, alive.capacity());
         }
         follow();
+        if (!replaysWait) {
+            waitingReplays.forEach(Runnable::run);
+            waitingReplays.clear();
+        }
         if (role != null) {
             role.poll(nowNanos);
         }
@@ -105,6 +112,9 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     private void follow() {
         while (!cutFromStream && core.sequence() < venue.sequence.entries.size()) {
             PlainSequence.Entry entry = venue.sequence.entries.get((int) core.sequence());
+            if (venue.epochNanos() - entry.timeNanos() < lagNanos) {
+                return;
+            }
             DirectBuffer payload = entry.payload();
             core.onRecord(
                     core.sequence() + 1,
@@ -130,6 +140,10 @@ final class SteppedGateway implements Node, ReplicaContext, History {
 
     @Override
     public void read(Channel channel, int key, long from, int limit, Reader reader) {
+        if (replaysWait) {
+            waitingReplays.add(() -> read(channel, key, from, limit, reader));
+            return;
+        }
         if (from < oldestRetained) {
             reader.onGone(oldestRetained);
             return;

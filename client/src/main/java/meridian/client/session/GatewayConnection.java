@@ -61,13 +61,14 @@ final class GatewayConnection implements LinkHandler {
         sentNanos = clock.nanoTime();
     }
 
-    void keepAlive(long nowNanos, boolean owedAnAnswer) {
+    void keepAlive(long nowNanos, boolean owedAnAnswer, long extraPatienceNanos) {
         if (!owedAnAnswer) {
             owedNothingNanos = nowNanos;
         }
         long silentNanos = nowNanos - heardNanos;
-        if (silentNanos > IDLE_PATIENCE_NANOS
-                || Math.min(silentNanos, nowNanos - owedNothingNanos) > OrderEntry.PATIENCE_NANOS) {
+        long owedNanos = Math.min(silentNanos, nowNanos - owedNothingNanos);
+        if (Math.max(silentNanos - IDLE_PATIENCE_NANOS, owedNanos - OrderEntry.PATIENCE_NANOS) > extraPatienceNanos) {
+            session.onSilence(nowNanos);
             end("silent for " + silentNanos / MILLISECONDS.toNanos(1) + " ms");
             return;
         }

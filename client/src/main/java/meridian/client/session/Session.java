@@ -30,6 +30,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Session implements Duty {
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
+    private static final long SILENCE_MEMORY_NANOS = SECONDS.toNanos(8);
+    private static final int MAX_EXTRA_PATIENCES = 4;
     private static final long RIVALRY_NANOS = SECONDS.toNanos(5);
 
     private record Request(long clientOrderId, long madeNanos, DirectBuffer packet) {}
@@ -54,6 +56,8 @@ public final class Session implements Duty {
     private long connectNanos;
     private long cycleNanos;
     private long replacedNanos;
+    private long silenceNanos;
+    private int recentSilences;
 
     public Session(Network network, Clock clock, SessionConfig config, SessionListener listener) {
         this.network = network;
@@ -138,7 +142,7 @@ public final class Session implements Duty {
             if (stalled || (paused && ready)) {
                 connection.excuseSilence(nowNanos);
             }
-            connection.keepAlive(nowNanos, !ready || !unanswered.isEmpty());
+            connection.keepAlive(nowNanos, !ready || !unanswered.isEmpty(), extraPatienceNanos(nowNanos));
         }
         if (connection != null || closed || nowNanos - connectNanos < 0) {
             return 0;
@@ -231,6 +235,19 @@ public final class Session implements Duty {
             fail("another client has logged in to this session");
         }
         replacedNanos = nowNanos;
+    }
+
+    void onSilence(long nowNanos) {
+        recentSilences++;
+        silenceNanos = nowNanos;
+    }
+
+    /** One or two gateways may freeze. If more seem to, they are overloaded, and each further login makes it worse. */
+    private long extraPatienceNanos(long nowNanos) {
+        if (nowNanos - silenceNanos > SILENCE_MEMORY_NANOS) {
+            recentSilences = 0;
+        }
+        return recentSilences < 2 ? 0 : Math.min(recentSilences, MAX_EXTRA_PATIENCES) * OrderEntry.PATIENCE_NANOS;
     }
 
     void onDisconnected(String reason) {

@@ -1,21 +1,21 @@
 package meridian.gateway.clients;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.concurrent.CompletableFuture;
-import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.Notice;
 
-/** Sends clients away a few at a time, each once it has had the outcome of every request that was taken from it. */
+/** Sends clients away a few at a time, each once it has had its outcomes or has waited long enough for them. */
 final class Drain {
-    private static final long SETTLING_LIMIT_NANOS = SECONDS.toNanos(1);
-
+    private final Notice farewell;
     private final long startNanos;
     private final long spreadNanos;
+    private final long settlingNanos;
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
 
-    Drain(long startNanos, long spreadNanos) {
+    Drain(Notice farewell, long startNanos, long spreadNanos, long settlingNanos) {
+        this.farewell = farewell;
         this.startNanos = startNanos;
         this.spreadNanos = spreadNanos;
+        this.settlingNanos = settlingNanos;
     }
 
     CompletableFuture<Void> finished() {
@@ -29,8 +29,8 @@ final class Drain {
         if (overdueNanos < 0) {
             return;
         }
-        if (!connection.accepted() || connection.session().isSettled() || overdueNanos > SETTLING_LIMIT_NANOS) {
-            connection.close(Code.DRAINING, 0, "this gateway is being stopped; go to another");
+        if (!connection.accepted() || connection.session().isSettled() || overdueNanos >= settlingNanos) {
+            connection.close(farewell.code(), farewell.number(), farewell.text());
         } else {
             connection.session().startLeaving();
         }

@@ -11,6 +11,7 @@ import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import meridian.stream.ingress.Ingress;
@@ -24,6 +25,11 @@ public final class FrontDesk implements Duty {
     private static final long RELISTEN_NANOS = MILLISECONDS.toNanos(20);
 
     private static final long DRAIN_GRACE_NANOS = SECONDS.toNanos(20);
+
+    private static final long SETTLING_NANOS = MILLISECONDS.toNanos(500);
+    private static final long SHEDDING_NANOS = SECONDS.toNanos(1);
+    private static final Notice STOPPING = new Notice(Code.DRAINING, 0, "this gateway is being stopped; go to another");
+    private static final Notice BEHIND = new Notice(Code.CUT_OFF, 0, "this gateway is far behind; go to another");
 
     private final Node node;
     private final Network network;
@@ -40,6 +46,9 @@ public final class FrontDesk implements Duty {
     private AutoCloseable listener;
     private ClientPackets packets;
     private boolean cutOff;
+    /** Only while far behind. It is gradual, since losing some clients may be enough to catch up. */
+    private Drain shedding;
+
     private long steppedNanos;
     private long unlistenedNanos;
 
@@ -98,14 +107,10 @@ public final class FrontDesk implements Duty {
             intake.setVenueNanos(progress.venueNanosAt(nowNanos));
         }
         health.review(nowNanos, progress);
-        if (health.cutOff() && !cutOff) {
-            node.admin().event("cut_off", 0, "other gateways are better placed; clients are being sent to them");
-            sendEverybodyAway("this gateway is cut off or behind; go to another");
-        }
-        cutOff = health.cutOff();
+        actOnHealth(nowNanos);
 
         Drain draining = drain;
-        if (progress == null || cutOff || draining != null) {
+        if (progress == null || cutOff || shedding != null || draining != null) {
             stopListening();
         } else if (listener == null && nowNanos - unlistenedNanos >= RELISTEN_NANOS) {
             packets = new ClientPackets(connections, sessions);
@@ -118,9 +123,23 @@ public final class FrontDesk implements Duty {
         }
     }
 
+    private void actOnHealth(long nowNanos) {
+        if (health.cutOff() && !cutOff) {
+            node.admin().event("cut_off", 0, "clients are being sent to other gateways");
+            sendEverybodyAway("this gateway is cut off; go to another");
+        }
+        cutOff = health.cutOff();
+        if (!health.farBehind()) {
+            shedding = null;
+        } else if (shedding == null) {
+            node.admin().event("far_behind", 0, "clients are being sent to other gateways");
+            shedding = new Drain(BEHIND, nowNanos, SHEDDING_NANOS, 0);
+        }
+    }
+
     private void visit(Connection connection) {
         connection.visit(connections.nowNanos(), health.venueUnavailable());
-        Drain draining = drain;
+        Drain draining = shedding != null ? shedding : drain;
         if (draining != null) {
             draining.visit(connection, connections.nowNanos());
         }
@@ -173,7 +192,7 @@ public final class FrontDesk implements Duty {
         if (drain != null) {
             return "draining";
         }
-        if (cutOff) {
+        if (cutOff || shedding != null) {
             return "cut off, or far behind the other gateways";
         }
         return listener != null && health.works() ? null : "waiting for the sequence";
@@ -188,7 +207,7 @@ public final class FrontDesk implements Duty {
         long spreadNanos = (long) (Double.parseDouble(parameters.getOrDefault("seconds", "1")) * SECONDS.toNanos(1));
         Drain draining = drain;
         if (draining == null) {
-            drain = draining = new Drain(node.clock().nanoTime(), spreadNanos);
+            drain = draining = new Drain(STOPPING, node.clock().nanoTime(), spreadNanos, SETTLING_NANOS);
             node.admin().event("drain", 0, "clients are being sent to other gateways");
         }
         draining.finished().get(spreadNanos + DRAIN_GRACE_NANOS, NANOSECONDS);

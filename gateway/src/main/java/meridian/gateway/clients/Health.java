@@ -6,7 +6,8 @@ import meridian.gateway.venue.VenueFeed;
 
 /**
  * Whether this gateway can give outcomes, and if not, whether that is its own trouble. If it is, clients are sent away.
- * If it is everybody's, as in an election, they are kept: moving would gain them nothing and cancel some of their orders.
+ * If it is everybody's, as in an election or an overload, they are kept: moving would only add their logins to the load,
+ * and cancel some of their orders.
  */
 final class Health {
     /** The leader ticks every 100 ms. */
@@ -25,27 +26,30 @@ final class Health {
     private long nowNanos;
     private long workedNanos;
     private long blamelessNanos;
+    private long abreastNanos;
 
     Health(PeerGateways peers, Intake intake, long nowNanos) {
         this.peers = peers;
         this.intake = intake;
         this.nowNanos = nowNanos;
-        workedNanos = nowNanos;
-        blamelessNanos = nowNanos;
+        workedNanos = blamelessNanos = abreastNanos = nowNanos;
     }
 
     /** @param progress null while the replica has nothing to offer */
     void review(long reviewNanos, VenueFeed.Progress progress) {
+        if (reviewNanos - nowNanos > STALLED_NANOS) {
+            blamelessNanos = abreastNanos = reviewNanos; // What this thread knows is as old as its own absence.
+        }
         nowNanos = reviewNanos;
-        works = progress != null
-                && nowNanos - progress.localNanos() < STALLED_NANOS
-                && peers.newestVenueNanos(nowNanos) - progress.venueNanos() < FAR_BEHIND_NANOS
-                && intake.flowing(nowNanos);
+        works = progress != null && nowNanos - progress.localNanos() < STALLED_NANOS && intake.flowing(nowNanos);
         if (works) {
             workedNanos = nowNanos;
         }
         if (works || !peers.othersMayWork(nowNanos)) {
             blamelessNanos = nowNanos;
+        }
+        if (!works || !peers.mostAreBeyond(progress.venueNanos() + FAR_BEHIND_NANOS, nowNanos)) {
+            abreastNanos = nowNanos;
         }
         peers.poll(nowNanos, works, works ? progress.venueNanos() : 0);
     }
@@ -56,6 +60,11 @@ final class Health {
 
     boolean cutOff() {
         return nowNanos - blamelessNanos > OWN_TROUBLE_NANOS;
+    }
+
+    /** It works, but most other gateways are well ahead of it. */
+    boolean farBehind() {
+        return nowNanos - abreastNanos > OWN_TROUBLE_NANOS;
     }
 
     boolean venueUnavailable() {

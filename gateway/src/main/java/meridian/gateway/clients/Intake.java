@@ -20,7 +20,7 @@ final class Intake {
     /** Once this many are in flight, sessions get equal shares of it. */
     private static final int CONGESTED_IN_FLIGHT = 8_192;
     /** So a session that waits for its outcomes is never held back, whatever the others do. */
-    private static final int SMALLEST_SHARE = 4;
+    private static final int SMALLEST_SHARE = 2;
 
     /** A write for every request would cost the leader more than the requests do. */
     private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(200);

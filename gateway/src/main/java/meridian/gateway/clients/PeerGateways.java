@@ -76,15 +76,15 @@ final class PeerGateways {
         return 2 * inTouch <= peers.size() + 1;
     }
 
-    /** The time of the newest record that a working gateway has, or 0. */
-    long newestVenueNanos(long nowNanos) {
-        long newest = 0;
+    /** Whether more than half of the peers in touch work, and have records newer than this. */
+    boolean mostAreBeyond(long venueNanos, long nowNanos) {
+        int lead = 0;
         for (Peer peer : peers) {
-            if (peer.works && peer.heardLately(nowNanos)) {
-                newest = Math.max(newest, peer.venueNanos);
+            if (peer.heardLately(nowNanos)) {
+                lead += peer.works && peer.venueNanos > venueNanos ? 1 : -1;
             }
         }
-        return newest;
+        return lead > 0;
     }
 
     private final class Peer implements LinkHandler {

@@ -58,8 +58,6 @@ final class ResponseCursor {
     void catchUp() {
         if (!isBehind() || !connection.hasRoom()) {
             suppliedNanos = sessions.nowNanos();
-        } else if (sessions.nowNanos() - suppliedNanos > REPLAY_LIMIT_NANOS) {
-            connection.close(Code.TRY_AGAIN, 0, "response " + next + " cannot be had here just now");
         } else if (!replaying) {
             replaying = true;
             long from = next;
@@ -67,6 +65,7 @@ final class ResponseCursor {
         }
     }
 
+    /** A slow replay is waited for. Giving up on it would only add the client's next one to the same queue. */
     private void onReplayed(long from, long oldestRetained) {
         replaying = false;
         if (next > from && !connection.isClosed()) {
@@ -74,6 +73,8 @@ final class ResponseCursor {
             catchUp();
         } else if (oldestRetained != 0) {
             connection.close(Code.GONE, oldestRetained, "response " + from + " is no longer retained");
+        } else if (sessions.nowNanos() - suppliedNanos > REPLAY_LIMIT_NANOS) {
+            connection.close(Code.TRY_AGAIN, 0, "response " + from + " cannot be had here just now");
         }
     }
 }

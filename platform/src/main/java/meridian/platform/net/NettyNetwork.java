@@ -10,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
@@ -41,6 +42,9 @@ public final class NettyNetwork implements Network {
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     /** With the largest read, this bounds what one busy link can take from a poll. */
     private static final int READS_PER_POLL = 4;
+
+    /** Netty's 16 would let a dead gateway's clients overflow the backlog, which costs each of them a second. */
+    private static final int ACCEPTS_PER_POLL = 256;
 
     private static final int LARGEST_READ_BYTES = 128 << 10;
 
@@ -108,6 +112,8 @@ public final class NettyNetwork implements Network {
             throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         listeners.add(listener);
+        listener.config()
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_POLL));
         EventLoopGroup group = loop;
         listener.pipeline().addLast(new Acceptor(accepted -> {
             if (tls.isOn()) {

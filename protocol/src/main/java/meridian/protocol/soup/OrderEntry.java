@@ -8,7 +8,7 @@ public final class OrderEntry {
     public static final String SESSION_NAME = "MERIDIAN";
 
     /** An order's deadline is this long after it is first sent, which leaves its outcome time to arrive within 2 s. */
-    public static final long ORDER_LIFETIME_NANOS = MILLISECONDS.toNanos(1_800);
+    public static final long ORDER_LIFETIME_NANOS = MILLISECONDS.toNanos(1_500);
 
     /** A gateway that owes a client an answer sends it a heartbeat after this long, instead of after a second. */
     public static final long WAITING_HEARTBEAT_NANOS = MILLISECONDS.toNanos(250);
