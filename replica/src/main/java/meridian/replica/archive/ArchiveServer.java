@@ -31,6 +31,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     private final Answer heartbeat = new Answer(Answer.HEARTBEAT, 0);
     private final Set<Chunk> reported = new HashSet<>();
     private long heartbeatNanos;
+    private volatile long reads;
 
     ArchiveServer(Node node, Network network, ChunkStore store, Runnable askForCut) {
         this.node = node;
@@ -39,6 +40,7 @@ final class ArchiveServer implements Duty, LinkHandler {
         this.askForCut = askForCut;
         this.heartbeatNanos = node.clock().nanoTime();
         this.listener = network.listen(node.config().extraAddress(), Wire.PEER, this);
+        node.admin().counter("archive_reads", "Reads of the output archive", () -> reads);
     }
 
     @Override
@@ -134,6 +136,7 @@ final class ArchiveServer implements Duty, LinkHandler {
             if (!searching && !questions.isEmpty()) {
                 Question question = questions.remove();
                 searching = true;
+                reads++;
                 node.background().execute(() -> {
                     answer = search(question);
                     network.wakeUp();
