@@ -38,6 +38,12 @@ Losing a sequencer or a relay cannot be told from the noise. The restart row is 
 core then, and the wipe at five times the rate shows nothing like it. An attestation's round trip through a relay was
 22-40 us at p50. A relay used about 20% of a core at 300,000 a second, 25-30% at 1,500,000 and 2% when idle.
 
+**In the whole venue**, at 40,000 orders a second with the checker on, a relay was in turn killed, paused, cut off, wiped
+and given an old disk. We ran it twice. The first run failed: 7,922 outcomes were late, by up to 5 s, from a backlog that
+began in the warm-up, before any fault, while the machine's load average was climbing to 83. We think that was starvation,
+but did not prove it. The second, at a load of about 40, passed, and no stage lagged in its warm-up; the worst waits were
+40, 39, 50, 28 and 214 ms. Neither run had a wrong or missing answer.
+
 **Wrong guess.** The first run had a p99 of 7-14 ms at every step, close to the server's 10 ms idle wait, and we suspected
 a lost wake-up. Timing the wake-ups cleared them (p99 under 0.3 ms). The reader was at fault: it tried the rings, then
 the files, and a block that arrived between the two sent it scanning a 64 MB segment for something not yet written. Every
