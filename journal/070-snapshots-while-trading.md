@@ -33,3 +33,10 @@ disconnection, and a client costs at most 2 MiB of queue.
 
 With 400 instruments on one connection, server and client on one thread and the core left out, that path carried 2.4 to 4.5
 million messages a second in 11 of 12 rounds, and 0.6 million in the other. The peak needs about 0.4.
+
+## When to send clients away
+
+At first a replica closed its connections once it had been 30,000 records behind for 1.5 s. In `selloff` on an overloaded machine
+both drop copy replicas fell behind together, and four clearing sessions were disconnected 26 times in one run and 468 in another.
+The reasons were not recorded then, and we blame that rule. Nothing was lost, but each move added a resend to a replica that was
+already late. Now 1.5 s applies only to a replica that makes no progress, and one that is merely behind gets 10 s.

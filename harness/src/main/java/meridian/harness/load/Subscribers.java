@@ -186,7 +186,7 @@ final class Subscribers implements Load {
 
         @Override
         public void onDisconnected(InetSocketAddress replica, String reason) {
-            measurements.add("disconnected.market data", 1);
+            measurements.add("disconnected.market data: " + reason, 1);
         }
     }
 
@@ -226,7 +226,7 @@ final class Subscribers implements Load {
         @Override
         public void onDisconnected(InetSocketAddress replica, String reason) {
             connectedFirms.clear(sessionId);
-            measurements.add("disconnected.drop copy", 1);
+            measurements.add("disconnected.drop copy: " + reason, 1);
         }
     }
 }

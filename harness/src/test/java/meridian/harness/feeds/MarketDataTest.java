@@ -133,6 +133,18 @@ class MarketDataTest {
     }
 
     @Test
+    void aReplicaThatIsBehindButMovingKeepsItsSubscribersForAWhile() {
+        client.subscribe(1, BookView.Orders, 1);
+        venue.replicaAt(client.replica()).current = false;
+        for (int second = 1; second <= 11; second++) {
+            assertThat(subscriber.disconnections).isEmpty();
+            venue.churn(10, 1);
+            venue.run(second == 10 ? 900 : 1_000);
+        }
+        assertThat(subscriber.disconnections).containsExactly("this replica is behind; use another");
+    }
+
+    @Test
     void aSnapshotWaitsToBeCertified() {
         venue.replicas.forEach(replica -> replica.certifying = false);
         venue.churn(10, 1);

@@ -17,7 +17,10 @@ import org.agrona.DirectBuffer;
 /** The service port of a role that only reads: risk, market data or drop copy. */
 public final class ClientServer implements LinkHandler, AutoCloseable {
     /** Longer than an election, after which every replica is current again and moving would have gained nothing. */
-    private static final long MAX_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long MAX_STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** Much longer: a rush puts all replicas behind at once, and clients that move then only add replays to it. */
+    private static final long MAX_BEHIND_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ReplicaContext replica;
     private final int maxClients;
@@ -28,6 +31,8 @@ public final class ClientServer implements LinkHandler, AutoCloseable {
     private final AtomicLong slowClients = new AtomicLong();
     private final AutoCloseable listener;
     private long currentAtNanos;
+    private long progressAtNanos;
+    private long certified;
     private boolean refusing;
 
     public ClientServer(
@@ -39,6 +44,7 @@ public final class ClientServer implements LinkHandler, AutoCloseable {
         this.maxClients = maxClients;
         this.accept = accept;
         this.currentAtNanos = nowNanos();
+        this.progressAtNanos = currentAtNanos;
         this.listener = replica.network().listen(replica.node().config().serviceAddress(), wire, this);
         Admin admin = replica.node().admin();
         admin.gauge("clients", "Client connections", clients::get);
@@ -49,8 +55,12 @@ public final class ClientServer implements LinkHandler, AutoCloseable {
         if (replica.current()) {
             currentAtNanos = nowNanos;
         }
+        if (replica.current() || replica.certified() > certified) {
+            certified = replica.certified();
+            progressAtNanos = nowNanos;
+        }
         // A replica that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
-        refusing = nowNanos - currentAtNanos > MAX_STALE_NANOS;
+        refusing = nowNanos - progressAtNanos > MAX_STALLED_NANOS || nowNanos - currentAtNanos > MAX_BEHIND_NANOS;
         int work = 0;
         for (int index = 0; index < connections.size(); index++) {
             ClientConnection connection = connections.get(index);
