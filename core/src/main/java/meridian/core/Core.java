@@ -85,6 +85,11 @@ public final class Core extends ExchangeView implements RecordHandler {
         chain.extend(stateHash());
     }
 
+    /** Returns a faster way in for many records at a time. The handler must pass each on to this core. */
+    public ReadAhead readingAhead(RecordHandler handler) {
+        return new ReadAhead(state, handler);
+    }
+
     /** The number of the last record applied, or 0. */
     public long sequence() {
         return state.venue.lastSequence();

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import meridian.core.Core;
+import meridian.core.ReadAhead;
 import meridian.core.fixture.Tape;
 import meridian.protocol.sbe.BookTradeDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
@@ -45,7 +46,15 @@ public final class CoreBenchmark {
                 new Core((channel, key, number, message, offset, length) -> outputs[message.getShort(offset + 2)]++);
         Tape.Player player = tape.player();
         player.play(openingRecords, core);
-        time("Meridian", shape, count -> player.play(count, core), () -> outputs[BookTradeDecoder.TEMPLATE_ID]);
+        ReadAhead readAhead = core.readingAhead(core);
+        time(
+                "Meridian",
+                shape,
+                count -> {
+                    player.play(count, readAhead);
+                    readAhead.flush();
+                },
+                () -> outputs[BookTradeDecoder.TEMPLATE_ID]);
         System.out.printf(
                 "  %,d rejections, %,d MB retained, chain %x%n",
                 outputs[RejectedDecoder.TEMPLATE_ID], retainedBytes() - heapBefore >> 20, core.chain());

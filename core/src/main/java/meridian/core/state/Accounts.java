@@ -22,6 +22,11 @@ public final class Accounts extends DenseTable {
         super(store, LAYOUT);
     }
 
+    @Override
+    protected int width() {
+        return 6;
+    }
+
     public void open(int account, int clearingSession, int maxOpenOrders) {
         insert(account);
         set(account, CLEARING_SESSION, clearingSession);

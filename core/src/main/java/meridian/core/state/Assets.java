@@ -22,6 +22,11 @@ public final class Assets extends DenseTable {
         super(store, LAYOUT);
     }
 
+    @Override
+    protected int width() {
+        return 7;
+    }
+
     public void list(ListAssetDecoder request) {
         int asset = insert(request.assetId());
         byte[] symbol = new byte[ListAssetDecoder.symbolLength()];

@@ -16,6 +16,11 @@ public final class Balances extends AccountTable {
         super(store, LAYOUT, accounts);
     }
 
+    @Override
+    protected int width() {
+        return 4;
+    }
+
     public long balance(int account, int asset) {
         int row = find(account, asset);
         return row == NONE ? 0 : get(row, BALANCE);

@@ -19,6 +19,11 @@ public final class Fences extends DenseTable {
         super(store, LAYOUT);
     }
 
+    @Override
+    protected int width() {
+        return 6;
+    }
+
     public void record(int node, long firstDivergentSequence, Venue venue) {
         int fence = insert(row(venue.nextFenceNumber()));
         set(fence, NODE, node);

@@ -21,20 +21,19 @@ public final class Funding {
         this.id = id;
     }
 
-    /** Moves the mark after a new index price, and returns whether funding fell due. */
-    public boolean onIndexPrice(Instrument perpetual, long nowNanos) {
+    /** Moves the mark after a new index price, and the funding index if that is due. */
+    public void onIndexPrice(Instrument perpetual, long nowNanos) {
         long index = perpetual.indexPrice();
         long mark = perpetual.clampPrice(index + smoothPremium(perpetual, index));
         perpetual.setReferencePrice(mark);
         table.set(id, SAMPLE_SUM, get(SAMPLE_SUM) + (mark - index) * MILLION / index);
         table.set(id, SAMPLE_COUNT, get(SAMPLE_COUNT) + 1);
         if (nowNanos < get(NEXT_FUNDING)) {
-            return false;
+            return;
         }
         long ratePpm = clamp(get(SAMPLE_SUM) / get(SAMPLE_COUNT) + INTEREST_PPM, MAX_RATE_PPM);
         table.set(id, FUNDING_INDEX, get(FUNDING_INDEX) + perpetual.notional(mark, 1) * ratePpm / MILLION);
         startInterval(nowNanos);
-        return true;
     }
 
     void startInterval(long nowNanos) {

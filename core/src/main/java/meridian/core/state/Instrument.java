@@ -187,8 +187,13 @@ public final class Instrument {
         return get(ANCHOR_PRICE);
     }
 
+    public long anchorFundingIndex() {
+        return get(ANCHOR_FUNDING_INDEX);
+    }
+
     public void anchor() {
         table.set(id, ANCHOR_PRICE, referencePrice());
+        table.set(id, ANCHOR_FUNDING_INDEX, fundingIndex());
     }
 
     int firstIceberg() {

@@ -60,6 +60,7 @@ public final class Instruments extends DenseTable {
     static final Column BEST_BID = LAYOUT.derived("bestBid", Layout.AMOUNT_BITS);
     static final Column BEST_ASK = LAYOUT.derived("bestAsk", Layout.AMOUNT_BITS);
     static final Column ANCHOR_PRICE = LAYOUT.derived("anchorPrice", Layout.AMOUNT_BITS);
+    static final Column ANCHOR_FUNDING_INDEX = LAYOUT.derived("anchorFundingIndex", Long.SIZE);
     static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);
 
     private final Instrument[] byId = new Instrument[MAX_ID + 1];
@@ -68,9 +69,18 @@ public final class Instruments extends DenseTable {
         super(store, LAYOUT);
     }
 
+    @Override
+    protected int width() {
+        return 30;
+    }
+
     /** Returns the checked instrument, or null if that ID is not listed. */
     public Instrument find(int id) {
         return exists(id) ? byId[id] : null;
+    }
+
+    Instrument peek(int id) {
+        return byId[id];
     }
 
     /** Returns the checked instrument that another record names. */

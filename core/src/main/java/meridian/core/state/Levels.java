@@ -16,11 +16,16 @@ final class Levels extends PooledTable {
     private static final Column FIRST = LAYOUT.derived("first", Layout.ROW_BITS);
     private static final Column LAST = LAYOUT.derived("last", Layout.ROW_BITS);
 
-    private final Index byRung = new Index();
+    final Index byRung = new Index();
     private final Ladder ladder = new Ladder();
 
     Levels(Store store) {
         super(store, LAYOUT);
+    }
+
+    @Override
+    protected int width() {
+        return 4;
     }
 
     int find(long rung) {

@@ -21,6 +21,11 @@ public final class Logins extends DenseTable {
         super(store, LAYOUT);
     }
 
+    @Override
+    protected int width() {
+        return 11;
+    }
+
     public void setCredential(int session, byte[] credential) {
         set(insert(session), OPENED, true);
         setBytes(session, CREDENTIAL, credential);

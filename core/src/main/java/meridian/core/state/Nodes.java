@@ -24,6 +24,11 @@ public final class Nodes extends DenseTable {
         super(store, LAYOUT);
     }
 
+    @Override
+    protected int width() {
+        return 4;
+    }
+
     public static boolean inRange(int node) {
         return node >= 1 && node <= MAX_ID;
     }

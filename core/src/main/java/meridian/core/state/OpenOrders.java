@@ -15,8 +15,8 @@ public final class OpenOrders {
     private final Orders orders;
     private final Accounts accounts;
     private final Instruments instruments;
-    private final Index byReference = new Index();
-    private final Directory firstOwned = new Directory();
+    final Index byReference = new Index();
+    final Directory firstOwned = new Directory();
     private int icebergs;
 
     OpenOrders(State state) {
@@ -105,7 +105,7 @@ public final class OpenOrders {
     }
 
     /** Two open orders of a session share a key only if 2^44 of its requests lie between them. */
-    private static long key(int session, long orderRef) {
+    static long key(int session, long orderRef) {
         return orderRef << Layout.ID_BITS | session;
     }
 }

@@ -53,6 +53,11 @@ public final class Orders extends PooledTable {
         this.state = state;
     }
 
+    @Override
+    protected int width() {
+        return 14;
+    }
+
     /** An order with nothing open yet. The venue's own orders, such as liquidations, stay like this: they have no session. */
     public int create(long orderId, int account, Instrument instrument, Side side, long price) {
         int order = take(orderId);

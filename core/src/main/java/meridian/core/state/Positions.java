@@ -22,6 +22,11 @@ public final class Positions extends AccountTable {
         super(store, LAYOUT, accounts);
     }
 
+    @Override
+    protected int width() {
+        return 8;
+    }
+
     public long size(int position) {
         return read(position, SIZE);
     }
@@ -53,12 +58,16 @@ public final class Positions extends AccountTable {
         return Math.max(Math.abs(size + buys(position) + moreBuys), Math.abs(size - sells(position) - moreSells));
     }
 
-    public long fundingOwed(int position, Instrument perpetual) {
-        return size(position) * (perpetual.fundingIndex() - paidFundingIndex(position));
+    public long fundingOwed(int position, long fundingIndex) {
+        return size(position) * (fundingIndex - paidFundingIndex(position));
     }
 
-    public long unrealised(int position, Instrument perpetual, long price) {
-        return perpetual.notional(price, size(position)) - cost(position) - fundingOwed(position, perpetual);
+    public long unrealised(int position, Instrument perpetual) {
+        return unrealisedAt(position, perpetual, perpetual.referencePrice(), perpetual.fundingIndex());
+    }
+
+    public long unrealisedAt(int position, Instrument perpetual, long mark, long fundingIndex) {
+        return perpetual.notional(mark, size(position)) - cost(position) - fundingOwed(position, fundingIndex);
     }
 
     public void addOpen(int position, Side side, long change, boolean reduceOnly) {

@@ -25,6 +25,11 @@ public final class Sessions extends DenseTable {
         super(store, LAYOUT);
     }
 
+    @Override
+    protected int width() {
+        return 7;
+    }
+
     public void open(
             int session, SessionKind kind, int account, boolean cancelOnDisconnect, int ordersPerSecond, int burst) {
         insert(session);

@@ -32,6 +32,11 @@ public final class Venue extends DenseTable {
     }
 
     @Override
+    protected int width() {
+        return 11;
+    }
+
+    @Override
     protected void derive(int row) {
         sequence = get(ROW, SEQUENCE);
         nowNanos = get(ROW, TIME);

@@ -28,6 +28,14 @@ public abstract class AccountTable extends PooledTable {
         return directory.nextId(account, id);
     }
 
+    public final long touchEntry(int account, int id) {
+        return directory.touch(account, id);
+    }
+
+    public final long touchRecord(int account, int id) {
+        return touch(directory.peek(account, id));
+    }
+
     protected final void remove(int row) {
         directory.put(account(key(row)), id(key(row)), NONE);
         recycle(row);

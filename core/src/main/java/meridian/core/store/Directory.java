@@ -17,10 +17,20 @@ public final class Directory {
     private final int[][][] rows = new int[IDS][][];
     private final long[][] sets = new long[ACCOUNTS / SET_PAGE_ACCOUNTS][];
 
-    public int get(int account, int id) {
+    /** Without the second opinion. */
+    public int peek(int account, int id) {
         int[][] pages = rows[id];
         int[] page = pages == null ? null : pages[account / PAGE_ACCOUNTS];
-        int row = page == null ? NONE : page[account % PAGE_ACCOUNTS];
+        return page == null ? NONE : page[account % PAGE_ACCOUNTS];
+    }
+
+    /** Starts bringing an entry into the cache. The result means nothing. */
+    public long touch(int account, int id) {
+        return peek(account, id) + setWord(account, id / Long.SIZE);
+    }
+
+    public int get(int account, int id) {
+        int row = peek(account, id);
         if (row == NONE) {
             invariant((setWord(account, id / Long.SIZE) & 1L << id) == 0, "a directory loses no entry");
         }

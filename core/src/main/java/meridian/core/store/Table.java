@@ -24,13 +24,14 @@ public abstract class Table {
     static final int KEY = 1;
     static final int FIRST_FIELD = 2;
 
+    private static final int WORDS_PER_CACHE_LINE = 8;
     private static final int CHUNK_BITS = 10;
     private static final int CHUNK_ROWS = 1 << CHUNK_BITS;
 
     private final Store store;
     private final String name;
     private final Column[] columns;
-    private final int width;
+
     private long[][] chunks = new long[1][];
     private int highestRow;
 
@@ -38,8 +39,11 @@ public abstract class Table {
         this.store = store;
         this.name = layout.name();
         this.columns = layout.logicalColumns();
-        this.width = layout.width();
+        invariant(layout.width() == width(), name + " has " + layout.width() + " words");
     }
+
+    /** Words in a row. As a constant of each table it lets the compiler unroll the checks. */
+    protected abstract int width();
 
     /** Visits the records in an order that depends only on logical content. */
     public abstract void forEach(IntConsumer visitor);
@@ -114,7 +118,7 @@ public abstract class Table {
         long[] chunk = chunks[row >>> CHUNK_BITS];
         int start = start(row);
         long seal = row;
-        for (int word = KEY; word < width; word++) {
+        for (int word = KEY; word < width(); word++) {
             seal += chunk[start + word] * sealWeight(word);
         }
         if (seal != chunk[start + SEAL]) {
@@ -179,8 +183,26 @@ public abstract class Table {
         return highestRow;
     }
 
-    final boolean isAllocated(int row) {
-        return row > 0 && row <= highestRow && chunks[row >>> CHUNK_BITS] != null;
+    /** Starts bringing any row, even one that does not exist, into the cache. The result means nothing. */
+    public final long touch(int row) {
+        long sum = 0;
+        if (isAllocated(row)) {
+            for (int word = 0; word < width() - 1; word += WORDS_PER_CACHE_LINE) {
+                sum += word(row, word);
+            }
+            sum += word(row, width() - 1);
+        }
+        return sum;
+    }
+
+    /** Like {@link #touch}, for the seal and the first two words of fields. */
+    public final long touchStart(int row) {
+        return isAllocated(row) ? word(row, SEAL) + word(row, FIRST_FIELD + 1) : 0;
+    }
+
+    /** Whether the row can be read, used or not. That includes {@link #NONE}, which is all zero. */
+    public final boolean isAllocated(int row) {
+        return row >= 0 && row <= highestRow && chunks[row >>> CHUNK_BITS] != null;
     }
 
     final void allocate(int row) {
@@ -189,7 +211,7 @@ public abstract class Table {
             chunks = Arrays.copyOf(chunks, 2 * index);
         }
         if (chunks[index] == null) {
-            chunks[index] = new long[CHUNK_ROWS * width];
+            chunks[index] = new long[CHUNK_ROWS * width()];
             // Seals start from the row number, so that a zeroed or misplaced row does not pass.
             for (int fresh = index << CHUNK_BITS; fresh < (index + 1) << CHUNK_BITS; fresh++) {
                 chunks[index][start(fresh) + SEAL] = fresh;
@@ -202,7 +224,9 @@ public abstract class Table {
         store.hash -= hash(check(row));
         long[] chunk = chunks[row >>> CHUNK_BITS];
         int start = start(row);
-        Arrays.fill(chunk, start, start + width, 0);
+        for (int word = KEY; word < width(); word++) {
+            chunk[start + word] = 0;
+        }
         chunk[start + SEAL] = row;
     }
 
@@ -224,7 +248,7 @@ public abstract class Table {
     }
 
     private int start(int row) {
-        return (row & (CHUNK_ROWS - 1)) * width;
+        return (row & (CHUNK_ROWS - 1)) * width();
     }
 
     /** Odd, as are all the multipliers here, so that no change to a single word can vanish. */
@@ -234,7 +258,7 @@ public abstract class Table {
 
     static long keyFactor(long key) {
         long mixed = key * 0x9E3779B97F4A7C15L;
-        mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
+
         return (mixed ^ mixed >>> 32) | 1;
     }
 }

@@ -37,7 +37,8 @@ public final class IndexPrices {
         }
         instrument.setIndexPrice(price, venue.nowNanos());
         if (instrument.isPerpetual()) {
-            margin.onNewMark(instrument, instrument.funding().onIndexPrice(instrument, venue.nowNanos()));
+            instrument.funding().onIndexPrice(instrument, venue.nowNanos());
+            margin.onNewMark(instrument);
         } else {
             instrument.setReferencePrice(price);
         }

@@ -15,8 +15,8 @@ import meridian.protocol.sbe.Side;
  * <p>The exact figures visit every position, which is too slow for each order of an account that quotes 200 books. So
  * each account also carries a <i>worst case</i>: initial margin less unrealised profit, with every mark at the harmful
  * end of a corridor around its anchor. Orders and fills adjust it in constant time, and cash that covers it surely covers
- * the exact figure. It can only ever say yes early, so it never shows in an output. A mark that leaves its corridor, or
- * a funding, starts a new <i>era</i>, and each account works its worst case out again when next asked.
+ * the exact figure. It can only ever say yes early, so it never shows in an output. When a mark, together with its
+ * funding, leaves the corridor, a new <i>era</i> starts, and each account works its worst case out again when next asked.
  */
 public final class Margin {
     private static final long CORRIDOR_DIVISOR = 100;
@@ -73,9 +73,8 @@ public final class Margin {
         for (int id = positions.nextId(account, 0); id != 0; id = positions.nextId(account, id)) {
             Instrument perpetual = instruments.listed(id);
             int position = positions.find(account, id);
-            long mark = perpetual.referencePrice();
-            long value = perpetual.notional(mark, Math.abs(positions.size(position)));
-            totals.unrealised += positions.unrealised(position, perpetual, mark);
+            long value = perpetual.notional(perpetual.referencePrice(), Math.abs(positions.size(position)));
+            totals.unrealised += positions.unrealised(position, perpetual);
             totals.initial += initial(perpetual, positions.exposure(position, 0, 0));
             totals.maintenance += ceilBps(value, perpetual.maintenanceMarginBps());
             totals.gross += value;
@@ -123,9 +122,11 @@ public final class Margin {
         accounts.addWorstCase(account, worstCase(perpetual, position) - before);
     }
 
-    void onNewMark(Instrument perpetual, boolean funded) {
+    void onNewMark(Instrument perpetual) {
         long anchor = perpetual.anchorPrice();
-        if (funded || Math.abs(perpetual.referencePrice() - anchor) > anchor / CORRIDOR_DIVISOR) {
+        long drift = perpetual.notional(Math.abs(perpetual.referencePrice() - anchor), 1)
+                + Math.abs(perpetual.fundingIndex() - perpetual.anchorFundingIndex());
+        if (drift > perpetual.notional(anchor / CORRIDOR_DIVISOR, 1)) {
             era++;
             // Markets move together: were only this one anchored anew, each of the others would soon end an era too.
             for (int id = 1; id <= instruments.highestRow(); id++) {
@@ -159,7 +160,7 @@ public final class Margin {
         long anchor = perpetual.anchorPrice();
         long worstMark = anchor - Long.signum(positions.size(position)) * (anchor / CORRIDOR_DIVISOR);
         return positions.exposure(position, 0, 0) * worstUnitMargin(perpetual)
-                - positions.unrealised(position, perpetual, worstMark);
+                - positions.unrealisedAt(position, perpetual, worstMark, perpetual.anchorFundingIndex());
     }
 
     private static long worstUnitMargin(Instrument perpetual) {

@@ -78,7 +78,7 @@ final class Settlement {
         int position = positions.findOrAdd(account, perpetual.id());
         long size = positions.size(position);
         long cost = positions.cost(position);
-        long funding = positions.fundingOwed(position, perpetual);
+        long funding = positions.fundingOwed(position, perpetual.fundingIndex());
         long closed = Long.signum(size) == -Long.signum(quantity) ? Math.min(Math.abs(size), Math.abs(quantity)) : 0;
         long released = closed == Math.abs(size) ? cost : cost / Math.abs(size) * closed;
         long signedClosed = Long.signum(size) * closed;

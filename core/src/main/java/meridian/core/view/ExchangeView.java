@@ -130,7 +130,7 @@ public abstract class ExchangeView {
                 positions.paidFundingIndex(position),
                 positions.buys(position),
                 positions.sells(position),
-                positions.unrealised(position, perpetual, perpetual.markPrice()));
+                positions.unrealised(position, perpetual));
     }
 
     public final AssetView asset(int id) {

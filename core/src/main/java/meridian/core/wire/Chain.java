@@ -8,7 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
  * outputs are summed: each names its own stream and number, and the order between streams is not part of the rules.
  */
 public final class Chain {
-    private static final Hasher64 HASHER = Hashing.komihash5_0();
+    private static final Hasher64 HASHER = Hashing.rapidhashV3();
 
     private long value;
     private long contents;

@@ -1,0 +1,103 @@
+package meridian.core;
+
+import meridian.core.state.Prefetch;
+import meridian.core.state.State;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.Side;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Holds a few records back, so that the core can fetch from memory for all of them at once before it applies the first.
+ * It is optional and changes no result. Call {@link #flush} when there are no more records to hand.
+ */
+public final class ReadAhead implements RecordHandler {
+    private static final int RECORDS = 32;
+    private static final int SLOT_BYTES = 64;
+    private static final int HEADER = MessageHeaderDecoder.ENCODED_LENGTH;
+
+    private final RecordHandler next;
+    private final Prefetch prefetch;
+    private final UnsafeBuffer payloads = new UnsafeBuffer(new byte[RECORDS * SLOT_BYTES]);
+    private final long[] sequences = new long[RECORDS];
+    private final long[] timesNanos = new long[RECORDS];
+    private final int[] sessions = new int[RECORDS];
+    private final int[] lengths = new int[RECORDS];
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final NewOrderDecoder order = new NewOrderDecoder();
+    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
+    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
+    private int held;
+
+    ReadAhead(State state, RecordHandler next) {
+        this.next = next;
+        this.prefetch = new Prefetch(state, RECORDS);
+    }
+
+    @Override
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        if (kind != RecordKind.REQUEST || length > SLOT_BYTES) {
+            flush();
+            next.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            return;
+        }
+        payloads.putBytes(held * SLOT_BYTES, payload, offset, length);
+        sequences[held] = sequence;
+        timesNanos[held] = timeNanos;
+        sessions[held] = writerId;
+        lengths[held] = length;
+        if (++held == RECORDS) {
+            flush();
+        }
+    }
+
+    public void flush() {
+        int count = held;
+        held = 0;
+        for (int index = 0; index < count; index++) {
+            expect(sessions[index], index * SLOT_BYTES);
+        }
+        prefetch.run();
+        for (int index = 0; index < count; index++) {
+            next.onRecord(
+                    sequences[index],
+                    timesNanos[index],
+                    RecordKind.REQUEST,
+                    sessions[index],
+                    payloads,
+                    index * SLOT_BYTES,
+                    lengths[index]);
+        }
+    }
+
+    /** A short or malformed request is read together with what its slot held before, which gives a harmless hint. */
+    private void expect(int session, int slot) {
+        switch (header.wrap(payloads, slot).templateId()) {
+            case NewOrderDecoder.TEMPLATE_ID -> {
+                order.wrap(payloads, slot + HEADER, 0, 0);
+                prefetch.expectOrder(
+                        session, order.instrumentId(), order.sideRaw() == Side.Sell.value(), order.price());
+            }
+            case CancelOrderDecoder.TEMPLATE_ID ->
+                prefetch.expectCancel(
+                        session, cancel.wrap(payloads, slot + HEADER, 0, 0).orderRef());
+            case ReplaceOrderDecoder.TEMPLATE_ID -> {
+                replace.wrap(payloads, slot + HEADER, 0, 0);
+                prefetch.expectReplace(session, replace.orderRef(), replace.price());
+            }
+            default -> {}
+        }
+    }
+}
