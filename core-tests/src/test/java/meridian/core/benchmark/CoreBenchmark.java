@@ -79,7 +79,8 @@ public final class CoreBenchmark {
 
     private static void timeExchangeCore(Case shape, Traffic traffic) {
         Commands commands = new Commands(shape, traffic.tape);
-        for (boolean pipelined : List.of(false, true)) {
+        // The pipeline takes its listings through a Chronicle library that does not run on later JDKs.
+        for (boolean pipelined : Runtime.version().feature() == 17 ? List.of(false, true) : List.of(false)) {
             try (Rival rival = pipelined ? new PipelinedRival(shape) : new InlineRival(shape, fill -> {})) {
                 IntConsumer player = commands.player(rival);
                 player.accept(traffic.openingRecords);

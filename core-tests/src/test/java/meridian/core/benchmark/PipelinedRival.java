@@ -21,7 +21,7 @@ final class PipelinedRival implements Rival {
     PipelinedRival(Case shape) {
         // Its threads would otherwise pin themselves to cores, whoever else is using them.
         PerformanceConfiguration performance = PerformanceConfiguration.throughputPerformanceBuilder()
-                .threadFactory(Thread::new)
+                .threadFactory(PipelinedRival::daemon)
                 .build();
         core = new ExchangeCore(
                 (result, sequence) -> countTrades(result),
@@ -87,5 +87,11 @@ final class PipelinedRival implements Rival {
         for (MatcherTradeEvent event = result.matcherEvent; event != null; event = event.nextEvent) {
             trades += event.eventType == MatcherEventType.TRADE ? 1 : 0;
         }
+    }
+
+    private static Thread daemon(Runnable stage) {
+        Thread thread = new Thread(stage);
+        thread.setDaemon(true);
+        return thread;
     }
 }

@@ -66,11 +66,7 @@ final class Traffic {
         bookRanks = new Zipf(shape.books(), 1.1);
         traderRanks = new Zipf(shape.sessions(), 0.8);
         requests = new long[shape.sessions()];
-        Core core = new Core(this::onOutput);
-        sender = new Sender((sequence, time, kind, writer, payload, offset, length) -> {
-            tape.onRecord(sequence, time, kind, writer, payload, offset, length);
-            core.onRecord(sequence, time, kind, writer, payload, offset, length);
-        });
+        sender = new Sender(tape.alsoTo(new Core(this::onOutput)));
         openMarket();
         for (int count = 0; count < shape.restingOrders(); count++) {
             rest(traderRanks.draw(random));
@@ -243,7 +239,9 @@ final class Traffic {
     }
 
     private long passivePrice(Side side) {
-        return MID - Sides.signed(side, TICK * (LEVELS - (int) (LEVELS * Math.sqrt(random.nextDouble()))));
+        long distance = TICK * (LEVELS - (int) (LEVELS * Math.sqrt(random.nextDouble())));
+        boolean crosses = shape.crossingShare() > 0 && random.nextDouble() < shape.crossingShare();
+        return MID + Sides.signed(side, crosses ? distance : -distance);
     }
 
     private long quantity() {

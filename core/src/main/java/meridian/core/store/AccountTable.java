@@ -36,6 +36,18 @@ public abstract class AccountTable extends PooledTable {
         return touch(directory.peek(account, id));
     }
 
+    /** Lets the cache misses of a visit to all of the account's records overlap. The result means nothing. */
+    public final long touchAll(int account) {
+        long sum = 0;
+        for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
+            sum += directory.peek(account, id);
+        }
+        for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
+            sum += touchRecord(account, id);
+        }
+        return sum;
+    }
+
     protected final void remove(int row) {
         directory.put(account(key(row)), id(key(row)), NONE);
         recycle(row);

@@ -116,9 +116,10 @@ public abstract class Table {
     /** Returns the row, if its seal is whole. */
     public final int check(int row) {
         long[] chunk = chunks[row >>> CHUNK_BITS];
-        int start = start(row);
+        int width = width();
+        int start = (row & (CHUNK_ROWS - 1)) * width;
         long seal = row;
-        for (int word = KEY; word < width(); word++) {
+        for (int word = KEY; word < width; word++) {
             seal += chunk[start + word] * sealWeight(word);
         }
         if (seal != chunk[start + SEAL]) {
@@ -224,7 +225,7 @@ public abstract class Table {
         store.hash -= hash(check(row));
         long[] chunk = chunks[row >>> CHUNK_BITS];
         int start = start(row);
-        for (int word = KEY; word < width(); word++) {
+        for (int word = KEY, width = width(); word < width; word++) {
             chunk[start + word] = 0;
         }
         chunk[start + SEAL] = row;

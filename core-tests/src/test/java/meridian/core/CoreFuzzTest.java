@@ -1,0 +1,112 @@
+package meridian.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.api.FuzzedDataProvider;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import meridian.core.fixture.Cores;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Tape;
+import meridian.protocol.Channel;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+
+/** No record may make the core throw, lose money or leave a request without its one outcome. See docs/core.md. */
+class CoreFuzzTest {
+    private static final int HEADER = MessageHeaderEncoder.ENCODED_LENGTH;
+    private static final int OPENING_RECORDS = 2_000;
+    private static final Tape TAPE = Cores.generate(3, 2 * OPENING_RECORDS);
+    private static final Tape.Player AFTER_OPENING = TAPE.player();
+    private static final byte[] OPENING = opening();
+
+    /** The bytes choose how to spoil the records that follow, since bytes from nowhere would seldom pass the first check. */
+    @EnabledIfEnvironmentVariable(
+            named = "JAZZER_FUZZ",
+            matches = "1",
+            disabledReason = "its agent slows every other test")
+    @FuzzTest(maxDuration = "60s")
+    void spoiledRecords(FuzzedDataProvider data) throws IOException {
+        run(data.consumeRemainingAsBytes());
+    }
+
+    @Test
+    void randomlySpoiledRecords() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 200; round++) {
+            byte[] choices = new byte[4_000];
+            random.nextBytes(choices);
+            run(choices);
+        }
+    }
+
+    private static void run(byte[] bytes) throws IOException {
+        ByteBuffer choices = ByteBuffer.wrap(bytes);
+        int[] outcomes = {0};
+        Core core = Core.readSnapshot(
+                new ByteArrayInputStream(OPENING),
+                (channel, key, number, message, offset, length) -> outcomes[0] += channel == Channel.RESPONSE
+                                && message.getLong(offset + HEADER + DoneDecoder.clientOrderIdEncodingOffset()) != 0
+                        ? 1
+                        : 0);
+        ReadAhead readAhead = core.readingAhead(core);
+        Tape.Player player = AFTER_OPENING.copy();
+        try {
+            while (choices.remaining() >= 3 + Long.BYTES && player.hasMore()) {
+                player.play(1, (sequence, time, kind, writer, payload, offset, length) -> {
+                    UnsafeBuffer record = new UnsafeBuffer(new byte[512]);
+                    record.putBytes(0, payload, offset, length);
+                    int how = choices.get() & 0xFF;
+                    int where = (choices.get() & 0xFF) % (length + 1);
+                    int spoiledWriter = how % 16 == 0 ? choices.get() : writer;
+                    RecordKind spoiledKind = how % 16 == 1 ? RecordKind.of(where % RecordKind.values().length) : kind;
+                    spoil(record, how % 16, where, choices);
+                    int expected = spoiledKind == RecordKind.REQUEST && core.session(spoiledWriter) != null ? 1 : 0;
+                    outcomes[0] = 0;
+                    readAhead.onRecord(
+                            sequence,
+                            time,
+                            spoiledKind,
+                            spoiledWriter,
+                            record,
+                            0,
+                            how % 16 == 2 ? where + how / 16 : length);
+                    readAhead.flush();
+                    assertThat(outcomes[0]).isEqualTo(expected);
+                });
+            }
+        } catch (UnknownRulesException allowed) {
+            assertThat(allowed.version()).isGreaterThan(Core.newestRules());
+        }
+        Exchange.checkInvariants(core);
+        assertThat(Cores.copy(core).stateHash()).isEqualTo(core.stateHash());
+    }
+
+    private static void spoil(UnsafeBuffer record, int how, int where, ByteBuffer choices) {
+        switch (how) {
+            case 3, 4, 5 -> record.putByte(where, choices.get());
+            case 6 -> record.putLong(where, choices.getLong());
+            case 7 -> record.putLong(where, Long.MAX_VALUE + choices.get());
+            case 8 -> record.putByte(MessageHeaderEncoder.templateIdEncodingOffset(), (byte) (choices.get() & 0x7F));
+            default -> {}
+        }
+    }
+
+    private static byte[] opening() {
+        Core core = new Core(Cores.DEAF);
+        AFTER_OPENING.play(OPENING_RECORDS, core);
+        try {
+            return Cores.snapshot(core);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

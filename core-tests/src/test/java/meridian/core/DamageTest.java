@@ -1,0 +1,91 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.*;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import meridian.core.fixture.Cores;
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Tape;
+import meridian.core.fixture.Trader;
+import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Test;
+
+class DamageTest {
+    private final Exchange exchange = new Exchange(2);
+    private final Core core = exchange.core;
+    private final Trader alice = exchange.trader(SPOT, 1_000);
+
+    @Test
+    void aDamagedRecordIsNeverReadOut() {
+        alice.sells(5).at(100);
+        core.corrupt("balance 1/1", "balance");
+        core.corrupt("order " + core.sequence(), "openQuantity");
+        core.corrupt("login " + alice.session(), "credential0");
+
+        assertThatThrownBy(() -> core.account(alice.account())).hasMessageContaining("balance 1/1");
+        assertThatThrownBy(() -> core.levels(SPOT, Side.Sell, 1)).isInstanceOf(DamagedStateException.class);
+        assertThatThrownBy(() -> core.session(alice.session())).isInstanceOf(DamagedStateException.class);
+    }
+
+    @Test
+    void anOrderIsNotJudgedByADamagedBalance() {
+        core.corrupt("balance 1/1", "balance");
+
+        assertThatThrownBy(() -> alice.buys(1).at(100)).hasMessageContaining("balance 1/1");
+        exchange.expectSilence();
+    }
+
+    @Test
+    void queueOrderIsPartOfTheHash() {
+        assertThat(hashAfterRequeuing(1, 2)).isNotEqualTo(hashAfterRequeuing(2, 1));
+    }
+
+    /** Every output is in the chain, so a core whose chain still agrees has said nothing wrong. */
+    @Test
+    void damageAnywhereIsCaughtBeforeAWrongOutputAndIsNeverLaundered() throws IOException {
+        Tape tape = Cores.generate(9, 12_000);
+        Core healthy = new Core(Cores.DEAF);
+        Tape.Player player = tape.player();
+        player.play(10_000, healthy);
+        byte[] snapshot = Cores.snapshot(healthy);
+        Tape.Player rest = player.copy();
+        Map<Long, Long> chains = new HashMap<>();
+        while (player.hasMore()) {
+            player.play(1, healthy);
+            chains.put(healthy.sequence(), healthy.chain());
+        }
+
+        int idle = 0;
+        for (long seed = 0; seed < 400; seed++) {
+            Core damaged = Cores.load(snapshot);
+            String damage = damaged.corrupt(seed);
+            try {
+                for (Tape.Player replay = rest.copy(); replay.hasMore(); ) {
+                    replay.play(1, damaged);
+                    assertThat(damaged.chain()).as(damage).isEqualTo(chains.get(damaged.sequence()));
+                }
+                idle++;
+            } catch (DamagedStateException caught) {
+                assertThat(caught).as(damage).hasMessageContaining("seal");
+            }
+            assertThatThrownBy(() -> damaged.scrub((int) damaged.records()), damage)
+                    .isInstanceOf(DamagedStateException.class);
+            assertThatThrownBy(() -> Cores.snapshot(damaged), damage).isInstanceOf(DamagedStateException.class);
+        }
+        assertThat(idle).as("cases that only scrubbing found").isBetween(1, 399);
+    }
+
+    private static long hashAfterRequeuing(long first, long second) {
+        Exchange exchange = new Exchange(1);
+        Trader trader = exchange.trader(SPOT, 1);
+        trader.sells(5).at(100);
+        trader.sells(5).at(100);
+        trader.replaces(first, 5, 100);
+        trader.replaces(second, 5, 100);
+        return exchange.core.stateHash();
+    }
+}
