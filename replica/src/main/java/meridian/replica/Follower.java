@@ -2,8 +2,8 @@ package meridian.replica;
 
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
-import meridian.core.ReadAhead;
 import meridian.core.DamagedStateException;
+import meridian.core.ReadAhead;
 import meridian.core.UnknownRulesException;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
@@ -24,7 +24,8 @@ final class Follower implements RecordHandler {
     private final Core core;
     private final StreamTail tail;
     private final ChainHistory chains;
-    private final Certifier certifier; private final ReadAhead readAhead;
+    private final Certifier certifier;
+    private final ReadAhead readAhead;
     private final Foresight foresight;
     private final boolean stopsAtMarkers;
     private boolean atMarker;
@@ -33,7 +34,8 @@ final class Follower implements RecordHandler {
 
     Follower(Core core, StreamTail tail, ChainHistory chains, boolean stopsAtMarkers) {
         this.core = core;
-        this.readAhead = core.readingAhead(this); this.tail = tail;
+        this.readAhead = core.readingAhead(this);
+        this.tail = tail;
         this.chains = chains;
         this.stopsAtMarkers = stopsAtMarkers;
         foresight = new Foresight(core, this);
@@ -43,7 +45,12 @@ final class Follower implements RecordHandler {
     }
 
     int apply() {
-        if (atMarker) { return 0; } int records = tail.poll(foresight.wanted() ? foresight : readAhead, RECORDS_PER_CYCLE); readAhead.flush(); return records;
+        if (atMarker) {
+            return 0;
+        }
+        int records = tail.poll(foresight.wanted() ? foresight : readAhead, RECORDS_PER_CYCLE);
+        readAhead.flush();
+        return records;
     }
 
     @Override
