@@ -1,0 +1,178 @@
+package meridian.sequencer.intake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.platform.node.LiveNode;
+import meridian.protocol.RecordKind;
+import meridian.sequencer.numbering.Entry;
+import meridian.sequencer.numbering.Numbering;
+import meridian.sequencer.numbering.NumberingState;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+import meridian.stream.ingress.Ingress;
+import meridian.stream.ingress.SequencerClient;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real clients and a real intake on one thread, over a log that the test controls. */
+@Timeout(120)
+class IntakeTest implements ReplicatedLog {
+    private static final int CLIENTS = 4;
+
+    private final List<byte[]> log = new ArrayList<>();
+    private final List<Ingress> clients = new ArrayList<>();
+    private final long[] offered = new long[CLIENTS];
+    private final long[] numbered = new long[CLIENTS];
+    private final Numbering numbering = new Numbering(NumberingState.EMPTY);
+    private final Intake intake = new Intake(this, nowNanos -> 0);
+
+    private LiveNode node;
+    private Network network;
+    private long term = 1;
+    private int committed;
+    private boolean refuseNext;
+
+    @BeforeEach
+    void connect(@TempDir Path directory) {
+        ClusterConfig cluster =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
+        node = LiveNode.embedded(cluster, "sequencer-1");
+        network = node.newNetwork();
+        network.listen(node.config().serviceAddress(), Wire.PEER, intake);
+        for (int i = 0; i < CLIENTS; i++) {
+            clients.add(new SequencerClient(node, network));
+        }
+        runUntil(() -> clients.stream().allMatch(Ingress::available));
+    }
+
+    @AfterEach
+    void close() {
+        network.close();
+        node.close();
+    }
+
+    @Test
+    void nothingIsLostDoubledOrOvertakenWhenEntriesAreRefusedOrCutOff() {
+        Random random = new Random(1);
+        for (int step = 0; step < 3_000; step++) {
+            offer(random.nextInt(CLIENTS), 1 + random.nextInt(20));
+            switch (random.nextInt(40)) {
+                case 0 -> refuseNext = true;
+                case 1 -> {
+                    // Another leader came and went between two cycles, and kept only some of our entries.
+                    log.subList(committed + random.nextInt(log.size() - committed + 1), log.size())
+                            .clear();
+                    term += 2;
+                    commitAll();
+                }
+                case 2, 3, 4, 5, 6, 7, 8, 9, 10 -> commitAll();
+                default -> {}
+            }
+            cycle();
+        }
+        drain();
+    }
+
+    @Test
+    void whileNothingCommitsTheLeaderHoldsLittleAndAfterwardsServesEverybody() {
+        for (int client = 0; client < CLIENTS; client++) {
+            offer(client, 20_000);
+        }
+        for (int i = 0; i < 500; i++) {
+            cycle();
+        }
+        assertThat(log.size() - committed).isLessThanOrEqualTo(Intake.ENTRIES_IN_FLIGHT);
+        assertThat(log).allMatch(entry -> entry.length <= Entry.MAX_BYTES);
+
+        runUntil(() -> {
+            commitAll();
+            return numbered[0] + numbered[1] + numbered[2] + numbered[3] > 60_000;
+        });
+        assertThat(numbered).doesNotContain(0);
+        drain();
+    }
+
+    private void offer(int client, int messages) {
+        UnsafeBuffer payload = new UnsafeBuffer(new byte[200]);
+        for (int i = 0; i < messages; i++) {
+            payload.putInt(0, client);
+            payload.putLong(4, ++offered[client]);
+            clients.get(client).service(payload, 0, payload.capacity());
+        }
+    }
+
+    private void drain() {
+        runUntil(() -> {
+            commitAll();
+            return clients.stream().allMatch(client -> client.pendingBytes() == 0);
+        });
+        assertThat(numbered).isEqualTo(offered);
+    }
+
+    private void commitAll() {
+        while (committed < log.size()) {
+            Block block = numbering.apply(new UnsafeBuffer(log.get(committed++)));
+            if (block != null) {
+                new RecordCursor()
+                        .open(block, block.firstSequence())
+                        .deliver(
+                                (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+                                    if (kind == RecordKind.SERVICE
+                                            && payload.getLong(offset + 4) != ++numbered[payload.getInt(offset)]) {
+                                        throw new AssertionError("a gap or a duplicate at " + sequence);
+                                    }
+                                },
+                                Long.MAX_VALUE);
+            }
+        }
+    }
+
+    private void runUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.interrupted()).as("timed out").isFalse();
+            cycle();
+        }
+    }
+
+    private void cycle() {
+        long nowNanos = System.nanoTime();
+        clients.forEach(client -> client.poll(nowNanos));
+        network.poll(0);
+        intake.propose(nowNanos);
+        intake.report(nowNanos);
+    }
+
+    @Override
+    public long leadingTerm() {
+        return term;
+    }
+
+    @Override
+    public long append(long inTerm, byte[] entry) {
+        if (refuseNext || inTerm != term) {
+            refuseNext = false;
+            return REFUSED;
+        }
+        log.add(entry);
+        return log.size() - 1;
+    }
+
+    @Override
+    public long committedIndex() {
+        return committed - 1;
+    }
+}

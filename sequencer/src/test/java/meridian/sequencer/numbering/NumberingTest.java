@@ -1,0 +1,153 @@
+package meridian.sequencer.numbering;
+
+import static meridian.protocol.RecordKind.LOGIN;
+import static meridian.protocol.RecordKind.LOGOUT;
+import static meridian.protocol.RecordKind.REQUEST;
+import static meridian.protocol.RecordKind.SERVICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.protocol.RecordKind;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+import meridian.stream.ingress.Batch;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class NumberingTest {
+    private static final int ALICE = 7;
+
+    private Numbering numbering = new Numbering(NumberingState.EMPTY);
+    private long batches;
+    private Block block;
+
+    private record Input(RecordKind kind, int writerId, int epoch, long id) {}
+
+    @Test
+    void aRequestIsNumberedOnlyIfItIsTheSessionsNext() {
+        assertThat(apply(request(1, 1))).isEmpty();
+        assertThat(apply(login(0), request(1, 1), request(1, 1), request(1, 3), request(1, 2)))
+                .containsExactly("1 LOGIN 7", "2 REQUEST 7 #1", "3 REQUEST 7 #2");
+    }
+
+    @Test
+    void aLoginElsewhereEndsTheOldEpochAndKeepsTheHighWaterMark() {
+        apply(login(0), request(1, 1));
+
+        assertThat(apply(login(1), request(1, 2), logout(1), login(1), request(2, 1), request(2, 2)))
+                .containsExactly("3 LOGIN 7", "4 REQUEST 7 #2");
+    }
+
+    @Test
+    void afterALogoutOnlyTheNextLoginCounts() {
+        apply(login(0));
+
+        assertThat(apply(logout(1), logout(1), request(1, 1), login(0), login(1), request(2, 1)))
+                .containsExactly("2 LOGOUT 7", "3 LOGIN 7", "4 REQUEST 7 #1");
+    }
+
+    @Test
+    void aResentBatchIsIgnoredButAnotherSubmitterOfTheSameNodeIsNot() {
+        Input service = new Input(SERVICE, 30, 0, 0);
+
+        assertThat(apply(false, 0, batch(1, 1, service), batch(1, 1, service), batch(2, 1, service)))
+                .containsExactly("1 SERVICE 30", "2 SERVICE 30");
+    }
+
+    @Test
+    void theQuietestSubmitterIsForgottenFirst() {
+        Input service = new Input(SERVICE, 30, 0, 0);
+        for (long submitter = 1; submitter <= Numbering.MAX_SUBMITTERS; submitter++) {
+            apply(false, 0, batch(submitter, 1, service));
+        }
+        apply(false, 0, batch(1, 2, service), batch(-1, 1, service));
+
+        assertThat(apply(false, 0, batch(1, 2, service), batch(3, 1, service), batch(-1, 1, service)))
+                .isEmpty();
+        assertThat(numbering.state().submitters()).hasSize(Numbering.MAX_SUBMITTERS * Table.CELLS_PER_ROW);
+        assertThat(numbering.state().isIntact()).isTrue();
+    }
+
+    @Test
+    void timeNeverDecreasesAndHistoryIsNotReleasedAheadOfItself() {
+        assertThat(apply(true, 500)).containsExactly("1 TICK 0");
+        Batch release = batch(1, 1);
+        release.releaseHistoryBefore(1_000);
+
+        apply(true, 400, release);
+
+        assertThat(block.timeNanos()).isEqualTo(500);
+        assertThat(block.retainFrom()).isEqualTo(2);
+    }
+
+    @Test
+    void aCheckpointCarriesOnExactlyWhereItWasTaken() {
+        apply(login(0), request(1, 1));
+        ByteBuffer bytes = ByteBuffer.allocate(numbering.state().encodedBytes());
+        numbering.state().encode(bytes);
+        Batch next = batch(9, 1, request(1, 1), request(1, 2));
+        apply(true, 5, next);
+        long fingerprint = numbering.fingerprint();
+
+        numbering = new Numbering(NumberingState.decode(bytes.flip()));
+
+        assertThat(apply(true, 5, next)).containsExactly("3 TICK 0", "4 REQUEST 7 #2");
+        assertThat(numbering.fingerprint()).isEqualTo(fingerprint);
+    }
+
+    @Test
+    void damageToAnIdleSessionShowsInACheckpoint() {
+        apply(login(0));
+        numbering.corrupt();
+        assertThat(numbering.state().isIntact()).isFalse();
+    }
+
+    private static Input login(int replacedEpoch) {
+        return new Input(LOGIN, ALICE, replacedEpoch, 0);
+    }
+
+    private static Input logout(int epoch) {
+        return new Input(LOGOUT, ALICE, epoch, 0);
+    }
+
+    private static Input request(int epoch, long id) {
+        return new Input(REQUEST, ALICE, epoch, id);
+    }
+
+    private static Batch batch(long submitter, long number, Input... inputs) {
+        Batch batch = new Batch();
+        batch.begin(submitter, number);
+        for (Input input : inputs) {
+            UnsafeBuffer payload = new UnsafeBuffer(new byte[] {(byte) input.id()});
+            batch.add(input.kind(), input.writerId(), input.epoch(), input.id(), payload, 0, 1);
+        }
+        return batch;
+    }
+
+    private List<String> apply(Input... inputs) {
+        return apply(false, 0, batch(1, ++batches, inputs));
+    }
+
+    private List<String> apply(boolean tick, long timeNanos, Batch... contents) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[4096]);
+        Entry.putHeader(entry, tick, timeNanos);
+        int length = Entry.HEADER_BYTES;
+        for (Batch batch : contents) {
+            entry.putBytes(length, batch.bytes(), 0, batch.length());
+            length += batch.length();
+        }
+        block = numbering.apply(new UnsafeBuffer(entry, 0, length));
+        List<String> records = new ArrayList<>();
+        if (block != null) {
+            new RecordCursor()
+                    .open(block, block.firstSequence())
+                    .deliver(
+                            (sequence, time, kind, writerId, payload, offset, bytes) -> records.add(sequence + " " + kind
+                                    + " " + writerId + (kind == REQUEST ? " #" + payload.getByte(offset) : "")),
+                            Long.MAX_VALUE);
+        }
+        return records;
+    }
+}

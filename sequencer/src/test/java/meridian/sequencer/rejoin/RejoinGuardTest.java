@@ -1,0 +1,85 @@
+package meridian.sequencer.rejoin;
+
+import static meridian.sequencer.rejoin.Report.Flag.LEADS;
+import static meridian.sequencer.rejoin.Report.Flag.LOST_DATA;
+import static meridian.sequencer.rejoin.Report.Flag.SURVEYED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The guard is always member 1's. */
+class RejoinGuardTest {
+    private static final Membership THREE = Membership.of(List.of(1, 2, 3));
+    private static final Membership FIVE = Membership.of(List.of(1, 2, 3, 4, 5));
+
+    private final RejoinGuard guard = new RejoinGuard(false);
+    private Membership membership = THREE;
+
+    @Test
+    void ofThreeTheLeaderAloneCannotVouch() {
+        guard.consider(report(1, 4, 10), List.of(report(2, 4, 90, SURVEYED, LEADS)));
+
+        assertThat(guard.isSurveyed()).isFalse();
+        assertThat(guard.whyNotTrusted().orElseThrow()).contains("[3]");
+    }
+
+    @Test
+    void itVotesAsIfItHeldWhatItMayHaveAcknowledged() {
+        guard.consider(report(1, 4, 10), List.of(report(2, 4, 90, SURVEYED, LEADS), report(3, 4, 50, SURVEYED)));
+
+        assertThat(guard.isTrusted()).isFalse();
+        assertThat(guard.mayVote(5, new Position(4, 89))).isFalse();
+        assertThat(guard.mayVote(4, new Position(4, 90))).isFalse();
+        assertThat(guard.mayVote(5, new Position(4, 90))).isTrue();
+
+        guard.consider(report(1, 4, 90), List.of());
+        assertThat(guard.isTrusted()).isTrue();
+    }
+
+    @Test
+    void ofFiveThreeCanVouchOnlyIfTheNewestLeaderIsOne() {
+        membership = FIVE;
+        Report third = report(3, 4, 50, SURVEYED);
+        Report own = report(1, 4, 10);
+
+        guard.consider(own, List.of(report(2, 4, 50, SURVEYED), third, report(4, 4, 50, SURVEYED)));
+        guard.consider(own, List.of(report(2, 4, 50, SURVEYED, LEADS), third, report(4, 5, 50, SURVEYED)));
+        guard.consider(own, List.of(report(2, 4, 50, SURVEYED, LEADS), third, report(4, 4, 50)));
+        assertThat(guard.isSurveyed()).isFalse();
+
+        guard.consider(own, List.of(report(2, 4, 50, SURVEYED, LEADS), third, report(4, 4, 50, SURVEYED)));
+        assertThat(guard.isSurveyed()).isTrue();
+    }
+
+    @Test
+    void anOldDiskLearnsThatTheGroupHasGrown() {
+        Report own = report(1, 4, 10);
+        membership = FIVE;
+
+        guard.consider(own, List.of(report(2, 4, 90, SURVEYED, LEADS), report(3, 4, 90, SURVEYED)));
+
+        assertThat(guard.whyNotTrusted().orElseThrow()).contains("[4, 5]");
+    }
+
+    @Test
+    void anEntryThatDiedUnwrittenWithItsLeaderIsNotWaitedForEver() {
+        guard.consider(report(1, 4, 89), List.of(report(2, 4, 90, SURVEYED, LEADS), report(3, 4, 89, SURVEYED)));
+        guard.consider(report(1, 4, 89), List.of(report(2, 4, 89), report(3, 4, 89, SURVEYED)));
+
+        assertThat(guard.isTrusted()).isTrue();
+    }
+
+    @Test
+    void aMajorityThatKnowsItHasLostDataDoesNotStartAfresh() {
+        guard.consider(report(1, 0, -1, LOST_DATA), List.of(report(2, 0, -1, LOST_DATA), report(3, 4, 50)));
+
+        assertThat(guard.isSurveyed()).isFalse();
+    }
+
+    private Report report(int id, long term, long lastIndex, Report.Flag... flags) {
+        Position last = lastIndex < 0 ? Position.NONE : new Position(4, lastIndex);
+        return Report.decode(new Report(id, term, last, membership, Set.of(flags), 0, 0).encode());
+    }
+}
