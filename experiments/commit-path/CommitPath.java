@@ -118,6 +118,7 @@ public class CommitPath {
         worstNanos = 0;
         switch (action) {
             case "kill", "wipe" -> process.destroyForcibly();
+            case "full" -> new ProcessBuilder("prlimit", "--pid", "" + process.pid(), "--fsize=100000").start().waitFor();
             case "pause" -> signal("STOP", process);
             case "isolate" -> ADMIN.fault(victim, "isolate", Map.of("on", true));
             case "transfer" -> ADMIN.action(victim, "transfer", Map.of());
@@ -129,7 +130,7 @@ public class CommitPath {
         long began = System.nanoTime();
         worstNanos = 0;
         switch (action) {
-            case "kill", "wipe" -> start(victim.name(), false);
+            case "kill", "wipe", "full" -> start(victim.name(), false);
             case "pause" -> signal("CONT", process);
             case "isolate" -> ADMIN.fault(victim, "isolate", Map.of("on", false));
         }

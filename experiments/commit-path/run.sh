@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# run.sh DIRECTORY RATE SECONDS [kill|pause|isolate|transfer|corrupt|wipe]...   after ./meridian has built once
+# run.sh DIRECTORY RATE SECONDS [kill|pause|isolate|transfer|corrupt|wipe|full]...   after ./meridian has built once
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 bin=${JAVA_HOME:+$JAVA_HOME/bin/}

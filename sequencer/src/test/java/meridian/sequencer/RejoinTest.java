@@ -160,6 +160,28 @@ class RejoinTest {
     }
 
     @Test
+    void aMajorityOfDamagedLogsIsNotForgottenByRestarting() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(PAST_COMPACTION);
+            List<String> members = cluster.names();
+            members.forEach(cluster::crash);
+            scribbleOnOldest(cluster.directory("sequencer-1"), "log_\\d+-");
+            scribbleOnOldest(cluster.directory("sequencer-2"), "log_\\d+-");
+
+            for (int start = 0; start < 2; start++) {
+                for (String member : members) {
+                    cluster.start(member);
+                }
+                cluster.await(
+                        "all to wait",
+                        () -> members.stream()
+                                .allMatch(member -> cluster.whyNotReady(member).contains("an operator")));
+                members.forEach(cluster::crash);
+            }
+        }
+    }
+
+    @Test
     void threeGrowToFiveAndOneIsReplacedWhileTrading() throws Exception {
         try (Cluster cluster = new Cluster(directory, 3, 6)) {
             cluster.trade(PAST_COMPACTION);

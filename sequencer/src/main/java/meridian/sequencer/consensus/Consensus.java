@@ -31,9 +31,6 @@ public final class Consensus implements Duty {
     private static final long URGENT_SURVEY_NANOS = 2_000_000;
     private static final long FRESH_NANOS = 500_000_000;
 
-    /** A clock reading that took longer than this to fetch says too little. */
-    private static final long PROMPT_NANOS = 100_000_000;
-
     private static final long CLOSE_BEHIND_ENTRIES = 16;
     private static final long IDLE_NANOS = 2_000_000;
 
@@ -88,6 +85,7 @@ public final class Consensus implements Duty {
     public int doWork(long nowNanos) {
         peers.maintain(nowNanos);
         int work = peers.runTasks();
+        raft.commit();
         work += intake.propose(nowNanos);
         work += raft.replicate(nowNanos);
         intake.report(nowNanos);
@@ -111,7 +109,7 @@ public final class Consensus implements Duty {
             openedNanos = nowNanos;
         }
         if (ratis != null) {
-            adjustVenueClock(ratis, nowNanos);
+            adjustVenueClock(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX);
             guard.consider(own, survey.reportsSince(openedNanos));
             watch.standIfFittest(own, survey, nowNanos);
@@ -131,11 +129,11 @@ public final class Consensus implements Duty {
         leadership.review(ratis, applier.whyUnfitToLead(), nowNanos);
     }
 
-    private void adjustVenueClock(RatisServer ratis, long nowNanos) {
+    private void adjustVenueClock(RatisServer ratis) {
         List<Integer> voters = ratis.membership().voters();
-        long[] offsetsNanos = survey.since(nowNanos - FRESH_NANOS).stream()
+        // An offset does not age, and a slow answer can only make a clock seem behind.
+        long[] offsetsNanos = survey.since(openedNanos).stream()
                 .filter(heard -> voters.contains(heard.report().id()))
-                .filter(heard -> heard.answeredNanos() - heard.askedNanos() < PROMPT_NANOS)
                 .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
                 .toArray();
         venueClock.adjust(ownClockOffsetNanos(), offsetsNanos, voters.size());

@@ -30,6 +30,7 @@ public final class Leadership implements ReplicatedLog {
     private final Survey survey;
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
+    private long appendedIndex = REFUSED;
     private long flushedIndex;
     private int slowDiskScore;
     private long steppedAsideNanos;
@@ -52,12 +53,19 @@ public final class Leadership implements ReplicatedLog {
     @Override
     public long append(long term, byte[] entry) {
         RatisServer ratis = raft.server();
-        return ratis == null ? REFUSED : ratis.propose(term, entry);
+        appendedIndex = ratis == null ? REFUSED : ratis.propose(term, entry);
+        return appendedIndex;
     }
 
     @Override
     public long committedIndex() {
         return raft.committedIndex();
+    }
+
+    @Override
+    public boolean isWriting() {
+        RatisServer ratis = raft.server();
+        return ratis != null && ratis.flushedIndex() < appendedIndex;
     }
 
     /** Blocks until the named peer, or else the fittest, leads. Returns it. */

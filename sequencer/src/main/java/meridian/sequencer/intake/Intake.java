@@ -19,6 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Intake implements LinkHandler {
     static final long TICK_NANOS = 100_000_000;
+    static final boolean PACED = Boolean.getBoolean("paced");
     static final int ENTRIES_IN_FLIGHT = Integer.getInteger("inflight", 2);
 
     /** The next entry takes no more batches from here on. */
@@ -60,6 +61,7 @@ public final class Intake implements LinkHandler {
         boolean tick = nowNanos - tickedNanos >= TICK_NANOS;
         if (reign == IngressFrames.NO_REIGN
                 || indicesInFlight.size() >= ENTRIES_IN_FLIGHT
+                || (PACED && !indicesInFlight.isEmpty() && log.isWriting())
                 || (nextBytes == Entry.HEADER_BYTES && !tick)) {
             return 0;
         }

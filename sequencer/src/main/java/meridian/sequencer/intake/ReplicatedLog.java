@@ -12,4 +12,7 @@ public interface ReplicatedLog {
     long append(long term, byte[] entry);
 
     long committedIndex();
+
+    /** Whether this member's own disk is still busy with an entry. */
+    boolean isWriting();
 }

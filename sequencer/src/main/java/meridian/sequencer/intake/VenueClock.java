@@ -24,7 +24,7 @@ public final class VenueClock {
         return monotonicNanos + offsetNanos;
     }
 
-    /** @param peerOffsetsNanos of the other members that have been heard lately */
+    /** @param peerOffsetsNanos of the other members, as last heard */
     public void adjust(long ownOffsetNanos, long[] peerOffsetsNanos, int members) {
         long[] offsets = Arrays.copyOf(peerOffsetsNanos, peerOffsetsNanos.length + 1);
         offsets[peerOffsetsNanos.length] = ownOffsetNanos;

@@ -26,7 +26,9 @@ public record PeerFrame(Type type, long call, byte[] bytes) {
         /** The leader no longer has the entries that the follower needs. */
         BEHIND,
         SURVEY,
-        CHECKPOINT
+        CHECKPOINT,
+        /** A term and an index up to which the follower's disk would complete a majority. */
+        ONE_SHORT
     }
 
     private static final Type[] TYPES = Type.values();

@@ -75,13 +75,9 @@ public final class Peers implements LinkHandler {
 
     /** From any thread: has the consensus duty run another cycle soon. */
     public void wakeUp() {
-        if (!isOwnThread()) {
+        if (Thread.currentThread() != thread) {
             network.wakeUp();
         }
-    }
-
-    public boolean isOwnThread() {
-        return Thread.currentThread() == thread;
     }
 
     public int runTasks() {
@@ -115,10 +111,9 @@ public final class Peers implements LinkHandler {
         PeerFrame request = PeerFrame.read(buffer, offset, length);
         Handler handler = request == null ? null : handlers.get(request.type());
         try {
-            if (handler == null) {
-                throw new IOException("an unknown frame");
+            if (handler != null) { // Otherwise it is from a newer binary, which must be able to do without.
+                handler.onRequest(link, request);
             }
-            handler.onRequest(link, request);
         } catch (IOException | IndexOutOfBoundsException e) {
             LOG.debug("closing the link from {}", link.remoteAddress(), e);
             link.close();

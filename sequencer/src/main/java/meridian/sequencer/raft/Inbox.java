@@ -40,6 +40,7 @@ final class Inbox {
         this.guard = guard;
         this.onCommit = onCommit;
         peers.handle(PeerFrame.Type.APPEND, this::onAppend);
+        peers.handle(PeerFrame.Type.ONE_SHORT, this::onOneShort);
         peers.handle(PeerFrame.Type.VOTE, this::onVote);
         peers.handle(PeerFrame.Type.TAKE_OVER, this::onTakeOver);
     }
@@ -87,11 +88,21 @@ final class Inbox {
                 peers.post(link::close);
                 return;
             }
-            reply(link, frame, reply);
+            if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
+                ratis.onWritten(request.getLeaderTerm(), reply.getMatchIndex());
+            }
             if (ratis.committedIndex() > committedBefore) {
                 onCommit.run();
             }
+            reply(link, frame, reply);
         });
+    }
+
+    private void onOneShort(Link link, PeerFrame frame) {
+        RatisServer ratis = member.server();
+        if (ratis != null && ratis.onOneShort(frame.longAt(0), frame.longAt(1))) {
+            onCommit.run();
+        }
     }
 
     private static AppendEntriesReplyProto limitToDisk(AppendEntriesReplyProto reply, RatisServer ratis) {
@@ -111,10 +122,8 @@ final class Inbox {
     }
 
     private void reply(Link link, PeerFrame request, AppendEntriesReplyProto reply) {
-        if (request.call() != PeerFrame.NO_ANSWER) {
-            peers.post(() ->
-                    Protos.frame(PeerFrame.Type.APPENDED, request.call(), reply).sendOn(link));
-        }
+        peers.post(() ->
+                Protos.frame(PeerFrame.Type.APPENDED, request.call(), reply).sendOn(link));
     }
 
     private void onVote(Link link, PeerFrame frame) throws IOException {

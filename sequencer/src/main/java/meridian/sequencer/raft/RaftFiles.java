@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,19 +21,26 @@ final class RaftFiles {
     private final Path root;
     private final Path current;
     private final Path spent;
+    private final Path lostMark;
 
     RaftFiles(Path nodeDirectory, RaftGroupId groupId) {
         root = nodeDirectory.resolve("raft");
         current = root.resolve(groupId.getUuid().toString()).resolve("current");
         spent = nodeDirectory.resolve("raft-spent");
+        lostMark = nodeDirectory.resolve("raft-lost");
     }
 
     Path root() {
         return root;
     }
 
-    /** What a killed process wrote may be only in the page cache, and Ratis will take it to be on disk. */
-    void forceSegments() throws IOException {
+    void prepareForOpening() throws IOException {
+        // The membership follows from the checkpoint and the log. This file can be older than a peer's checkpoint.
+        Files.deleteIfExists(current.resolve("raft-meta.conf"));
+        if (segments().isEmpty() && !Files.exists(current.resolve("raft-meta"))) {
+            markLost();
+        }
+        // What a killed process wrote may be only in the page cache, and Ratis will take it to be on disk.
         for (Path segment : segments()) {
             try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
                 file.force(false);
@@ -42,17 +50,32 @@ final class RaftFiles {
 
     /** Keeps the term and the vote. */
     void discardLog() throws IOException {
-        Files.deleteIfExists(current.resolve("raft-meta.conf"));
         for (Path segment : segments()) {
             SharedDisk.delete(segment);
         }
     }
 
     /** Kept as evidence, and in case no peer has a better copy. Returns where. */
-    Path setAside() throws IOException {
-        Path evidence = root.resolveSibling("raft-damaged");
-        FileUtils.deleteFully(evidence);
-        return Files.move(root, evidence);
+    Path setAside(long epochNanos) throws IOException {
+        return Files.move(root, root.resolveSibling("raft-damaged-" + TimeUnit.NANOSECONDS.toMillis(epochNanos)));
+    }
+
+    void putBack(Path setAside) throws IOException {
+        FileUtils.deleteFully(root);
+        Files.move(setAside, root);
+    }
+
+    /** On disk, so that a restart in the middle of a rebuild does not make a damaged member look whole. */
+    void markLost() throws IOException {
+        Files.write(lostMark, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    }
+
+    boolean isMarkedLost() {
+        return Files.exists(lostMark);
+    }
+
+    void unmarkLost() throws IOException {
+        Files.deleteIfExists(lostMark);
     }
 
     /**

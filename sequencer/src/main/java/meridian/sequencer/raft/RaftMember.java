@@ -2,6 +2,7 @@ package meridian.sequencer.raft;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -34,10 +35,13 @@ public final class RaftMember implements Standing, AutoCloseable {
     private final SlowLane lane;
     private final Transport transport;
     private final Inbox inbox;
-    private final Runnable onProgress;
+    private final Replication replication = new Replication();
+    private final Runnable onCommit;
 
     private volatile RatisServer server;
+    private volatile boolean markedLost;
     private volatile boolean closed;
+    private long announcedIndex;
 
     /** The newest server, even while it is withheld from use. Guarded by this. */
     private RatisServer opened;
@@ -55,17 +59,12 @@ public final class RaftMember implements Standing, AutoCloseable {
         this.peers = peers;
         this.guard = guard;
         this.base = base;
+        this.onCommit = onCommit;
         groupId =
                 RaftGroupId.valueOf(UUID.nameUUIDFromBytes(node.cluster().name().getBytes(StandardCharsets.UTF_8)));
         files = new RaftFiles(node.config().directory(), groupId);
         lane = new SlowLane(node.background());
-        onProgress = () -> {
-            peers.wakeUp();
-            if (!peers.isOwnThread()) {
-                onCommit.run();
-            }
-        };
-        transport = new Transport(node, peers, guard, onProgress);
+        transport = new Transport(node, peers, guard, replication);
         inbox = new Inbox(this, peers, guard, onCommit);
     }
 
@@ -95,22 +94,43 @@ public final class RaftMember implements Standing, AutoCloseable {
         }
         opened = openRepairing();
         if (!remembers) {
-            guard.distrust(opened.last().equals(Position.NONE));
+            guard.distrust(files.isMarkedLost() || opened.last().equals(Position.NONE));
         }
+        markedLost = files.isMarkedLost();
+        RatisInternals.afterFlush(opened.log(), wakeCommitThread -> () -> afterFlush(wakeCommitThread));
         server = opened;
-        onProgress.run();
+        peers.wakeUp();
+        onCommit.run();
     }
 
     private RatisServer openRepairing() throws IOException {
         Base from = base.get();
-        files.forceSegments();
+        files.prepareForOpening();
         try {
             return openContinuing(from);
         } catch (IOException | RuntimeException e) {
-            guard.distrust(true);
-            node.admin().event("damage", 0, "the Raft log is unusable, and kept in " + files.setAside() + ": " + e);
-            return open(from);
+            return openAfresh(from, e);
         }
+    }
+
+    /** If an empty log will not open either, the old one was not to blame: the disk may just be full. */
+    private RatisServer openAfresh(Base from, Exception cause) throws IOException {
+        boolean wasMarked = files.isMarkedLost();
+        files.markLost();
+        Path evidence = files.setAside(node.clock().epochNanos());
+        RatisServer fresh;
+        try {
+            fresh = open(from);
+        } catch (IOException | RuntimeException e) {
+            files.putBack(evidence);
+            if (!wasMarked) {
+                files.unmarkLost();
+            }
+            throw e;
+        }
+        guard.distrust(true);
+        node.admin().event("damage", 0, "the Raft log is unusable, and kept in " + evidence + ": " + cause);
+        return fresh;
     }
 
     private RatisServer openContinuing(Base from) throws IOException {
@@ -157,10 +177,30 @@ public final class RaftMember implements Standing, AutoCloseable {
         return fresh;
     }
 
+    private void afterFlush(Runnable wakeCommitThread) {
+        if (replication.hasFollowers()) {
+            peers.wakeUp();
+        } else {
+            wakeCommitThread.run();
+        }
+    }
+
     /** Otherwise a commit is noticed sooner, on its way to or from the followers. */
     private void onApplied() {
-        if (leads() && !transport.hasFollowers()) {
-            onProgress.run();
+        if (leads() && !replication.hasFollowers()) {
+            peers.wakeUp();
+            onCommit.run();
+        }
+    }
+
+    /** Commits what the followers' answers allow. For the consensus thread. */
+    public void commit() {
+        replication.commit();
+        // Ratis's own thread may have got there first.
+        long committedIndex = replication.hasFollowers() ? committedIndex() : announcedIndex;
+        if (committedIndex > announcedIndex) {
+            announcedIndex = committedIndex;
+            onCommit.run();
         }
     }
 
@@ -176,7 +216,11 @@ public final class RaftMember implements Standing, AutoCloseable {
         if (open != null && !open.isAlive() && !closed) {
             reopen(); // Ratis shuts itself down when it has been voted out of the group.
         }
-        return transport.replicate(nowNanos);
+        if (markedLost && open != null && guard.isTrusted()) {
+            markedLost = false;
+            lane.add(files::unmarkLost, () -> {});
+        }
+        return replication.doWork(nowNanos);
     }
 
     /** Starts an election in the background. For the consensus thread. */
@@ -247,7 +291,7 @@ public final class RaftMember implements Standing, AutoCloseable {
      * catching up, and those up to {@code overdueIndex} in any case. Blocks on the disk.
      */
     public void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
-        purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, transport.oldestWantedIndex() - 1)));
+        purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, replication.oldestWantedIndex() - 1)));
         files.freeSpent();
     }
 

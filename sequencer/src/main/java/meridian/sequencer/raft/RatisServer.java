@@ -1,10 +1,8 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.rejoin.Membership;
@@ -30,7 +28,6 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /** One life of a Ratis server, in our terms. Any thread may call. */
@@ -41,6 +38,7 @@ public final class RatisServer implements AutoCloseable {
     private final Hooks hooks;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
+    private final OneShort oneShort = new OneShort();
     private volatile Position last = Position.NONE;
 
     RatisServer(RaftServer server, RaftGroupId groupId, Hooks hooks) throws IOException {
@@ -48,22 +46,7 @@ public final class RatisServer implements AutoCloseable {
         this.groupId = groupId;
         this.hooks = hooks;
         division = server.getDivision(groupId);
-        runFollowerStepsInline();
-    }
-
-    /**
-     * Ratis gives a follower's append to a thread pool, and its reply again after the fsync. That costs two hand-offs,
-     * and lets a later append or a vote see the log without it. It has no setting for this, hence the reflection.
-     */
-    private void runFollowerStepsInline() {
-        try {
-            Field field = division.getClass().getDeclaredField("serverExecutor");
-            field.setAccessible(true);
-            ((ExecutorService) field.get(division)).shutdown();
-            field.set(division, MoreExecutors.newDirectExecutorService());
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this is not the version of Ratis that the sequencer was written for", e);
-        }
+        RatisInternals.appendOnCallingThread(division);
     }
 
     void start() throws IOException {
@@ -180,6 +163,19 @@ public final class RatisServer implements AutoCloseable {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Returns whether that committed anything. */
+    boolean onOneShort(long leaderTerm, long index) {
+        return commit(oneShort.onOneShort(leaderTerm, index));
+    }
+
+    void onWritten(long leaderTerm, long index) {
+        commit(oneShort.onWritten(leaderTerm, index));
+    }
+
+    private boolean commit(long index) {
+        return index > committedIndex() && log().updateCommitIndex(index, term(), false);
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {

@@ -11,6 +11,7 @@ import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
+import meridian.sequencer.peer.Peers;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -27,8 +28,7 @@ import org.apache.ratis.util.LifeCycle;
 
 /**
  * Feeds one follower for one term, from the consensus thread: an entry leaves in the cycle that logged it. It first
- * probes for the point where the two logs agree, then sends ahead without waiting, and passes on each commit at once.
- * Ratis still decides what is committed.
+ * probes for the point where the two logs agree, then sends ahead without waiting.
  *
  * <p>A request's call number is the count of bytes sent so far, so an answer says how much of the window is free.
  */
@@ -41,9 +41,12 @@ final class Replicator extends LogAppenderBase {
 
     private static final long AWAY_MILLIS = 5_000;
 
+    /** Empty for a member that the cluster file no longer lists. */
     private final Optional<Peer> peer;
+
+    private final Replication replication;
+    private final Peers peers;
     private final Node node;
-    private final Runnable onProgress;
     private final long term;
     private final long heartbeatNanos;
     private final RaftRpcRequestProto envelope;
@@ -56,25 +59,25 @@ final class Replicator extends LogAppenderBase {
     private Link link;
     private boolean probing;
     private long nextIndex;
-    private long toldCommit;
+    private long toldOneShort;
     private long calls;
     private long answeredCall;
     private long staleUpToCall;
     private long heartbeatDueNanos;
     private CompletableFuture<List<LogEntryProto>> fetch;
 
-    /** @param peer empty for a member that the cluster file no longer lists */
     Replicator(
             RaftServer.Division division,
             LeaderState leader,
             FollowerInfo follower,
-            Optional<Peer> peer,
-            Node node,
-            Runnable onProgress) {
+            Replication replication,
+            Peers peers,
+            Node node) {
         super(division, leader, follower);
-        this.peer = peer;
+        this.replication = replication;
+        this.peers = peers;
+        peer = peers.find(Protos.nodeId(follower.getId()));
         this.node = node;
-        this.onProgress = onProgress;
         term = division.getInfo().getCurrentTerm();
         heartbeatNanos = node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000 / 8;
         // Ratis echoes its call ID, which so tells our answers from those to an earlier term on the same link.
@@ -83,6 +86,18 @@ final class Replicator extends LogAppenderBase {
                 .build();
         // Ratis admits a new member only after this, and ours fetches a checkpoint by itself if it needs one.
         follower.setAttemptedToInstallSnapshot();
+    }
+
+    /** Has Ratis count the copies again if this follower's could change the result. */
+    void commit() {
+        RaftLog log = getRaftLog();
+        if (Math.min(getFollower().getMatchIndex(), log.getFlushIndex()) > log.getLastCommittedIndex()) {
+            synchronized (getServer()) {
+                if (isRunning()) {
+                    RatisInternals.updateCommit(getLeaderState());
+                }
+            }
+        }
     }
 
     int doWork(long nowNanos) {
@@ -101,7 +116,11 @@ final class Replicator extends LogAppenderBase {
                 peer.orElseThrow().onAppended(this::onAppended);
                 probeFrom(getRaftLog().getNextIndex(), nowNanos);
             }
-            requests = queueSignal(nowNanos) + (probing ? 0 : queueEntries());
+            requests = queueHeartbeat(nowNanos);
+            if (!probing) {
+                queueOneShort();
+                requests += queueEntries();
+            }
         }
         link.flush();
         return requests;
@@ -110,28 +129,31 @@ final class Replicator extends LogAppenderBase {
     private void probeFrom(long index, long whenNanos) {
         probing = true;
         nextIndex = index;
-        toldCommit = RaftLog.INVALID_LOG_INDEX;
+        toldOneShort = RaftLog.INVALID_LOG_INDEX;
         staleUpToCall = calls;
         heartbeatDueNanos = whenNanos;
         fetch = null;
         getFollower().setNextIndex(index);
     }
 
-    /** An empty append: a probe, a heartbeat, or news of a commit, which inside a full one would wait for an fsync. */
-    private int queueSignal(long nowNanos) {
-        boolean heartbeat = nowNanos - heartbeatDueNanos >= 0;
-        long applicable =
-                Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
-        if (!heartbeat && (probing || applicable <= toldCommit)) {
+    /** An empty append, which is also the probe. */
+    private int queueHeartbeat(long nowNanos) {
+        if (nowNanos - heartbeatDueNanos < 0) {
             return 0;
         }
-        if (heartbeat) {
-            heartbeatDueNanos = nowNanos + heartbeatNanos;
-            getFollower().updateLastRpcSendTime(true);
-        }
-        toldCommit = probing ? toldCommit : applicable;
-        queue(List.of(), heartbeat ? ++calls : PeerFrame.NO_ANSWER);
+        heartbeatDueNanos = nowNanos + heartbeatNanos;
+        getFollower().updateLastRpcSendTime(true);
+        queue(List.of(), ++calls);
         return 1;
+    }
+
+    private void queueOneShort() {
+        long index = Math.min(replication.oneShortIndex(this), nextIndex - 1);
+        if (index > toldOneShort) {
+            toldOneShort = index;
+            PeerFrame.of(PeerFrame.Type.ONE_SHORT, PeerFrame.NO_ANSWER, PeerFrame.longs(term, index))
+                    .queueOn(link);
+        }
     }
 
     private int queueEntries() {
@@ -142,7 +164,7 @@ final class Replicator extends LogAppenderBase {
         if (fetch == null && endIndex - nextIndex > RECENT_ENTRIES) {
             long fromIndex = nextIndex;
             fetch = CompletableFuture.supplyAsync(() -> read(fromIndex, endIndex), node.background());
-            fetch.whenComplete((entries, failure) -> onProgress.run());
+            fetch.whenComplete((entries, failure) -> peers.wakeUp());
         }
         if (fetch != null && !fetch.isDone()) {
             return 0;
@@ -253,7 +275,11 @@ final class Replicator extends LogAppenderBase {
             answeredCall = call;
             reachedIndex = reply.getMatchIndex();
             getFollower().updateMatchIndex(reply.getMatchIndex());
-            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+            // This wakes a thread, and is needed only to admit a newcomer or to go on with a handover.
+            if (getLeaderState().isFollowerBootstrapping(getFollower())
+                    || reply.getMatchIndex() == getRaftLog().getNextIndex() - 1) {
+                getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+            }
         }
     }
 
@@ -269,7 +295,7 @@ final class Replicator extends LogAppenderBase {
     @Override
     public void start() {
         started = true;
-        onProgress.run();
+        peers.wakeUp();
     }
 
     @Override
@@ -285,7 +311,7 @@ final class Replicator extends LogAppenderBase {
 
     @Override
     public void notifyLogAppender() {
-        onProgress.run();
+        peers.wakeUp();
     }
 
     @Override

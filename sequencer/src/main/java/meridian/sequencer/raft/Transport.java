@@ -3,8 +3,6 @@ package meridian.sequencer.raft;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import meridian.platform.Node;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
@@ -36,46 +34,20 @@ final class Transport implements ServerFactory, RaftServerRpc {
     private final Node node;
     private final Peers peers;
     private final RejoinGuard guard;
-    private final Runnable onProgress;
-    private final List<Replicator> replicators = new CopyOnWriteArrayList<>();
+    private final Replication replication;
     private volatile Canvass canvass;
 
-    /** @param onProgress called by Ratis's threads when the leader's log or commit index has moved */
-    Transport(Node node, Peers peers, RejoinGuard guard, Runnable onProgress) {
+    Transport(Node node, Peers peers, RejoinGuard guard, Replication replication) {
         this.node = node;
         this.peers = peers;
         this.guard = guard;
-        this.onProgress = onProgress;
-    }
-
-    int replicate(long nowNanos) {
-        int work = 0;
-        for (Replicator replicator : replicators) {
-            if (replicator.isStopped()) {
-                replicators.remove(replicator);
-            } else {
-                work += replicator.doWork(nowNanos);
-            }
-        }
-        return work;
-    }
-
-    long oldestWantedIndex() {
-        return replicators.stream()
-                .mapToLong(Replicator::oldestWantedIndex)
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
-    boolean hasFollowers() {
-        return !replicators.isEmpty();
+        this.replication = replication;
     }
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-        Replicator replicator = new Replicator(
-                division, leader, follower, peers.find(Protos.nodeId(follower.getId())), node, onProgress);
-        replicators.add(replicator);
+        Replicator replicator = new Replicator(division, leader, follower, replication, peers, node);
+        replication.add(replicator);
         return replicator;
     }
 

@@ -172,6 +172,11 @@ class IntakeTest implements ReplicatedLog {
     }
 
     @Override
+    public boolean isWriting() {
+        return false;
+    }
+
+    @Override
     public long committedIndex() {
         return committed - 1;
     }

@@ -144,8 +144,8 @@ class NumberingTest {
             new RecordCursor()
                     .open(block, block.firstSequence())
                     .deliver(
-                            (sequence, time, kind, writerId, payload, offset, bytes) -> records.add(sequence + " " + kind
-                                    + " " + writerId + (kind == REQUEST ? " #" + payload.getByte(offset) : "")),
+                            (sequence, time, kind, writerId, payload, offset, bytes) -> records.add(sequence + " "
+                                    + kind + " " + writerId + (kind == REQUEST ? " #" + payload.getByte(offset) : "")),
                             Long.MAX_VALUE);
         }
         return records;
