@@ -28,7 +28,8 @@ final class Traders implements Load {
     private static final int HISTORY_SESSIONS = 8;
 
     private static final int HISTORY_BATCH = 128;
-    private static final int HISTORY_WINDOW = 4_096;
+    /** Outstanding requests, over all processes. */
+    private static final int HISTORY_WINDOW = 49_152;
 
     private final Assignment assignment;
     private final Workload workload;
@@ -171,7 +172,7 @@ final class Traders implements Load {
     }
 
     private void makeHistory() {
-        while (toSend > 0 && floor.outstanding() + HISTORY_BATCH <= HISTORY_WINDOW) {
+        while (toSend > 0 && floor.outstanding() < HISTORY_WINDOW / share.count()) {
             TraderSession session = sessions.get(cursor++ % Math.min(traders, HISTORY_SESSIONS));
             for (int request = 0; request < HISTORY_BATCH && toSend > 0; request++, toSend--) {
                 flow.writeHistory(session.trader(), session.nextClientOrderId());
