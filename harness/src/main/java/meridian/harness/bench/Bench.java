@@ -35,7 +35,7 @@ public final class Bench {
         this.workload = workload;
         this.options = options;
         this.out = out;
-        sizing = new Sizing(workload, Runtime.getRuntime().availableProcessors());
+        sizing = new Sizing(workload, options.cores == 0 ? Runtime.getRuntime().availableProcessors() : options.cores);
     }
 
     public Report run() throws Exception {
@@ -55,8 +55,8 @@ public final class Bench {
             int shares = options.loadProcesses == 0
                     ? sizing.loadProcesses()
                     : Math.min(options.loadProcesses, workload.sessions());
-            LoadGenerator load = workspace.hosts(
-                    new LoadGenerator(shares, options.loadPort, workspace.evidence(), workspace.logs()));
+            LoadGenerator load = workspace.hosts(new LoadGenerator(
+                    shares, options.loadPort, sizing.compilerFlags(), workspace.evidence(), workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
             Report report = new Run(workload, workspace, testbed, load, this::progress).perform(operatorPassword);
             publish(report, workspace);

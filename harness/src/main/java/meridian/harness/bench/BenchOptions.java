@@ -54,4 +54,10 @@ public final class BenchOptions {
             description =
                     "Start no load here, but wait for N + 1 times 'meridian load HOST PORT'. The port is open to all, and hands out the run's passwords.")
     int loadPort;
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            description = "Size the run for this many cores. Default: all of them; for chaos, 4.")
+    public int cores;
 }

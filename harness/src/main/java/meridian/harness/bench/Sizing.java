@@ -1,6 +1,7 @@
 package meridian.harness.bench;
 
 import java.nio.file.Path;
+import java.util.List;
 import meridian.core.Core;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
@@ -30,6 +31,10 @@ record Sizing(Workload workload, int cores) {
     private static final long RETAINED_MESSAGES = 5_000_000;
     private static final long RESTING_ORDERS_PER_GB = 1_000_000;
 
+    private static final int FEW_CORES = 8;
+    private static final int LIGHT_RATE = 10_000;
+    private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
+
     int loadProcesses() {
         return Math.min(workload.sessions(), processes(RATE_PER_LOAD_PROCESS, CORES_PER_LOAD_PROCESS));
     }
@@ -55,12 +60,18 @@ record Sizing(Workload workload, int cores) {
     }
 
     Launch launch() {
+        Launch launch = Launch.supervised().withFlags(compilerFlags().toArray(String[]::new));
         long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
-        Launch launch = extraGb == 0
-                ? Launch.supervised()
-                : Launch.supervised()
-                        .withFlags("-Xmx" + (4 + extraGb) + "g", "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
+        if (extraGb > 0) {
+            launch = launch.withFlags("-Xmx" + (4 + extraGb) + "g", "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
+        }
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
+    }
+
+    /** On a few cores, twenty optimising compilers would take more of them than a light workload does. */
+    List<String> compilerFlags() {
+        boolean light = workload.highestRate() <= LIGHT_RATE && workload.historyMessages() <= LIGHT_HISTORY_MESSAGES;
+        return light && cores <= FEW_CORES ? List.of("-XX:TieredStopAtLevel=1") : List.of();
     }
 
     /** Short, except that a slow reader must find its responses still there when it reads again. */

@@ -17,6 +17,9 @@ import picocli.CommandLine.Option;
         name = "chaos",
         description = "Run random schedules of overlapping faults on a small cluster, and check every promise.")
 public final class ChaosCommand implements Subcommand {
+    /** Few, so that several runs fit side by side. */
+    private static final int CORES = 4;
+
     @Option(names = "--seed", paramLabel = "N", required = true, description = "The same seed draws the same schedule.")
     private long firstSeed;
 
@@ -41,6 +44,7 @@ public final class ChaosCommand implements Subcommand {
         options.settings.putIfAbsent(Setting.SNAPSHOT_EVERY_MESSAGES, Math.max(1_000, Math.round(3 * rate)));
         options.settings.putIfAbsent(Setting.SEGMENT_MB, 1L);
         options.settings.putIfAbsent(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.min());
+        options.cores = options.cores == 0 ? CORES : options.cores;
         List<Long> failed = new ArrayList<>();
         for (long seed = firstSeed; seed < firstSeed + runs; seed++) {
             Workload workload = ChaosPlan.draw(seed, seconds, rate);

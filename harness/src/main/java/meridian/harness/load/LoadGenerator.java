@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.harness.traffic.Passwords;
 import meridian.harness.traffic.Share;
 import meridian.harness.workload.Workload;
@@ -43,15 +44,18 @@ public final class LoadGenerator implements AutoCloseable {
     private final int shares;
 
     /** @param remotePort where processes started by hand on other machines report; 0 to start them here */
-    public LoadGenerator(int shares, int remotePort, Path evidence, Path logs) throws IOException {
+    public LoadGenerator(int shares, int remotePort, List<String> jvmFlags, Path evidence, Path logs)
+            throws IOException {
         this.shares = shares;
         this.remotePort = remotePort;
         this.evidence = evidence;
         door = new ServerSocket(remotePort, shares + 1, remotePort == 0 ? InetAddress.getLoopbackAddress() : null);
         door.setSoTimeout((int) ARRIVAL_PATIENCE.toMillis());
+        List<String> flags =
+                Stream.concat(JVM_FLAGS.stream(), jvmFlags.stream()).toList();
         List<String> arguments = List.of(door.getInetAddress().getHostAddress(), Integer.toString(door.getLocalPort()));
         for (int number = 0; number <= shares && remotePort == 0; number++) {
-            processes.add(Jvm.process(Distribution.current(), JVM_FLAGS, LoadProcess.class, arguments)
+            processes.add(Jvm.process(Distribution.current(), flags, LoadProcess.class, arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(
                             logs.resolve("load.log").toFile()))

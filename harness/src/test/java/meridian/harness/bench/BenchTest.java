@@ -49,7 +49,15 @@ class BenchTest {
         Path data = directory.resolve("data");
 
         int exitCode = Main.commandLine()
-                .execute("bench", workload.toString(), "--report", json.toString(), "--data", data.toString());
+                .execute(
+                        "bench",
+                        workload.toString(),
+                        "--report",
+                        json.toString(),
+                        "--cores",
+                        "2",
+                        "--data",
+                        data.toString());
 
         JsonNode report = new ObjectMapper().readTree(json.toFile());
         assertThat(report.get("violations")).isEmpty();
