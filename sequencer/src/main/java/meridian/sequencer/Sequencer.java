@@ -44,7 +44,7 @@ public final class Sequencer {
         Consensus consensus = new Consensus(node, consensusNetwork, peers, raft, guard, applier, fingerprints);
         new Controls(node, raft, consensus, applier).register();
 
-        raft.reopenSoon();
+        raft.start();
         node.run("stream", streamNetwork, applier);
         node.run("consensus", consensusNetwork, consensus);
         node.onStop(() -> {

@@ -2,14 +2,17 @@ package meridian.sequencer.raft;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
@@ -18,16 +21,24 @@ import org.apache.ratis.util.FileUtils;
 final class RaftFiles {
     private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
 
+    private final RaftGroupId groupId;
     private final Path root;
     private final Path current;
     private final Path spent;
     private final Path lostMark;
 
-    RaftFiles(Path nodeDirectory, RaftGroupId groupId) {
+    RaftFiles(Node node) {
+        Path nodeDirectory = node.config().directory();
+        groupId =
+                RaftGroupId.valueOf(UUID.nameUUIDFromBytes(node.cluster().name().getBytes(StandardCharsets.UTF_8)));
         root = nodeDirectory.resolve("raft");
         current = root.resolve(groupId.getUuid().toString()).resolve("current");
         spent = nodeDirectory.resolve("raft-spent");
         lostMark = nodeDirectory.resolve("raft-lost");
+    }
+
+    RaftGroupId groupId() {
+        return groupId;
     }
 
     Path root() {

@@ -1,25 +1,15 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.UUID;
 import java.util.function.Supplier;
 import meridian.platform.Node;
-import meridian.platform.NodeConfig;
-import meridian.platform.NodeRole;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.stream.net.Standing;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.RaftStorage;
 
 /**
  * This node's seat in the Raft group. It opens a Ratis server on whatever the disk holds, and opens another when the
@@ -30,10 +20,9 @@ public final class RaftMember implements Standing, AutoCloseable {
     private final Peers peers;
     private final RejoinGuard guard;
     private final Supplier<? extends Base> base;
-    private final RaftGroupId groupId;
     private final RaftFiles files;
     private final SlowLane lane;
-    private final Transport transport;
+    private final Opener opener;
     private final Inbox inbox;
     private final Replication replication = new Replication();
     private final Runnable onCommit;
@@ -60,12 +49,19 @@ public final class RaftMember implements Standing, AutoCloseable {
         this.guard = guard;
         this.base = base;
         this.onCommit = onCommit;
-        groupId =
-                RaftGroupId.valueOf(UUID.nameUUIDFromBytes(node.cluster().name().getBytes(StandardCharsets.UTF_8)));
-        files = new RaftFiles(node.config().directory(), groupId);
+        files = new RaftFiles(node);
         lane = new SlowLane(node.background());
-        transport = new Transport(node, peers, guard, replication);
+        opener = new Opener(
+                node,
+                files,
+                new Transport(node, peers, guard, replication),
+                position -> new Hooks(position, peers::wakeUp, this::onApplied, this::onLogFailure));
         inbox = new Inbox(this, peers, guard, onCommit);
+    }
+
+    public void start() {
+        reopenSoon();
+        node.background().execute(() -> Rehearsal.perform(node, new Transport(node, peers, guard, new Replication())));
     }
 
     /** Opens a server in the background, in place of any that is open. */
@@ -92,89 +88,16 @@ public final class RaftMember implements Standing, AutoCloseable {
         if (closed) {
             return;
         }
-        opened = openRepairing();
-        if (!remembers) {
-            guard.distrust(files.isMarkedLost() || opened.last().equals(Position.NONE));
-        }
+        Opener.Opened result = opener.open(base.get());
+        opened = result.server();
         markedLost = files.isMarkedLost();
+        if (!remembers || result.setAside()) {
+            guard.distrust(markedLost || opened.last().equals(Position.NONE));
+        }
         RatisInternals.afterFlush(opened.log(), wakeCommitThread -> () -> afterFlush(wakeCommitThread));
         server = opened;
         peers.wakeUp();
         onCommit.run();
-    }
-
-    private RatisServer openRepairing() throws IOException {
-        Base from = base.get();
-        files.prepareForOpening();
-        try {
-            return openContinuing(from);
-        } catch (IOException | RuntimeException e) {
-            return openAfresh(from, e);
-        }
-    }
-
-    /** If an empty log will not open either, the old one was not to blame: the disk may just be full. */
-    private RatisServer openAfresh(Base from, Exception cause) throws IOException {
-        boolean wasMarked = files.isMarkedLost();
-        files.markLost();
-        Path evidence = files.setAside(node.clock().epochNanos());
-        RatisServer fresh;
-        try {
-            fresh = open(from);
-        } catch (IOException | RuntimeException e) {
-            files.putBack(evidence);
-            if (!wasMarked) {
-                files.unmarkLost();
-            }
-            throw e;
-        }
-        guard.distrust(true);
-        node.admin().event("damage", 0, "the Raft log is unusable, and kept in " + evidence + ": " + cause);
-        return fresh;
-    }
-
-    private RatisServer openContinuing(Base from) throws IOException {
-        RatisServer candidate = open(from);
-        RaftLog log = candidate.log();
-        long baseIndex = from.position().index();
-        long startIndex = log.getStartIndex();
-        boolean empty = startIndex == RaftLog.INVALID_LOG_INDEX;
-        if (empty || startIndex == baseIndex + 1 || log.contains(Protos.termIndex(from.position()))) {
-            return candidate;
-        }
-        candidate.close();
-        if (startIndex > baseIndex) {
-            throw new IOException("it starts at entry " + startIndex + ", and no checkpoint leads up to that");
-        }
-        // The log ends before the checkpoint or disagrees with it, so the checkpoint has all of it that counts.
-        files.discardLog();
-        return open(from);
-    }
-
-    private RatisServer open(Base from) throws IOException {
-        int self = node.config().id();
-        List<Integer> voters = from.position().equals(Position.NONE)
-                ? node.cluster().nodes(NodeRole.SEQUENCER).stream()
-                        .map(NodeConfig::id)
-                        .toList()
-                : from.membership().voters();
-        Hooks hooks = new Hooks(from.position(), peers::wakeUp, this::onApplied, this::onLogFailure);
-        RaftServer built = RaftServer.newBuilder()
-                .setServerId(Protos.peerId(self))
-                .setGroup(RaftGroup.valueOf(groupId, Protos.peers(voters.contains(self) ? voters : List.of())))
-                .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.of(node.cluster(), files.root()))
-                .setParameters(RatisPlugin.parametersFor(transport))
-                .setStateMachine(hooks)
-                .build();
-        RatisServer fresh = new RatisServer(built, groupId, hooks);
-        try {
-            fresh.start();
-        } catch (IOException | RuntimeException e) {
-            fresh.close();
-            throw e;
-        }
-        return fresh;
     }
 
     private void afterFlush(Runnable wakeCommitThread) {

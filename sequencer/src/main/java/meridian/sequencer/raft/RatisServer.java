@@ -8,6 +8,7 @@ import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import org.agrona.CloseHelper;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -18,6 +19,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -27,6 +29,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
@@ -41,7 +44,7 @@ public final class RatisServer implements AutoCloseable {
     private final OneShort oneShort = new OneShort();
     private volatile Position last = Position.NONE;
 
-    RatisServer(RaftServer server, RaftGroupId groupId, Hooks hooks) throws IOException {
+    private RatisServer(RaftServer server, RaftGroupId groupId, Hooks hooks) throws IOException {
         this.server = server;
         this.groupId = groupId;
         this.hooks = hooks;
@@ -49,8 +52,24 @@ public final class RatisServer implements AutoCloseable {
         RatisInternals.appendOnCallingThread(division);
     }
 
-    void start() throws IOException {
-        server.start();
+    static RatisServer start(int self, RaftGroup group, RaftProperties properties, Transport transport, Hooks hooks)
+            throws IOException {
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(Protos.peerId(self))
+                .setGroup(group)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(properties)
+                .setParameters(RatisPlugin.parametersFor(transport))
+                .setStateMachine(hooks)
+                .build();
+        RatisServer fresh = new RatisServer(server, group.getGroupId(), hooks);
+        try {
+            server.start();
+        } catch (IOException | RuntimeException e) {
+            fresh.close();
+            throw e;
+        }
+        return fresh;
     }
 
     RaftLog log() {

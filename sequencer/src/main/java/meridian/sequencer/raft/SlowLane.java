@@ -45,7 +45,7 @@ final class SlowLane {
                     try {
                         task.run();
                     } catch (IOException | RuntimeException e) {
-                        LOG.warn("Ratis refused a request: {}", e.toString());
+                        LOG.warn("a call into Ratis failed: {}", e.toString());
                         onFailure.run();
                     } finally {
                         waiting.decrementAndGet();
