@@ -96,6 +96,19 @@ class GatewayFaultTest {
     }
 
     @Test
+    void aLongBacklogIsWorkedOffInOrderAcrossAMove() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        IntStream.range(0, 20_000).forEach(order -> alice.order());
+        venue.runMillis(30);
+        assertThat(alice.session.unanswered()).isBetween(5_000, 19_000);
+        alice.gateway().kill();
+        venue.runMillis(1_000);
+
+        assertThat(alice.outcomes()).hasSize(20_000);
+        assertThat(venue.count(RecordKind.REQUEST, ALICE)).isEqualTo(20_000);
+    }
+
+    @Test
     void aResendKeepsItsDeadline() {
         LibraryClient alice = new LibraryClient(venue, ALICE);
         venue.quorum = false;

@@ -61,6 +61,10 @@ final class GatewayConnection implements LinkHandler {
         sentNanos = clock.nanoTime();
     }
 
+    void flush() {
+        link.flush();
+    }
+
     void keepAlive(long nowNanos, boolean owedAnAnswer, long extraPatienceNanos) {
         if (!owedAnAnswer) {
             owedNothingNanos = nowNanos;

@@ -32,6 +32,9 @@ public final class Session implements Duty {
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
     private static final long SILENCE_MEMORY_NANOS = SECONDS.toNanos(8);
     private static final int MAX_EXTRA_PATIENCES = 4;
+    /** Twice what a gateway takes at once. More would only have to be sent again after each move. */
+    private static final int WINDOW = 2_048;
+
     private static final long RIVALRY_NANOS = SECONDS.toNanos(5);
 
     private record Request(long clientOrderId, long madeNanos, DirectBuffer packet) {}
@@ -42,7 +45,10 @@ public final class Session implements Duty {
     private final SessionListener listener;
     private final ServerRota rota;
     private final VenueTime venueTime = new VenueTime();
-    private final Queue<Request> unanswered = new ArrayDeque<>();
+    /** The oldest requests without an outcome. Only these are on the wire. */
+    private final Queue<Request> window = new ArrayDeque<>();
+
+    private final Queue<Request> backlog = new ArrayDeque<>(0);
 
     private GatewayConnection connection;
     private boolean ready;
@@ -80,7 +86,7 @@ public final class Session implements Duty {
     }
 
     public int unanswered() {
-        return unanswered.size();
+        return window.size() + backlog.size();
     }
 
     /**
@@ -101,17 +107,19 @@ public final class Session implements Duty {
         if (Envelope.lacksDeadline(packet, 1, length)) {
             Envelope.setDeadline(packet, 1, venueTime.at(nowNanos) + OrderEntry.ORDER_LIFETIME_NANOS);
         }
-        unanswered.add(new Request(nextClientOrderId, nowNanos, packet));
+        Request made = new Request(nextClientOrderId, nowNanos, packet);
+        boolean fitsWindow = backlog.isEmpty() && window.size() < WINDOW;
+        (fitsWindow ? window : backlog).add(made);
         listener.onRequest(packet, 1, length);
-        if (ready) {
+        if (ready && fitsWindow) {
             connection.send(packet);
         }
         return nextClientOrderId++;
     }
 
-    /** Sends a copy of an earlier request, which the venue will drop. Does nothing between connections. */
+    /** Sends a copy of an earlier request, which the venue will drop. Does nothing if that is yet to be sent. */
     public void sendAgain(DirectBuffer request, int offset, int length) {
-        if (ready) {
+        if (ready && Envelope.requestId(request, offset) < nextClientOrderId - backlog.size()) {
             UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + length]);
             Soup.data(packet, Soup.UNSEQUENCED_DATA, request, offset, length);
             resend(packet);
@@ -142,7 +150,7 @@ public final class Session implements Duty {
             if (stalled || (paused && ready)) {
                 connection.excuseSilence(nowNanos);
             }
-            connection.keepAlive(nowNanos, !ready || !unanswered.isEmpty(), extraPatienceNanos(nowNanos));
+            connection.keepAlive(nowNanos, !ready || !window.isEmpty(), extraPatienceNanos(nowNanos));
         }
         if (connection != null || closed || nowNanos - connectNanos < 0) {
             return 0;
@@ -179,12 +187,13 @@ public final class Session implements Duty {
         venueTime.stampedBefore(stampNanos, nowNanos);
         long outcomeId = Envelope.outcomeId(message, offset);
         if (outcomeId != 0 && canSend()) {
-            Request request = unanswered.poll();
+            Request request = window.poll();
             if (!inOwnEpoch || request == null || request.clientOrderId() != outcomeId) {
                 fail("another client has used client order ID " + outcomeId + "; no unanswered request was executed");
                 return;
             }
             venueTime.stampedAfter(stampNanos, request.madeNanos());
+            advanceWindow();
         }
         boolean ownLogin = false;
         if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
@@ -200,15 +209,28 @@ public final class Session implements Duty {
         }
     }
 
+    private void advanceWindow() {
+        Request next = backlog.poll();
+        if (next != null) {
+            window.add(next);
+            if (ready) {
+                connection.send(next.packet());
+                if (next.clientOrderId() % (WINDOW / 8) == 0) {
+                    connection.flush(); // The next doWork may be far off, if the thread has many sessions.
+                }
+            }
+        }
+    }
+
     /** Every earlier request has had its outcome, since outcomes precede the {@code LoggedIn} that counts them. */
     private void resendFrom(long firstMissingId) {
         if (nextClientOrderId == 0) {
             nextClientOrderId = firstMissingId;
-        } else if (firstMissingId != nextClientOrderId - unanswered.size()) {
+        } else if (firstMissingId != nextClientOrderId - unanswered()) {
             fail("the venue expects client order ID " + firstMissingId + ", which contradicts its responses");
             return;
         }
-        unanswered.forEach(request -> resend(request.packet()));
+        window.forEach(request -> resend(request.packet()));
         ready = true;
         rota.succeeded();
         connection.pauseReading(paused);
