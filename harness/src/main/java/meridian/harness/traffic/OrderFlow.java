@@ -145,7 +145,7 @@ public final class OrderFlow {
     /** The mix gives way only when it cannot be followed, or the books have drifted from their size. */
     private Kind holdingBookSize(Kind intended, boolean hasOrders) {
         double drift = (beliefs.openOrders() - wantedOrders) / toleranceOrders;
-        if (drift < -SEVERE_DRIFT_TOLERANCES && random.nextBoolean()) {
+        if (drift < -SEVERE_DRIFT_TOLERANCES * (1 + random.nextDouble())) {
             return Kind.LIMIT;
         }
         return switch (intended) {
