@@ -14,6 +14,7 @@ import meridian.platform.admin.AdminClient;
 /** The ways to take a node out of service and to bring it back. Each throws unless it is seen to have worked. */
 final class Injuries {
     private static final Duration SILENCE = Duration.ofMillis(50);
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
     private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
     private final Testbed testbed;
@@ -59,11 +60,12 @@ final class Injuries {
 
     private void pause(NodeConfig node) {
         running(node).pause();
-        if (new AdminClient(testbed.cluster().config().keys())
-                .status(node, SILENCE)
-                .isPresent()) {
-            throw new OperatorException(node.name() + " still answers");
-        }
+        // A signal takes effect only once the process is next given a core.
+        AdminClient admin = new AdminClient(testbed.cluster().config().keys());
+        Await.until(
+                node.name() + " to stop",
+                STOP_PATIENCE,
+                () -> Await.unless(admin.status(node, SILENCE).isEmpty(), "it still answers"));
     }
 
     private void isolate(NodeConfig node, boolean on) {
