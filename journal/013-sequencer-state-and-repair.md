@@ -34,4 +34,5 @@ with no election.
 | `RejoinTest`: no leader after growing to five and losing the leader | Ratis admits a newcomer 1,000 entries behind, and it will not vote until it has the entry that admits it | It must be within 16, and is not ready before it has that entry |
 | `RejoinTest`: `members` refused a newcomer that had just started | Our own check came before its first answer | Ratis waits 10 s for it instead |
 | `FailoverTest`: requests missing from the stream | The test's fault: it read up to the leader's number before the leader had applied everything | It waits for every member to apply the committed entry |
+| `RejoinTest`: two damaged members did not wait | The test's fault: it hit the first entry of a segment behind the checkpoint, so nothing was lost | It ruins the file with the term, which always counts as loss |
 | Reading the code | A full disk at start-up looked like a damaged log. Three members on one disk would each have set theirs aside | The log is put back if an empty one fails too, and "lost" is marked on disk |

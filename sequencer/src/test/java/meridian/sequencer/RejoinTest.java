@@ -118,7 +118,7 @@ class RejoinTest {
             for (String damaged : List.of("log_inprogress", "log_\\d+-", "checkpoint", "raft-meta$")) {
                 String member = cluster.followers().get(0);
                 cluster.crash(member);
-                scribbleOnOldest(cluster.directory(member), damaged);
+                scribbleOn(oldest(cluster.directory(member), damaged));
                 cluster.start(member);
                 cluster.trade(2_000);
                 cluster.awaitAllReady();
@@ -165,8 +165,8 @@ class RejoinTest {
             cluster.trade(PAST_COMPACTION);
             List<String> members = cluster.names();
             members.forEach(cluster::crash);
-            scribbleOnOldest(cluster.directory("sequencer-1"), "log_\\d+-");
-            scribbleOnOldest(cluster.directory("sequencer-2"), "log_\\d+-");
+            Files.writeString(oldest(cluster.directory("sequencer-1"), "raft-meta$"), "term=?");
+            Files.writeString(oldest(cluster.directory("sequencer-2"), "raft-meta$"), "term=?");
 
             for (int start = 0; start < 2; start++) {
                 for (String member : members) {
@@ -220,15 +220,20 @@ class RejoinTest {
         assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(cluster.names());
     }
 
-    private static void scribbleOnOldest(Path directory, String namePattern) throws IOException {
+    /** Among the files in use. */
+    private static Path oldest(Path directory, String namePattern) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
-            Path victim = paths.filter(path -> path.getFileName().toString().matches(namePattern + ".*"))
+            return paths.filter(path -> !directory.relativize(path).toString().startsWith("raft-"))
+                    .filter(path -> path.getFileName().toString().matches(namePattern + ".*"))
                     .min(Comparator.comparing(path -> path.toFile().lastModified()))
                     .orElseThrow();
-            try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
-                file.seek(file.length() / 2);
-                file.write(new byte[] {-1, -2, -3, -4, -5, -6, -7, -8, -9, -10, -11, -12, -13, -14, -15, -16});
-            }
+        }
+    }
+
+    private static void scribbleOn(Path victim) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
+            file.seek(file.length() / 2);
+            file.write(new byte[] {-1, -2, -3, -4, -5, -6, -7, -8, -9, -10, -11, -12, -13, -14, -15, -16});
         }
     }
 }
