@@ -19,9 +19,8 @@ orders waiting at a gateway that has lost only its path to the sequencers. Letti
 connection each in every election. So gateways tell each other ten times a second whether they work, and how far they have got.
 One that does not work sends its clients away once, for 500 ms, another has worked or a majority has been out of reach.
 
-"Works" is measured in time: something was certified in the last 350 ms, an outcome came back in the last 400 ms if any was
-due, and it is under 700 ms behind its best peer. The replica's own test, 30,000 messages behind, is a tenth of a second at
-peak. A burst would trip it, and the clients sent away would tip over the next gateway.
+"Works" is measured in time: something was certified in the last 350 ms, and an outcome came back in the last 400 ms if any was
+due. Being *behind* is another matter, which we first got wrong: see 063.
 
 **Dead gateways' sessions** are logged out by every other gateway once its `NodeAlive` records have stopped for the timeout, or
 name a new incarnation. After an outage all gateways have been silent, so silence is counted only from the last jump in venue
@@ -29,3 +28,7 @@ time. Without that, `GatewayFaultTest`'s outage logs out a healthy session.
 
 In `GatewayFaultTest`'s simulated time, the worst wait is under 1 s for a gateway that is killed, frozen, fenced, cut from the
 sequencers or cut from the stream.
+
+On real processes (one run; 30,000 sessions on four gateways, 60,000 requests a second, on a machine with a load average near
+50) the worst waits were 959 ms for a kill, which moved 7,500 sessions at once, 931 ms for a pause and 761 ms for an isolation,
+and the checker found nothing wrong.

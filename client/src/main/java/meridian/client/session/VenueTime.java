@@ -5,6 +5,9 @@ package meridian.client.session;
  * as it likes. A stamp was made before its response arrived and, on an outcome, after its request left.
  */
 final class VenueTime {
+    /** Between two of the gateway's time notices. */
+    private static final long MAX_DRIFT_NANOS = 20_000_000;
+
     private long offsetNanos = Long.MIN_VALUE;
 
     long at(long localNanos) {
@@ -20,8 +23,8 @@ final class VenueTime {
         offsetNanos = Math.min(offsetNanos, venueNanos - localNanos);
     }
 
-    /** The stamp is fresh, so it corrects drift in either direction. */
+    /** The stamp is probably fresh, but may have waited in a socket. So it takes back no more than drift could add. */
     void stampedAt(long venueNanos, long localNanos) {
-        offsetNanos = venueNanos - localNanos;
+        offsetNanos = Math.max(venueNanos - localNanos + MAX_DRIFT_NANOS, offsetNanos) - MAX_DRIFT_NANOS;
     }
 }

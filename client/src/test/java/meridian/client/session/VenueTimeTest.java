@@ -16,6 +16,14 @@ class VenueTimeTest {
     }
 
     @Test
+    void aTimeNoticeThatWasHeldUpDoesNotUseUpTheNextOrdersLifetime() {
+        time.stampedBefore(0, 0);
+        time.stampedAt(60_000_000_000L, 63_000_000_000L);
+
+        assertThat(time.at(63_000_000_000L)).isGreaterThan(62_900_000_000L);
+    }
+
+    @Test
     void anOutcomeCorrectsALocalClockThatRunsFast() {
         time.stampedBefore(1_000, 0);
         time.stampedAfter(1_090, 100);

@@ -17,10 +17,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class Intake {
     private static final int MAX_IN_FLIGHT_PER_SESSION = 1_024;
-    /** Once this many are in flight, sessions get equal shares of it. */
-    private static final int CONGESTED_IN_FLIGHT = 8_192;
-    /** So a session that waits for its outcomes is never held back, whatever the others do. */
-    private static final int SMALLEST_SHARE = 2;
+    /** Every session may have this many, so one that waits for its outcomes is never held back by the others. */
+    private static final int ALLOWANCE = 2;
+    /** What all sessions together may have beyond their allowances, before those that want more get equal shares. */
+    private static final int POOL = 8_192;
 
     /** A write for every request would cost the leader more than the requests do. */
     private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(200);
@@ -36,7 +36,8 @@ final class Intake {
     private long venueNanos;
     private long requests;
     private int inFlight;
-    private int busySessions;
+    private int borrowed;
+    private int borrowers;
     private boolean answered;
     private boolean unsent;
     private long sentNanos;
@@ -56,7 +57,7 @@ final class Intake {
         venueNanos = estimate;
     }
 
-    void request(int sessionId, int epoch, boolean wasIdle, DirectBuffer request, int offset, int length) {
+    void request(int sessionId, int epoch, DirectBuffer request, int offset, int length) {
         long clientOrderId = Envelope.requestId(request, offset);
         if (Envelope.lacksDeadline(request, offset, length)) {
             scratch.putBytes(0, request, offset, length);
@@ -67,14 +68,17 @@ final class Intake {
         }
         unsent = true;
         requests++;
-        inFlight++;
-        busySessions += wasIdle ? 1 : 0;
     }
 
-    void onOutcome(boolean nowIdle) {
+    void onOutcome() {
         answered = true;
-        inFlight--;
-        busySessions -= nowIdle ? 1 : 0;
+    }
+
+    /** One session's count of requests in flight has changed. */
+    void recount(int before, int after) {
+        inFlight += after - before;
+        borrowed += Math.max(after, ALLOWANCE) - Math.max(before, ALLOWANCE);
+        borrowers += (after > ALLOWANCE ? 1 : 0) - (before > ALLOWANCE ? 1 : 0);
     }
 
     void login(int sessionId, int replacedEpoch, int gatewayId, int incarnation, long token) {
@@ -86,19 +90,17 @@ final class Intake {
         unsent = true;
     }
 
-    void logout(int sessionId, int epoch, int stillInFlight) {
+    void logout(int sessionId, int epoch) {
         ingress.logout(sessionId, epoch);
         unsent = true;
-        inFlight -= stillInFlight;
-        busySessions -= stillInFlight > 0 ? 1 : 0;
     }
 
     /** How many requests one session may have in flight just now. */
     int share() {
-        if (inFlight < CONGESTED_IN_FLIGHT) {
+        if (borrowed < POOL) {
             return MAX_IN_FLIGHT_PER_SESSION;
         }
-        return Math.max(SMALLEST_SHARE, Math.min(MAX_IN_FLIGHT_PER_SESSION, CONGESTED_IN_FLIGHT / busySessions));
+        return Math.min(MAX_IN_FLIGHT_PER_SESSION, ALLOWANCE + POOL / borrowers);
     }
 
     void poll(long nowNanos) {

@@ -71,11 +71,17 @@ final class LiveSession {
             refuse(clientOrderId);
             return;
         }
-        intake.request(id, epoch, inFlight == 0, request, offset, length);
+        intake.request(id, epoch, request, offset, length);
         nextClientOrderId++;
-        if (++inFlight >= intake.share()) {
+        setInFlight(inFlight + 1);
+        if (inFlight >= intake.share()) {
             connection.pause(true);
         }
+    }
+
+    private void setInFlight(int count) {
+        intake.recount(inFlight, count);
+        inFlight = count;
     }
 
     private void refuse(long clientOrderId) {
@@ -99,7 +105,8 @@ final class LiveSession {
         cursor.onLive(number, message, offset, length);
         int templateId = Envelope.templateId(message, offset);
         if (Envelope.outcomeId(message, offset) != 0) {
-            intake.onOutcome(--inFlight == 0);
+            intake.onOutcome();
+            setInFlight(inFlight - 1);
             if (templateId == RejectedDecoder.TEMPLATE_ID
                     && message.getByte(offset + REASON_OFFSET) == RejectReason.RateLimit.value()) {
                 countWaste();
@@ -134,7 +141,8 @@ final class LiveSession {
     }
 
     void end() {
-        intake.logout(id, epoch, inFlight);
+        intake.logout(id, epoch);
+        setInFlight(0);
         sessions.remove(id);
     }
 }
