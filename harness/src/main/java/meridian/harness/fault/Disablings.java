@@ -11,7 +11,9 @@ import java.util.function.ToLongFunction;
 import meridian.harness.load.RunClock;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Fault;
+import meridian.operator.OperatorException;
 import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
 
 /** Faults that take nodes out of service, and perhaps later give them back. */
 final class Disablings {
@@ -62,11 +64,24 @@ final class Disablings {
     Episode begin(Fault fault) throws InterruptedException, ExecutionException {
         List<NodeStatus> claimed = victims.claim(fault);
         long beganNanos = RunClock.now();
-        return new Episode(
-                fault,
-                claimed,
-                leastOfAllAtOnce(claimed, victim -> injuries.inflict(fault.action(), victim)),
-                beganNanos);
+        try {
+            long keptSequence = leastOfAllAtOnce(claimed, victim -> injuries.inflict(fault.action(), victim));
+            return new Episode(fault, claimed, keptSequence, beganNanos);
+        } catch (ExecutionException didNotLand) {
+            claimed.forEach(victim -> withdraw(fault, victim.node(), didNotLand));
+            throw didNotLand;
+        }
+    }
+
+    /** Half a fault, left in place, would bury the real complaint under its consequences. */
+    private void withdraw(Fault fault, NodeConfig node, Exception didNotLand) {
+        try {
+            injuries.undo(fault.action(), node);
+        } catch (OperatorException nothingToUndo) {
+            didNotLand.addSuppressed(nothingToUndo);
+        }
+        testbed.enable(node);
+        victims.release(node, fault);
     }
 
     FaultOutcome end(Episode episode, long beganNanos) throws InterruptedException, ExecutionException {
