@@ -40,3 +40,4 @@ At first a replica closed its connections once it had been 30,000 records behind
 both drop copy replicas fell behind together, and four clearing sessions were disconnected 26 times in one run and 468 in another.
 The reasons were not recorded then, and we blame that rule. Nothing was lost, but each move added a resend to a replica that was
 already late. Now 1.5 s applies only to a replica that makes no progress, and one that is merely behind gets 10 s.
+The next run, just as overloaded, had one drop copy disconnection, for silence, and none of market data.

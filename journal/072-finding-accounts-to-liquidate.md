@@ -20,3 +20,7 @@ price is that bids which return may wait 2 s to be used.
 
 **Certified first.** The core checks that a liquidation is due, but not that the ranking is fair. So a proposal, like any other
 output, waits until the state it was made from is certified.
+
+**Measured** in one `selloff` run on a badly overloaded machine (load 47 on 32 cores; it failed on late outcomes): 7,849 liquidations,
+every one as the reference model predicts. In a 10 s profile during the fall, scanning and proposing were 182 of the risk replica's 726
+samples. Its thread used 41-43% of a core, and a matching replica's 38-42%.
