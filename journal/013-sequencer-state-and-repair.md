@@ -35,4 +35,6 @@ with no election.
 | `RejoinTest`: `members` refused a newcomer that had just started | Our own check came before its first answer | Ratis waits 10 s for it instead |
 | `FailoverTest`: requests missing from the stream | The test's fault: it read up to the leader's number before the leader had applied everything | It waits for every member to apply the committed entry |
 | `RejoinTest`: two damaged members did not wait | The test's fault: it hit the first entry of a segment behind the checkpoint, so nothing was lost | It ruins the file with the term, which always counts as loss |
+| `FailoverTest`: a member that had said it was ready had an empty stream | It was in a dispute, and began its replay a moment later | A member is not ready while a peer contradicts it |
+| Reading the code | An acknowledgement lost with its link was made up for only by the next entry, for which the leader might have no room | Heartbeats say how far the disk matches |
 | Reading the code | A full disk at start-up looked like a damaged log. Three members on one disk would each have set theirs aside | The log is put back if an empty one fails too, and "lost" is marked on disk |

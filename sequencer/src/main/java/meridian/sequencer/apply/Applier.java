@@ -253,6 +253,9 @@ public final class Applier implements Duty {
         if (restore != null) {
             return Optional.of("fetching a checkpoint and the stream from its peers; at " + log.lastSequence());
         }
+        if (fingerprints.isInQuestion()) {
+            return Optional.of("its fingerprint differs from a peer's");
+        }
         long behind = raft.committedIndex() - fingerprints.lastIndex();
         if (behind > CURRENT_WITHIN_ENTRIES || fingerprints.confirmedIndex() < outvotedAtIndex) {
             return Optional.of("applying its log; " + Math.max(behind, 0) + " entries to go");

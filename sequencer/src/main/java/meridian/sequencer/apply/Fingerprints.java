@@ -17,6 +17,7 @@ public final class Fingerprints {
     private long lastIndex = NO_INDEX;
     private long confirmedIndex = NO_INDEX;
     private long confirmedSequence;
+    private boolean disputed;
     private Doubt doubt;
 
     /** @param outvoted a majority agrees on something else; otherwise there is no majority either way */
@@ -26,6 +27,7 @@ public final class Fingerprints {
     synchronized void restartAt(long index, long fingerprint, long sequence) {
         firstIndex = Math.max(index, 0);
         confirmedIndex = index;
+        disputed = false;
         doubt = null;
         confirmedSequence = sequence;
         add(index, fingerprint, sequence);
@@ -49,10 +51,20 @@ public final class Fingerprints {
 
     /** A verdict names the fingerprint that it is about, which may have been replaced since. */
     public synchronized void confirm(long index, long fingerprint) {
+        disputed = false;
         if (at(index) == fingerprint && index > confirmedIndex) {
             confirmedIndex = index;
             confirmedSequence = sequences[(int) index & (KEPT - 1)];
         }
+    }
+
+    /** A peer has answered otherwise, and there is no verdict yet. */
+    public synchronized void dispute() {
+        disputed = true;
+    }
+
+    synchronized boolean isInQuestion() {
+        return disputed || doubt != null;
     }
 
     public synchronized void doubt(long index, long fingerprint, boolean outvoted) {

@@ -51,6 +51,9 @@ final class Audit {
         } else if (holders.values().stream().anyMatch(membership::isMajority)) {
             fingerprints.doubt(index, own, true);
         } else if (nowNanos - posedNanos < QUESTION_NANOS) {
+            if (holders.size() > 1) {
+                fingerprints.dispute();
+            }
             return false;
         } else if (holders.size() > 1) {
             fingerprints.doubt(index, own, false);

@@ -32,7 +32,7 @@ public final class Consensus implements Duty {
     private static final long FRESH_NANOS = 500_000_000;
 
     private static final long CLOSE_BEHIND_ENTRIES = 16;
-    private static final long IDLE_NANOS = 2_000_000;
+    private static final long IDLE_NANOS = 5_000_000;
 
     private final Node node;
     private final Clock clock;
@@ -99,7 +99,7 @@ public final class Consensus implements Duty {
 
     @Override
     public long idleNanos() {
-        return IDLE_NANOS;
+        return watch.isUrgent(clock.nanoTime()) ? URGENT_SURVEY_NANOS : IDLE_NANOS;
     }
 
     private void survey(long nowNanos) {

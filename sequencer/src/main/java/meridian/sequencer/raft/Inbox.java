@@ -81,6 +81,11 @@ final class Inbox {
             // Ratis acknowledges a resent entry at once if it is in memory, whether or not it is on disk yet.
             answer = answer.thenCombine(written, (reply, earlier) -> limitToDisk(reply, ratis));
             written = answer.exceptionally(failure -> null);
+        } else if (written.isDone() && request.hasPreviousLog()) {
+            // If the real acknowledgement was lost with its link, the leader may have no room to send another entry.
+            long previousIndex = request.getPreviousLog().getIndex();
+            answer = answer.thenApply(reply ->
+                    limitToDisk(reply.toBuilder().setMatchIndex(previousIndex).build(), ratis));
         }
         answer.whenComplete((reply, failure) -> {
             if (failure != null) {
@@ -88,7 +93,7 @@ final class Inbox {
                 peers.post(link::close);
                 return;
             }
-            if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
+            if (reply.getResult() == AppendResult.SUCCESS) {
                 ratis.onWritten(request.getLeaderTerm(), reply.getMatchIndex());
             }
             if (ratis.committedIndex() > committedBefore) {

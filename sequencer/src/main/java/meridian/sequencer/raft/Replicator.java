@@ -268,18 +268,20 @@ final class Replicator extends LogAppenderBase {
             probeFrom(
                     Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()),
                     node.clock().nanoTime());
-        } else if (probing) {
+            return;
+        }
+        if (probing) {
             probing = false;
             answeredCall = calls;
         } else if (!reply.getIsHearbeat()) {
             answeredCall = call;
             reachedIndex = reply.getMatchIndex();
-            getFollower().updateMatchIndex(reply.getMatchIndex());
-            // This wakes a thread, and is needed only to admit a newcomer or to go on with a handover.
-            if (getLeaderState().isFollowerBootstrapping(getFollower())
-                    || reply.getMatchIndex() == getRaftLog().getNextIndex() - 1) {
-                getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-            }
+        }
+        boolean hasAll = getFollower().updateMatchIndex(reply.getMatchIndex())
+                && reply.getMatchIndex() == getRaftLog().getNextIndex() - 1;
+        // This wakes a thread, and is needed only to go on with a handover or to admit a newcomer.
+        if (hasAll || getLeaderState().isFollowerBootstrapping(getFollower())) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
 
