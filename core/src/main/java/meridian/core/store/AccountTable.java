@@ -1,11 +1,18 @@
 package meridian.core.store;
 
+import static meridian.core.store.Directory.account;
+import static meridian.core.store.Directory.entry;
+import static meridian.core.store.Directory.id;
+
 import java.util.function.IntConsumer;
+import org.agrona.collections.IntArrayList;
 
 /** Records that an account has one of for each asset or instrument that it uses. */
 public abstract class AccountTable extends PooledTable {
     private final Directory directory = new Directory();
     private final DenseTable accounts;
+    private final IntArrayList wantedEntries = new IntArrayList();
+    private final IntArrayList wantedRows = new IntArrayList();
 
     protected AccountTable(Store store, Layout layout, DenseTable accounts) {
         super(store, layout);
@@ -15,12 +22,12 @@ public abstract class AccountTable extends PooledTable {
     /** Returns the checked row, or {@link #NONE}. */
     public final int find(int account, int id) {
         int row = directory.get(account, id);
-        return row == NONE ? NONE : check(row, key(account, id));
+        return row == NONE ? NONE : check(row, entry(account, id));
     }
 
     public final int findOrAdd(int account, int id) {
         int row = find(account, id);
-        return row == NONE ? insert(key(account, id)) : row;
+        return row == NONE ? insert(entry(account, id)) : row;
     }
 
     /** The lowest ID above this one for which the account has a record, or 0. */
@@ -28,24 +35,22 @@ public abstract class AccountTable extends PooledTable {
         return directory.nextId(account, id);
     }
 
-    public final long touchEntry(int account, int id) {
-        return directory.touch(account, id);
+    public final void touchEntries(IntArrayList entries) {
+        directory.touch(entries);
     }
 
-    public final long touchRecord(int account, int id) {
-        return touch(directory.peek(account, id));
+    public final void touchRecords(IntArrayList entries) {
+        directory.peekRows(entries, wantedRows);
+        touch(wantedRows);
     }
 
-    /** Lets the cache misses of a visit to all of the account's records overlap. The result means nothing. */
-    public final long touchAll(int account) {
-        long sum = 0;
+    /** Lets the cache misses of a visit to all of the account's records overlap. */
+    public final void touchAll(int account) {
+        wantedEntries.clear();
         for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
-            sum += directory.peek(account, id);
+            wantedEntries.addInt(entry(account, id));
         }
-        for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
-            sum += touchRecord(account, id);
-        }
-        return sum;
+        touchRecords(wantedEntries);
     }
 
     protected final void remove(int row) {
@@ -72,17 +77,5 @@ public abstract class AccountTable extends PooledTable {
     @Override
     final String describeKey(long key) {
         return account(key) + "/" + id(key);
-    }
-
-    private static long key(int account, int id) {
-        return (long) account << Layout.SHORT_ID_BITS | id;
-    }
-
-    private static int account(long key) {
-        return (int) (key >>> Layout.SHORT_ID_BITS);
-    }
-
-    private static int id(long key) {
-        return (int) key & ((1 << Layout.SHORT_ID_BITS) - 1);
     }
 }

@@ -3,6 +3,8 @@ package meridian.core.store;
 import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
+import org.agrona.collections.IntArrayList;
+
 /**
  * Maps an account and an asset or instrument ID to a row. Entries are grouped by that ID, so the busy instruments' share
  * stays in the cache. A bit set for each account lists its entries, and is a second opinion on any that seem absent.
@@ -10,23 +12,53 @@ import static meridian.core.store.Table.NONE;
 public final class Directory {
     private static final int IDS = 1 << Layout.SHORT_ID_BITS;
     private static final int ACCOUNTS = 1 << Layout.ID_BITS;
-    private static final int PAGE_ACCOUNTS = 4096;
-    private static final int SET_PAGE_ACCOUNTS = 256;
+    private static final int PAGE_BITS = 12;
+    private static final int PAGE_ACCOUNTS = 1 << PAGE_BITS;
+    private static final int SET_PAGE_BITS = 8;
+    private static final int SET_PAGE_ACCOUNTS = 1 << SET_PAGE_BITS;
     private static final int SET_WORDS = IDS / Long.SIZE;
 
     private final int[][][] rows = new int[IDS][][];
     private final long[][] sets = new long[ACCOUNTS / SET_PAGE_ACCOUNTS][];
 
-    /** Without the second opinion. */
-    public int peek(int account, int id) {
-        int[][] pages = rows[id];
-        int[] page = pages == null ? null : pages[account / PAGE_ACCOUNTS];
-        return page == null ? NONE : page[account % PAGE_ACCOUNTS];
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    private long touched;
+
+    /** An account and an ID in one number. */
+    public static int entry(int account, int id) {
+        return account << Layout.SHORT_ID_BITS | id;
     }
 
-    /** Starts bringing an entry into the cache. The result means nothing. */
-    public long touch(int account, int id) {
-        return peek(account, id) + setWord(account, id / Long.SIZE);
+    static int account(long entry) {
+        return (int) (entry >>> Layout.SHORT_ID_BITS);
+    }
+
+    static int id(long entry) {
+        return (int) entry & (IDS - 1);
+    }
+
+    /** Without the second opinion. */
+    private int peek(int account, int id) {
+        int[][] pages = rows[id];
+        int[] page = pages == null ? null : pages[account >>> PAGE_BITS];
+        return page == null ? NONE : page[account & (PAGE_ACCOUNTS - 1)];
+    }
+
+    /** Starts bringing entries into the cache. */
+    public void touch(IntArrayList entries) {
+        long sum = 0;
+        for (int index = 0; index < entries.size(); index++) {
+            int entry = entries.getInt(index);
+            sum += peek(account(entry), id(entry)) + setWord(account(entry), id(entry) / Long.SIZE);
+        }
+        touched = sum;
+    }
+
+    public void peekRows(IntArrayList entries, IntArrayList found) {
+        found.clear();
+        for (int index = 0; index < entries.size(); index++) {
+            found.addInt(peek(account(entries.getInt(index)), id(entries.getInt(index))));
+        }
     }
 
     public int get(int account, int id) {
@@ -39,10 +71,10 @@ public final class Directory {
 
     public void put(int account, int id, int row) {
         int[] page = page(account, id);
-        if ((page[account % PAGE_ACCOUNTS] == NONE) != (row == NONE)) {
+        if ((page[account & (PAGE_ACCOUNTS - 1)] == NONE) != (row == NONE)) {
             setPage(account)[setStart(account) + id / Long.SIZE] ^= 1L << id;
         }
-        page[account % PAGE_ACCOUNTS] = row;
+        page[account & (PAGE_ACCOUNTS - 1)] = row;
     }
 
     /** The lowest ID above this one for which the account has an entry, or 0. */
@@ -63,25 +95,25 @@ public final class Directory {
             rows[id] = new int[ACCOUNTS / PAGE_ACCOUNTS][];
         }
         int[][] pages = rows[id];
-        if (pages[account / PAGE_ACCOUNTS] == null) {
-            pages[account / PAGE_ACCOUNTS] = new int[PAGE_ACCOUNTS];
+        if (pages[account >>> PAGE_BITS] == null) {
+            pages[account >>> PAGE_BITS] = new int[PAGE_ACCOUNTS];
         }
-        return pages[account / PAGE_ACCOUNTS];
+        return pages[account >>> PAGE_BITS];
     }
 
     private long[] setPage(int account) {
-        if (sets[account / SET_PAGE_ACCOUNTS] == null) {
-            sets[account / SET_PAGE_ACCOUNTS] = new long[SET_PAGE_ACCOUNTS * SET_WORDS];
+        if (sets[account >>> SET_PAGE_BITS] == null) {
+            sets[account >>> SET_PAGE_BITS] = new long[SET_PAGE_ACCOUNTS * SET_WORDS];
         }
-        return sets[account / SET_PAGE_ACCOUNTS];
+        return sets[account >>> SET_PAGE_BITS];
     }
 
     private long setWord(int account, int word) {
-        long[] page = sets[account / SET_PAGE_ACCOUNTS];
+        long[] page = sets[account >>> SET_PAGE_BITS];
         return page == null ? 0 : page[setStart(account) + word];
     }
 
     private static int setStart(int account) {
-        return account % SET_PAGE_ACCOUNTS * SET_WORDS;
+        return (account & (SET_PAGE_ACCOUNTS - 1)) * SET_WORDS;
     }
 }

@@ -1,5 +1,8 @@
 package meridian.core.store;
 
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+
 /**
  * A hash map in many shards, so that growing rehashes a small part of it at a time. Keys are never 0, and an absent key
  * has the value 0. It cannot be iterated, since hash order must never reach an output.
@@ -12,6 +15,8 @@ public final class Index {
     private final long[][] shards = new long[1 << SHARD_BITS][4 * ENTRY_WORDS];
 
     private final int[] sizes = new int[1 << SHARD_BITS];
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    private long touched;
 
     public long get(long key) {
         long[] entries = shards[shard(key)];
@@ -35,11 +40,23 @@ public final class Index {
         }
     }
 
-    /** Starts bringing the key's place into the cache. The result means nothing. */
-    public long touch(long key) {
-        long[] entries = shards[shard(key)];
-        int home = home(entries, key);
-        return entries[home] + entries[next(entries, home)];
+    /** Starts bringing the keys' places into the cache. */
+    public void touch(LongArrayList keys) {
+        long sum = 0;
+        for (int index = 0; index < keys.size(); index++) {
+            long key = keys.getLong(index);
+            long[] entries = shards[shard(key)];
+            int home = home(entries, key);
+            sum += entries[home] + entries[next(entries, home)];
+        }
+        touched = sum;
+    }
+
+    public void peekRows(LongArrayList keys, IntArrayList rows) {
+        rows.clear();
+        for (int index = 0; index < keys.size(); index++) {
+            rows.addInt((int) get(keys.getLong(index)));
+        }
     }
 
     /** The key's slot, or the empty one where it would go. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import meridian.core.DamagedStateException;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Records of one kind, as rows of 64-bit words in chunks that never move. A record is known by its row number.
@@ -24,7 +25,6 @@ public abstract class Table {
     static final int KEY = 1;
     static final int FIRST_FIELD = 2;
 
-    private static final int WORDS_PER_CACHE_LINE = 8;
     private static final int CHUNK_BITS = 10;
     private static final int CHUNK_ROWS = 1 << CHUNK_BITS;
 
@@ -34,6 +34,8 @@ public abstract class Table {
 
     private long[][] chunks = new long[1][];
     private int highestRow;
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    private long touched;
 
     Table(Store store, Layout layout) {
         this.store = store;
@@ -184,21 +186,28 @@ public abstract class Table {
         return highestRow;
     }
 
-    /** Starts bringing any row, even one that does not exist, into the cache. The result means nothing. */
-    public final long touch(int row) {
-        long sum = 0;
-        if (isAllocated(row)) {
-            for (int word = 0; word < width() - 1; word += WORDS_PER_CACHE_LINE) {
-                sum += word(row, word);
-            }
-            sum += word(row, width() - 1);
-        }
-        return sum;
+    /** Starts bringing rows into the cache. They need not exist. */
+    public final void touch(IntArrayList rows) {
+        int width = width();
+        touch(rows, width, width / 2, width - 1);
     }
 
     /** Like {@link #touch}, for the seal and the first two words of fields. */
-    public final long touchStart(int row) {
-        return isAllocated(row) ? word(row, SEAL) + word(row, FIRST_FIELD + 1) : 0;
+    public final void touchStarts(IntArrayList rows) {
+        touch(rows, width(), SEAL, FIRST_FIELD + 1);
+    }
+
+    private void touch(IntArrayList rows, int width, int middleWord, int lastWord) {
+        long sum = 0;
+        for (int index = 0; index < rows.size(); index++) {
+            int row = rows.getInt(index);
+            if (isAllocated(row)) {
+                long[] chunk = chunks[row >>> CHUNK_BITS];
+                int start = (row & (CHUNK_ROWS - 1)) * width;
+                sum += chunk[start] + chunk[start + middleWord] + chunk[start + lastWord];
+            }
+        }
+        touched = sum;
     }
 
     /** Whether the row can be read, used or not. That includes {@link #NONE}, which is all zero. */

@@ -27,8 +27,6 @@ public final class Margin {
     private final Instruments instruments;
     private final Totals totals = new Totals();
     private long era = 1;
-    /** Keeps the compiler from dropping loads that only fill the cache. */
-    private long touched;
 
     /** An account's exact figures. Valid until the next call to {@link Margin}. */
     public static final class Totals {
@@ -67,7 +65,7 @@ public final class Margin {
     }
 
     public Totals exact(int account) {
-        touched += positions.touchAll(account);
+        positions.touchAll(account);
         totals.cash = cash(account);
         totals.unrealised = 0;
         totals.initial = 0;
