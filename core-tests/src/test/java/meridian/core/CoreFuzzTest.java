@@ -24,6 +24,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 class CoreFuzzTest {
     private static final int HEADER = MessageHeaderEncoder.ENCODED_LENGTH;
     private static final int OPENING_RECORDS = 2_000;
+    private static final int CHOICE_BYTES = 4_000;
     private static final Tape TAPE = Cores.generate(3, 2 * OPENING_RECORDS);
     private static final Tape.Player AFTER_OPENING = TAPE.player();
     private static final byte[] OPENING = opening();
@@ -35,14 +36,20 @@ class CoreFuzzTest {
             disabledReason = "its agent slows every other test")
     @FuzzTest(maxDuration = "60s")
     void spoiledRecords(FuzzedDataProvider data) throws IOException {
-        run(data.consumeRemainingAsBytes());
+        byte[] pattern = data.consumeRemainingAsBytes();
+        // The fuzzer starts with a few bytes. Repeated, they reach as many records as a long input would.
+        byte[] choices = new byte[pattern.length == 0 ? 0 : CHOICE_BYTES];
+        for (int index = 0; index < choices.length; index++) {
+            choices[index] = pattern[index % pattern.length];
+        }
+        run(choices);
     }
 
     @Test
     void randomlySpoiledRecords() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 200; round++) {
-            byte[] choices = new byte[4_000];
+            byte[] choices = new byte[CHOICE_BYTES];
             random.nextBytes(choices);
             run(choices);
         }
