@@ -27,3 +27,7 @@ calls, 36% in `send` alone, which on loopback also runs the receiver's TCP. Choo
 core. Reading the sequence afterwards would need every node to keep all of it, which `catchup.toml` cannot afford. So the
 sequence is copied live into files in memory, and checking is suspended while the phases run. The whole benchmark process
 then takes 0.1 cores.
+
+**Tried, without a result.** Napping for 50 or 150 us between cycles, instead of waking for each request and response, should
+save system calls. At 50,000 a second the load took 1.44 and 1.43 cores with naps and 1.39 without (one run each, on an
+overloaded machine, where the run without naps was also the most disturbed). It is left out, and worth repeating on a quiet one.
