@@ -122,6 +122,9 @@ class FailoverTest {
             cluster.trade(1_000);
 
             cluster.await("it to replay", () -> cluster.gauge(corrupted, "rebuilds") > 0);
+            cluster.await(
+                    "it to own up",
+                    () -> cluster.status(corrupted).get("fences").toString().contains("replay"));
             cluster.stopAndCheckStreams();
         }
     }

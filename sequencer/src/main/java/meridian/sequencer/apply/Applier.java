@@ -4,8 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
@@ -27,7 +25,6 @@ public final class Applier implements Duty {
     private static final int BYTES_PER_CYCLE = 256 << 10;
     private static final int ENTRIES_PER_CYCLE = 256;
     private static final long CURRENT_WITHIN_ENTRIES = 256;
-    private static final int FENCES_KEPT = 16;
     private static final long REBUILDING_IDLE_NANOS = 1_000_000;
 
     private final Node node;
@@ -40,7 +37,7 @@ public final class Applier implements Duty {
     private final Fingerprints fingerprints;
     private final Checkpointer checkpointer;
     private final UnsafeBuffer input = new UnsafeBuffer();
-    private final List<Map<String, Object>> fences = new CopyOnWriteArrayList<>();
+    private final Fences fences;
 
     private Numbering numbering;
     private Position applied;
@@ -48,6 +45,9 @@ public final class Applier implements Duty {
 
     /** At a start, the stream is cut back only when there is something to put in its place. */
     private boolean streamAligned;
+
+    /** A dispute that no majority settled, until the replay reaches it. */
+    private Fingerprints.Doubt undecided;
 
     private StreamRefill refill;
     private volatile Restore restore;
@@ -72,6 +72,7 @@ public final class Applier implements Duty {
         this.exchange = exchange;
         this.fingerprints = fingerprints;
         server = new StreamServer(node, network, log, raft);
+        fences = new Fences(node.clock());
         checkpointer = new Checkpointer(node, file, raft);
         startFromCheckpoint();
     }
@@ -124,6 +125,12 @@ public final class Applier implements Duty {
         applied = entry.position();
         fingerprints.add(applied.index(), numbering.fingerprint(), numbering.sequence());
         checkpointer.onEntry(length);
+        if (undecided != null && undecided.index() == applied.index()) {
+            if (fingerprints.at(applied.index()) != undecided.fingerprint()) {
+                fence(undecided.firstSuspectSequence(), "its own replay disagreed with it");
+            }
+            undecided = null;
+        }
         return length;
     }
 
@@ -156,6 +163,7 @@ public final class Applier implements Duty {
         } else if (doubt != null) {
             onDoubt(doubt);
         } else if (checkpointer.foundDamage()) {
+            fence(fingerprints.confirmedSequence() + 1, "its session table failed its hash");
             replay("its session table was damaged in memory");
         } else if (streamAligned
                 && !membership.isChanging()
@@ -168,11 +176,11 @@ public final class Applier implements Duty {
 
     private void onDoubt(Fingerprints.Doubt doubt) {
         if (!doubt.outvoted()) {
+            undecided = doubt;
             replay("it disagrees with a peer at entry " + doubt.index() + ", and no majority can say who is right");
             return;
         }
-        suspect = true;
-        noteFence();
+        fence(doubt.firstSuspectSequence(), "a majority of sequencers disagreed with it");
         if (fingerprints.confirmedIndex() >= outvotedAtIndex) {
             outvotedAtIndex = doubt.index();
             replay("a majority disagrees with it at entry " + doubt.index());
@@ -182,18 +190,9 @@ public final class Applier implements Duty {
         }
     }
 
-    /** Fingerprints are compared now and then, so the number is the first that may have been wrong. */
-    private void noteFence() {
-        if (fences.size() == FENCES_KEPT) {
-            fences.remove(0);
-        }
-        fences.add(Map.of(
-                "first_divergent_seq",
-                fingerprints.confirmedSequence() + 1,
-                "reason",
-                "a majority of sequencers disagreed with it",
-                "at_ms",
-                TimeUnit.NANOSECONDS.toMillis(node.clock().epochNanos())));
+    private void fence(long firstSuspectSequence, String reason) {
+        suspect = true;
+        fences.add(firstSuspectSequence, reason);
     }
 
     private void replay(String reason) {
@@ -277,7 +276,7 @@ public final class Applier implements Duty {
     }
 
     public List<Map<String, Object>> fences() {
-        return List.copyOf(fences);
+        return fences.list();
     }
 
     public long rebuilds() {

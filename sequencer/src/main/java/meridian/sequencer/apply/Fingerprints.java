@@ -21,7 +21,7 @@ public final class Fingerprints {
     private Doubt doubt;
 
     /** @param outvoted a majority agrees on something else; otherwise there is no majority either way */
-    record Doubt(long index, boolean outvoted) {}
+    record Doubt(long index, long fingerprint, long firstSuspectSequence, boolean outvoted) {}
 
     /** Forgets everything: the applier starts again from a checkpoint. */
     synchronized void restartAt(long index, long fingerprint, long sequence) {
@@ -69,7 +69,7 @@ public final class Fingerprints {
 
     public synchronized void doubt(long index, long fingerprint, boolean outvoted) {
         if (at(index) == fingerprint) {
-            doubt = new Doubt(index, outvoted);
+            doubt = new Doubt(index, fingerprint, confirmedSequence + 1, outvoted);
         }
     }
 

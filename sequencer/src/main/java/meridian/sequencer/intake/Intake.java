@@ -19,8 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Intake implements LinkHandler {
     static final long TICK_NANOS = 100_000_000;
-    static final boolean PACED = Boolean.getBoolean("paced");
-    static final int ENTRIES_IN_FLIGHT = Integer.getInteger("inflight", 2);
+    static final int ENTRIES_IN_FLIGHT = 4;
 
     /** The next entry takes no more batches from here on. */
     private static final int FULL_BYTES = Entry.MAX_BYTES - Batch.MAX_BYTES;
@@ -46,7 +45,7 @@ public final class Intake implements LinkHandler {
         this.venueTime = venueTime;
     }
 
-    /** Logs what has been gathered, if there is room in flight. */
+    /** Logs what has been gathered as soon as the disk is free: a second entry would only queue behind the fsync. */
     public int propose(long nowNanos) {
         // In this order: an index says nothing about our entries unless we still led after it was committed.
         long committedIndex = log.committedIndex();
@@ -61,7 +60,7 @@ public final class Intake implements LinkHandler {
         boolean tick = nowNanos - tickedNanos >= TICK_NANOS;
         if (reign == IngressFrames.NO_REIGN
                 || indicesInFlight.size() >= ENTRIES_IN_FLIGHT
-                || (PACED && !indicesInFlight.isEmpty() && log.isWriting())
+                || (!indicesInFlight.isEmpty() && log.isWriting())
                 || (nextBytes == Entry.HEADER_BYTES && !tick)) {
             return 0;
         }

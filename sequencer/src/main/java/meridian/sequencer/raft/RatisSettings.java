@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Setting;
+import meridian.platform.disk.SharedDisk;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -43,7 +44,8 @@ final class RatisSettings {
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
 
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf((cluster.get(Setting.SEGMENT_MB) << 20) / 2));
-        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(System.getProperty("prealloc", "256KB")));
+        // An fsync over zeros needs no metadata, but the zeros are written on the same thread.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(SharedDisk.BURST_BYTES));
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setPurgeGap(properties, 1);
         return properties;
