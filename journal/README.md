@@ -1,0 +1,57 @@
+# Journal
+
+One entry for each decision that shaped Meridian: the problem, the options with their numbers, the choice, and what we got
+wrong. An entry tells what we knew then; `docs/` tells how things are now. Start with the first three.
+
+## The whole
+
+- [001](001-main-job-and-target.md) The main job and the target
+- [002](002-consensus-engine.md) Apache Ratis orders the sequence
+- [003](003-every-replica-runs-the-core.md) Every replica runs the whole core
+- [005](005-a-new-field-means-the-same-to-every-binary.md) A request from a newer client means the same to every binary
+
+## The sequencer
+
+- [011](011-rejoin-guard.md) A restarted sequencer votes as if it held what it may have acknowledged
+- [013](013-sequencer-state-and-repair.md) The sequencer's state lives outside Ratis, and repairs itself by replay
+
+## The stream
+
+- [020](020-relays-listen-to-every-sequencer.md) A relay listens to every sequencer, and never switches
+- [021](021-the-stream-shares-a-disk-with-raft.md) The stream goes to memory first, and to disk in small steps
+- [022](022-the-output-archive.md) The output archive is sorted chunks, made again by replay
+
+## Platform and operations
+
+- [030](030-sockets-on-the-duty-thread.md) Netty's event loop runs inside the duty cycle
+- [031](031-rolling-upgrade.md) An upgrade remembers nothing
+- [032](032-two-authorities.md) Two certificate authorities, and passwords for the venue
+- [033](033-start-up-and-collector.md) How nodes are started
+
+## The core
+
+- [040](040-state-as-sealed-rows.md) The core's state is sealed rows, hashed field by field
+
+## The reference model
+
+- [050](050-an-independent-model.md) A second exchange, written from the rules alone
+- [051](051-what-the-checker-keeps.md) Whole messages from clients, digests from the model
+
+## The gateway
+
+- [060](060-gateway-threads.md) The gateway's sockets get a thread of their own
+- [061](061-logins-that-race.md) A stale login must not evict a newer one
+- [062](062-cut-off-or-outage.md) Telling a broken gateway from a broken venue
+- [063](063-overload-at-the-gateway.md) Overload must not become a storm of logins
+
+## Risk and the feeds
+
+- [070](070-snapshots-while-trading.md) A book's snapshot is copied in steps and patched by the feed
+- [071](071-fix-numbers-in-the-sequence.md) FIX message numbers come from the sequence
+- [072](072-finding-accounts-to-liquidate.md) Risk replicas scan, and rank counterparties only on demand
+
+## The harness
+
+- [080](080-the-load-is-the-client-library.md) The load runs on the client library, in an open loop
+- [081](081-holding-the-books-blind.md) Traffic that keeps its shape without watching the book
+- [082](082-what-the-first-runs-found.md) What the first whole-cluster runs found
