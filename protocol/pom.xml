@@ -42,7 +42,6 @@
                 <argument>-Dsbe.decode.unknown.enum.values=true</argument>
                 <argument>-Dsbe.java.generate.interfaces=true</argument>
                 <argument>-Dsbe.validation.stop.on.error=true</argument>
-                <argument>-Dsbe.java.generate.interfaces=true</argument>
                 <argument>-classpath</argument>
                 <classpath/>
                 <argument>uk.co.real_logic.sbe.SbeTool</argument>

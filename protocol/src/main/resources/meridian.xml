@@ -129,7 +129,7 @@
     <field name="deadline" id="2" type="int64"/>
     <field name="instrumentId" id="3" type="int16"/>
     <field name="side" id="4" type="Side"/>
-    <field name="type" id="5" type="OrderType"/>
+    <field name="orderType" id="5" type="OrderType"/>
     <field name="timeInForce" id="6" type="TimeInForce"/>
     <field name="selfTradeRule" id="7" type="SelfTradeRule"/>
     <field name="reduceOnly" id="8" type="Flag"/>

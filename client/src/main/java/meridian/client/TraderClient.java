@@ -45,7 +45,7 @@ public final class TraderClient implements AutoCloseable {
                         .wrapAndApplyHeader(buffer, 0, header())
                         .instrumentId(int16(order.instrumentId()))
                         .side(order.side())
-                        .type(order.type())
+                        .orderType(order.type())
                         .timeInForce(order.timeInForce())
                         .selfTradeRule(order.selfTradeRule())
                         .reduceOnly(flag(order.isReduceOnly()))

@@ -36,7 +36,7 @@ final class Messages {
                 order -> order.clientOrderId(clientOrderId)
                         .instrumentId(BOOK)
                         .side(Side.Buy)
-                        .type(OrderType.Limit)
+                        .orderType(OrderType.Limit)
                         .timeInForce(TimeInForce.GoodTillCancel)
                         .price(100)
                         .quantity(1));

@@ -182,7 +182,7 @@ final class Traffic {
         if (!shape.shared() && kind < 0.003) {
             request.timeInForce(TimeInForce.FillOrKill);
         } else if (!shape.shared() && kind < 0.009) {
-            request.type(OrderType.Market).price(0);
+            request.orderType(OrderType.Market).price(0);
         }
         requests[trader]++;
         sender.request(FIRST_SESSION + trader);

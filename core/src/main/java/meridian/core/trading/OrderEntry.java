@@ -64,7 +64,7 @@ public final class OrderEntry {
             return refusal;
         }
         int account = sessions.account(session);
-        long price = request.type() == OrderType.Market ? instrument.bandEdge(request.side()) : request.price();
+        long price = request.orderType() == OrderType.Market ? instrument.bandEdge(request.side()) : request.price();
         refusal = checkOrder(account, instrument, price, request);
         if (refusal != null) {
             return refusal;
@@ -157,8 +157,8 @@ public final class OrderEntry {
                 && Input.isValid(request.timeInForce(), TimeInForce.SBE_UNKNOWN)
                 && Input.isValid(request.selfTradeRule(), SelfTradeRule.SBE_UNKNOWN)
                 && (request.reduceOnly() == Flag.No || request.reduceOnly() == Flag.Yes && instrument.isPerpetual())
-                && (request.type() == OrderType.Limit
-                        || request.type() == OrderType.Market
+                && (request.orderType() == OrderType.Limit
+                        || request.orderType() == OrderType.Market
                                 && request.price() == 0
                                 && !Matching.mayRest(request.timeInForce()));
         if (!valid) {

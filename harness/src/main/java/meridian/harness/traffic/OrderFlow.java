@@ -196,7 +196,7 @@ public final class OrderFlow {
                         clientOrderId, instrumentId, side, price(instrumentId, side, ticksFromMid), lots)
                 .timeInForce(kind == Kind.FOK ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel);
         if (kind == Kind.MARKET) {
-            order.type(OrderType.Market).price(0);
+            order.orderType(OrderType.Market).price(0);
         }
         if (random.nextDouble() < OTHER_SELF_TRADE_RULE_SHARE) {
             order.selfTradeRule(random.nextBoolean() ? SelfTradeRule.CancelIncoming : SelfTradeRule.CancelBoth);

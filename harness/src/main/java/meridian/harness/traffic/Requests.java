@@ -41,7 +41,7 @@ public final class Requests {
                 .deadline(0)
                 .instrumentId((short) instrumentId)
                 .side(side)
-                .type(OrderType.Limit)
+                .orderType(OrderType.Limit)
                 .timeInForce(TimeInForce.GoodTillCancel)
                 .selfTradeRule(SelfTradeRule.CancelResting)
                 .reduceOnly(Flag.No)

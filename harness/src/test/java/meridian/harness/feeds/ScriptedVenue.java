@@ -145,7 +145,7 @@ final class ScriptedVenue implements Clock, Network {
                 blank(new NewOrderEncoder())
                         .instrumentId((short) instrumentId)
                         .side(side)
-                        .type(OrderType.Limit)
+                        .orderType(OrderType.Limit)
                         .timeInForce(TimeInForce.GoodTillCancel)
                         .reduceOnly(Flag.No)
                         .price(price)

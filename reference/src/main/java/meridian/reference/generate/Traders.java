@@ -56,7 +56,7 @@ final class Traders {
                         .deadline(deadline())
                         .instrumentId(dice.spoilShort(market.id))
                         .side(dice.spoils() ? Side.NULL_VAL : side)
-                        .type(atMarket ? OrderType.Market : OrderType.Limit)
+                        .orderType(atMarket ? OrderType.Market : OrderType.Limit)
                         .selfTradeRule(dice.pick(SELF_TRADE_RULES))
                         .reduceOnly(dice.flag(reduceOnly))
                         .price(dice.spoil(atMarket ? 0 : price(market, side)))
@@ -124,7 +124,7 @@ final class Traders {
         tape.request(
                 trader.sessionId(),
                 order(market, side, dice.oneIn(2) ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel)
-                        .type(OrderType.Market)
+                        .orderType(OrderType.Market)
                         .quantity(market.lot * dice.oneOf(999, 1_000, 1_001, 1_500, 5_000)));
     }
 
@@ -132,7 +132,7 @@ final class Traders {
         return tape.start(new NewOrderEncoder())
                 .instrumentId((short) market.id)
                 .side(side)
-                .type(OrderType.Limit)
+                .orderType(OrderType.Limit)
                 .timeInForce(timeInForce);
     }
 

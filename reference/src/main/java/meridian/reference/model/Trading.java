@@ -38,7 +38,7 @@ final class Trading {
         require(hasValidFields(request, instrument), RejectReason.InvalidField);
         require(instrument.rules >= 2 || request.displayQuantity() == 0, RejectReason.FeatureNotActive);
 
-        long price = request.type() == OrderType.Market ? instrument.bandEdge(request.side()) : request.price();
+        long price = request.orderType() == OrderType.Market ? instrument.bandEdge(request.side()) : request.price();
         Order order = new Order(venue.sequence, session.account, instrument, request.side(), price, request.quantity());
         order.session = session;
         order.ref = session.requests;
@@ -125,14 +125,14 @@ final class Trading {
 
     private static boolean hasValidFields(NewOrderDecoder request, Instrument instrument) {
         boolean known = Numbers.isKnown(request.side())
-                && Numbers.isKnown(request.type())
+                && Numbers.isKnown(request.orderType())
                 && Numbers.isKnown(request.timeInForce())
                 && Numbers.isKnown(request.selfTradeRule())
                 && Numbers.isKnown(request.reduceOnly());
         boolean immediate = request.timeInForce() == TimeInForce.ImmediateOrCancel
                 || request.timeInForce() == TimeInForce.FillOrKill;
         return known
-                && (request.type() == OrderType.Limit || request.price() == 0 && immediate)
+                && (request.orderType() == OrderType.Limit || request.price() == 0 && immediate)
                 && (request.reduceOnly() == Flag.No || instrument.perpetual);
     }
 
