@@ -19,4 +19,11 @@ still holds the activation, and only a snapshot from after the rollback gets an 
 snapshot first, but in a cold start the replicas ask before the snapshotters listen, and begin at record 1. A replica that
 meets unknown rules, having found no snapshot in its first 15 s, now looks again before it stops.
 
+**How long it takes.** One run: 41 nodes, 36 of them replicas, a million resting orders, 15,000 sessions, 40,000 messages a
+second, ZGC, on a machine that others were overloading. The roll took 231 s against a budget of 190: 3.5 to 17 s a replica
+while the load ran, and about 3.1 s after it ended (1.0 s to start the JVM, 1.4 s to load the snapshot, 0.7 s to replay).
+Nobody was fenced and nothing was unanswered, but the worst wait during the roll was 1,977 ms, and the run failed on
+outcomes later than 2 s in the warm-up before it. To keep replay short the roll asks for a snapshot every 500,000 messages.
+Starting the new JVM before stopping the old one would save up to a second a node; we have not tried it.
+
 **Limit.** The check and the stop are not atomic. A second failure between them costs time, never a right answer.

@@ -20,6 +20,20 @@ on a machine with a load average above 60, so the wall times are rough; CPU is u
 It saves about a third, but needs a training run and 5 s more for every build and JDK. It does nothing for the compiler's
 warm-up, which is what an order feels after a restart.
 
-**Collector.** ZGC, by reasoning: Ratis and logins make garbage, and a young pause of a few milliseconds is the whole
-latency budget. It costs load barriers, and its heap is shared memory, which gets huge pages only where
-`shmem_enabled` allows them. `MERIDIAN_JVM_FLAGS="-XX:-UseZGC -XX:+UseG1GC -XX:+UseTransparentHugePages"` tries the other side.
+**Collector: our first guess was wrong.** We began with ZGC everywhere, for its short pauses. But its heap is shared memory,
+which gets no huge pages where `shmem_enabled` is `never`, and the core's reads are scattered. All figures are from a busy
+machine (load average 19 to 52), so trust the ratios in CPU more than any time.
+
+| | ZGC | G1 | G1, huge pages | Serial, huge pages |
+|---|---|---|---|---|
+| The core alone, µs of CPU a message (side by side, two runs) | 2.8, 3.3 | 3.1, 3.3 | 1.9, 2.5 | 2.2, 2.3 |
+| A cluster at 100,000/s with 30,000 sessions: cores of all replicas (one run) | 9.05 | | 7.49 | |
+
+The cluster's p99 was 408 ms with ZGC, which also broke the 2 s promise during warm-up, and 71 ms with G1; but the machine
+was busier during the first, so that says little. With a 128 MB young generation no replica paused in the measured phase.
+While the million resting orders were placed, though, each paused two or three times for up to 413 ms, copying new chunks of
+the core's tables. We cut the young generation to 16 MB, which should cut those pauses eightfold; that is reasoned, and not
+yet measured. Chunks large enough to bypass the young generation would remove them.
+
+**Choice.** G1 with huge pages for replicas and relays. ZGC for sequencers, by reasoning: Ratis makes garbage, and every
+order waits for the leader. To compare again: `MERIDIAN_JVM_FLAGS="-XX:-UseG1GC -XX:+UseZGC -XX:MaxNewSize=4g"`.

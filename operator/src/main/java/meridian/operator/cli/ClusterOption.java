@@ -2,10 +2,10 @@ package meridian.operator.cli;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Distribution;
-import meridian.operator.local.Jvm;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
@@ -43,7 +43,7 @@ public final class ClusterOption {
             throw new OperatorException(
                     file() + " was not started by 'meridian up'; its service manager runs its processes");
         }
-        return LocalCluster.attach(directory, node -> new Launch(Distribution.current(), Jvm.nodeFlags(), false, true));
+        return LocalCluster.attach(directory, node -> new Launch(Distribution.current(), List.of(), false, true));
     }
 
     private Path existingFile() {

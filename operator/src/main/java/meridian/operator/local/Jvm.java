@@ -7,9 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.platform.NodeRole;
 
 /** Starts JVMs like this one, with the same option files that the launcher uses. */
 public final class Jvm {
@@ -29,12 +29,13 @@ public final class Jvm {
         return builder;
     }
 
-    /** The collector and heap of a node, followed by whatever {@code MERIDIAN_JVM_FLAGS} adds. */
-    public static List<String> nodeFlags() {
-        Stream<String> extra = Arrays.stream(
-                System.getenv().getOrDefault("MERIDIAN_JVM_FLAGS", "").split("\\s+"));
-        return Stream.concat(options("node").stream(), extra.filter(flag -> !flag.isEmpty()))
-                .toList();
+    /** The heap and collector of a node, followed by whatever {@code MERIDIAN_JVM_FLAGS} adds. */
+    static List<String> nodeFlags(NodeRole role) {
+        List<String> flags = new ArrayList<>(options("node"));
+        flags.addAll(options(role == NodeRole.SEQUENCER ? "sequencer" : "replica"));
+        String extra = System.getenv().getOrDefault("MERIDIAN_JVM_FLAGS", "");
+        Stream.of(extra.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(flags::add);
+        return flags;
     }
 
     private static List<String> options(String name) {

@@ -89,9 +89,19 @@ public final class LocalCluster implements AutoCloseable {
         for (NodeConfig node : config().nodes()) {
             processes.put(
                     node.name(),
-                    new LocalProcess(directory, node.name(), List.of("node", node.name(), "--cluster", file)));
+                    new LocalProcess(
+                            directory,
+                            node.name(),
+                            List.of("node", node.name(), "--cluster", file),
+                            Jvm.nodeFlags(node.role())));
         }
-        processes.put(INDEX_FEED, new LocalProcess(directory, INDEX_FEED, List.of(INDEX_FEED, "--cluster", file)));
+        processes.put(
+                INDEX_FEED,
+                new LocalProcess(
+                        directory,
+                        INDEX_FEED,
+                        List.of(INDEX_FEED, "--cluster", file),
+                        List.of("-XX:+UseSerialGC", "-Xmx128m")));
         Runtime.getRuntime().addShutdownHook(orphanGuard);
     }
 

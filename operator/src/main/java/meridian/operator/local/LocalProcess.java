@@ -24,10 +24,12 @@ public final class LocalProcess {
     private final Path recordFile;
     private final Path log;
     private final List<String> identifyingArguments;
+    private final List<String> usualFlags;
     private volatile LastStart lastStart;
     private volatile Process child;
 
-    LocalProcess(Path clusterDirectory, String name, List<String> identifyingArguments) {
+    LocalProcess(Path clusterDirectory, String name, List<String> identifyingArguments, List<String> usualFlags) {
+        this.usualFlags = usualFlags;
         this.name = name;
         this.recordFile = clusterDirectory.resolve("run").resolve(name + ".json");
         this.log = clusterDirectory.resolve("logs").resolve(name + ".log");
@@ -76,7 +78,9 @@ public final class LocalProcess {
         if (!launch.detached()) {
             arguments.add(Main.SUPERVISED_OPTION);
         }
-        ProcessBuilder builder = Jvm.process(launch.distribution(), launch.jvmFlags(), Main.class, arguments)
+        List<String> flags = new ArrayList<>(usualFlags);
+        flags.addAll(launch.jvmFlags());
+        ProcessBuilder builder = Jvm.process(launch.distribution(), flags, Main.class, arguments)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
         if (launch.detached() && Files.isExecutable(SETSID)) {

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.local.Distribution;
-import meridian.operator.local.Jvm;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
@@ -78,11 +77,7 @@ public final class UpCommand extends ClusterCommand {
         try (LocalCluster cluster = Files.exists(target.file()) ? resume() : create()) {
             if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()
                     && !cluster.indexFeed().isAlive()) {
-                cluster.indexFeed()
-                        .start(
-                                new Launch(
-                                        Distribution.current(), List.of("-XX:+UseSerialGC", "-Xmx128m"), false, true),
-                                List.of());
+                cluster.indexFeed().start(new Launch(Distribution.current(), List.of(), false, true), List.of());
             }
             describe(cluster);
         }
@@ -102,7 +97,7 @@ public final class UpCommand extends ClusterCommand {
     }
 
     private LocalCluster create() {
-        Launch launch = new Launch(Distribution.named(distribution), Jvm.nodeFlags(), faultInjection, true);
+        Launch launch = new Launch(Distribution.named(distribution), List.of(), faultInjection, true);
         LocalCluster cluster = LocalCluster.create(layout(), node -> launch);
         try {
             out().printf("Starting %d nodes in %s%n", cluster.config().nodes().size(), cluster.directory());
