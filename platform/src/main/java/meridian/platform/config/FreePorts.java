@@ -1,6 +1,10 @@
 package meridian.platform.config;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -13,12 +17,17 @@ import meridian.platform.NodeConfig;
  * JVM claims whole blocks by keeping their first port bound, which keeps concurrent JVMs out of each other's way.
  */
 public final class FreePorts {
-    private static final int FIRST_PORT = 18_048;
-    private static final int END_PORT = 32_768;
+    private static final Path EPHEMERAL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int USUAL_END_PORT = 32_768;
+    private static final int PORTS_SEARCHED = 14_720;
+    private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
     private static final int BLOCK_PORTS = 128;
     private static final int GROUPS_PER_BLOCK = BLOCK_PORTS / NodeConfig.PORTS - 1;
     private static final int MAX_BLOCKS = 4;
     private static final int CLAIM_ATTEMPTS = 1_000;
+
+    private static final int END_PORT = endPort(ephemeralRange());
+    private static final int FIRST_PORT = Math.max(FIRST_UNPRIVILEGED_PORT, END_PORT - PORTS_SEARCHED);
 
     private static final List<ServerSocket> CLAIMS = new ArrayList<>();
     private static int nextGroup;
@@ -50,6 +59,25 @@ public final class FreePorts {
             }
         }
         return true;
+    }
+
+    /** Takes the kernel's "FIRST LAST". A range that leaves no room below it cannot be avoided, and is ignored. */
+    static int endPort(String ephemeralRange) {
+        if (ephemeralRange.isBlank()) {
+            return USUAL_END_PORT;
+        }
+        int firstEphemeral = Integer.parseInt(ephemeralRange.strip().split("\\s+")[0]);
+        int end = Math.min(USUAL_END_PORT, firstEphemeral - firstEphemeral % BLOCK_PORTS);
+        return end - FIRST_UNPRIVILEGED_PORT >= MAX_BLOCKS * BLOCK_PORTS ? end : USUAL_END_PORT;
+    }
+
+    private static String ephemeralRange() {
+        // The kernel gives the line only to a single read, which Files.readString does not make.
+        try (BufferedReader reader = Files.newBufferedReader(EPHEMERAL_RANGE)) {
+            return Objects.requireNonNullElse(reader.readLine(), "");
+        } catch (IOException notLinux) {
+            return "";
+        }
     }
 
     private static ServerSocket claimBlock() {
