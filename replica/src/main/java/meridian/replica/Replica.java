@@ -43,6 +43,9 @@ public final class Replica implements Duty {
     private static final long ORDER_PATH_IDLE_NANOS = 50_000;
     private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
 
+    /** What this witness said at a number on which no majority agreed. */
+    private record Dispute(long firstUncertified, long sequence, long chain) {}
+
     private final Node node;
     private final long startNanos;
     private final Network network;
@@ -64,6 +67,7 @@ public final class Replica implements Duty {
     private Attester attester; // Matching replicas only.
     private Serving serving; // Only while live.
     private DamagedStateException damageFoundByRole;
+    private Dispute undecided; // Until the replay reaches it.
     private boolean wantsCore = true;
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
@@ -217,10 +221,15 @@ public final class Replica implements Duty {
         if (snapshotting != null && snapshotting.saving()) {
             return;
         }
+        if (undecided != null && follower.applied() >= undecided.sequence()) {
+            settle(undecided);
+            undecided = null;
+        }
         List<Integer> accusers = follower.certifier().majorityAgainst();
         if (!accusers.isEmpty()) {
             fence("witnesses " + accusers + " agree on another hash", accusers);
         } else if (witness && follower.certifier().disputed() && progress.stalledNanos(nowNanos) > STALL_NANOS) {
+            undecided = new Dispute(follower.certifier().certified() + 1, chains.newest(), chains.at(chains.newest()));
             rebuild("the witnesses differ and none has a majority; replaying settles it");
         } else if (tail.oldest() > follower.applied() + 1) {
             rebuild("the stream now starts at " + tail.oldest() + "; a snapshot is needed");
@@ -229,6 +238,18 @@ public final class Replica implements Duty {
                 && !follower.core().control().started()) {
             announcer.proposeGenesis(nowNanos);
         }
+    }
+
+    /** The wrong core is gone already, but operators must still hear that this machine's memory failed. */
+    private void settle(Dispute dispute) {
+        if (chains.has(dispute.sequence()) && chains.at(dispute.sequence()) != dispute.chain()) {
+            announcer.fence(dispute.firstUncertified());
+            status.fenced(dispute.firstUncertified(), "its own replay disagreed with it", epochMillis());
+        }
+    }
+
+    private long epochMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(node.clock().epochNanos());
     }
 
     private void load(long nowNanos) {
@@ -259,7 +280,7 @@ public final class Replica implements Duty {
     private void fence(String reason, List<Integer> accusers) {
         Follower fenced = giveUpCore();
         status.enter(ReplicaState.FENCED);
-        long detectedMillis = TimeUnit.NANOSECONDS.toMillis(node.clock().epochNanos());
+        long detectedMillis = epochMillis();
         inquest.firstDivergence(fenced.certifier().certified(), accusers)
                 .thenApply(first -> {
                     announcer.fence(first);

@@ -84,6 +84,22 @@ class RuleSwitchTest {
     }
 
     @Test
+    void aWrongWitnessThatNoMajorityCanOutvoteIsFencedByItsOwnReplay() {
+        venue.cluster.process("matching-3").kill();
+        venue.fault("matching-2", "switch_offset", Map.of("by", 1));
+
+        long switchedAt = venue.cluster.venue().request(operator -> operator.activate(2));
+
+        assertThat(venue.awaitFenceAndRebuild("matching-2")
+                        .path("first_divergent_seq")
+                        .asLong())
+                .isLessThanOrEqualTo(switchedAt);
+        venue.cluster.start("matching-3");
+        venue.awaitReady();
+        assertThat(venue.status("matching-1").number("times_fenced")).isZero();
+    }
+
+    @Test
     void anActivationInFlightWhenTheLeaderDiesSwitchesOnce() {
         long from = venue.status("relay-1").sequence();
         String leader =
