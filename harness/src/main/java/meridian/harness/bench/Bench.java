@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.util.Set;
+import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.report.HtmlReport;
 import meridian.harness.report.Report;
@@ -58,7 +59,9 @@ public final class Bench {
             LoadGenerator load = workspace.hosts(new LoadGenerator(
                     shares, options.loadPort, sizing.compilerFlags(), workspace.evidence(), workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
-            Report report = new Run(workload, workspace, testbed, load, this::progress).perform(operatorPassword);
+            Report report = new Run(
+                            workload, workspace, testbed, load, new DeclaredOutages(options.outages), this::progress)
+                    .perform(operatorPassword);
             publish(report, workspace);
             return report;
         }

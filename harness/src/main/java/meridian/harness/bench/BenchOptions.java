@@ -43,6 +43,13 @@ public final class BenchOptions {
     Path cluster;
 
     @Option(
+            names = "--outages",
+            paramLabel = "FILE",
+            description =
+                    "When faults from outside left the cluster without a quorum: lines of 'FROM TO', in seconds since the Unix epoch. Read after the phases.")
+    Path outages;
+
+    @Option(
             names = "--load-processes",
             paramLabel = "N",
             description = "Processes of traders. Default: by the workload's sessions and rate.")

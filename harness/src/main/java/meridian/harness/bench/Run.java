@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import meridian.client.OperatorClient;
 import meridian.client.SessionConfig;
+import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.fault.FaultOutcome;
 import meridian.harness.fault.Faults;
 import meridian.harness.load.IndexFeed;
@@ -49,10 +50,18 @@ final class Run {
     private final Workspace workspace;
     private final Testbed testbed;
     private final LoadGenerator load;
+    private final DeclaredOutages declaredOutages;
     private final Consumer<String> progress;
     private final Passwords passwords = Passwords.random();
 
-    Run(Workload workload, Workspace workspace, Testbed testbed, LoadGenerator load, Consumer<String> progress) {
+    Run(
+            Workload workload,
+            Workspace workspace,
+            Testbed testbed,
+            LoadGenerator load,
+            DeclaredOutages declaredOutages,
+            Consumer<String> progress) {
+        this.declaredOutages = declaredOutages;
         this.workload = workload;
         this.workspace = workspace;
         this.testbed = testbed;
@@ -100,8 +109,10 @@ final class Run {
                 Measurements measurements = load.finish();
                 sequence.copyThrough(testbed.head());
                 Set<Integer> unrecorded = Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION);
-                var evidence = new Evidence(
-                        load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, faults.outages());
+                var outages = new ArrayList<>(faults.outages());
+                outages.addAll(declaredOutages.read());
+                var evidence =
+                        new Evidence(load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, outages);
                 return new Observations(evidence, measurements, monitor, faults, outcomes, startNanos);
             }
         }
