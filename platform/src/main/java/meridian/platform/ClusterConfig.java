@@ -32,6 +32,11 @@ public record ClusterConfig(
         return nodes.stream().filter(node -> node.name().equals(nodeName)).findFirst();
     }
 
+    /** For the settings that are given in megabytes. */
+    public long bytes(Setting setting) {
+        return get(setting) * Miniature.MEGABYTE;
+    }
+
     public long get(Setting setting) {
         return settings.getOrDefault(setting, setting.defaultValue());
     }

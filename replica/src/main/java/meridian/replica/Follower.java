@@ -5,6 +5,7 @@ import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
 import meridian.core.UnknownRulesException;
+import meridian.platform.Miniature;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.replica.certify.Certifier;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Follower implements RecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final int RECORDS_PER_CYCLE = 512;
-    private static final int SCRUBBED_PER_STEP = 600;
+    private static final int SCRUBBED_PER_STEP = Miniature.size(600, 10);
     private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Core core;

@@ -7,6 +7,7 @@ import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.UnknownRulesException;
 import meridian.platform.Duty;
+import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements Duty {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-    private static final int CHAINS_KEPT = 1 << 22;
+    private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long SNAPSHOTTER_START_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -92,7 +93,7 @@ public final class Replica implements Duty {
         peers = new Peers(network, node.clock());
         announcer = new Announcer(node, ingress);
         status = new ReplicaStatus(node);
-        recent = new RecentOutput(roles.channels(), (int) (node.cluster().get(Setting.RECENT_OUTPUT_MB) << 20));
+        recent = new RecentOutput(roles.channels(), (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));
         inquest = new Inquest(node, peers, chains);
         SnapshotStore store = new SnapshotStore(node.config().directory().resolve("snapshots"));
         store.deleteDrafts();

@@ -7,6 +7,7 @@ import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
+import meridian.platform.Miniature;
 import meridian.protocol.Channel;
 import meridian.protocol.Credential;
 import meridian.replica.History;
@@ -16,9 +17,9 @@ import org.agrona.DirectBuffer;
 
 /** The gateway's part on the replica's thread: whatever needs the core or its history, and no sockets. */
 public final class VenueRole implements Role {
-    private static final int SESSION_IDS = 1_000_000;
+    private static final int SESSION_IDS = Miniature.size(1_000_000, 256);
     private static final int QUESTIONS_PER_CYCLE = 64;
-    private static final int RESPONSES_PER_REPLAY = 1_024;
+    private static final int RESPONSES_PER_REPLAY = Miniature.size(1_024, 16);
     private static final int MAX_BACKLOG_BYTES = 128 << 20;
     private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 

@@ -7,11 +7,12 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import meridian.platform.Miniature;
 
 /** How to use a disk on which a sequencer's fsync is waiting. {@code journal/021} has the measurements. */
 public final class SharedDisk {
     /** The most to write before forcing it. Whatever reaches the disk in one burst, an fsync queues behind. */
-    public static final int BURST_BYTES = 256 << 10;
+    public static final int BURST_BYTES = Miniature.size(256 << 10, 2 << 10);
 
     private static final int FREED_PER_STEP_BYTES = 1 << 20;
 

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
+import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.admin.AdminRegistry;
@@ -63,6 +64,9 @@ public final class LiveNode implements Node, AutoCloseable {
     }
 
     private LiveNode(ClusterConfig cluster, NodeConfig config, boolean faultInjection, boolean ownsProcess) {
+        if (Miniature.ON) {
+            throw new IllegalStateException("only a simulation may run in miniature");
+        }
         this.cluster = cluster;
         this.config = config;
         this.ownsProcess = ownsProcess;

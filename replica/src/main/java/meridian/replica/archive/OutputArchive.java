@@ -24,7 +24,7 @@ public final class OutputArchive {
     private OutputArchive(Node node) throws IOException {
         this.node = node;
         this.store = new ChunkStore(
-                node.config().directory().resolve("output"), node.cluster().get(Setting.OUTPUT_ARCHIVE_MB) << 20);
+                node.config().directory().resolve("output"), node.cluster().bytes(Setting.OUTPUT_ARCHIVE_MB));
         this.earlyCutNanos = node.clock().nanoTime() - EARLY_CUT_NANOS;
     }
 

@@ -1,12 +1,13 @@
 package meridian.replica.certify;
 
 import java.util.concurrent.TimeUnit;
+import meridian.platform.Miniature;
 import meridian.stream.StreamTail;
 
 /** A matching replica's voice: tells every machine its chain value. */
 public final class Attester {
     /** Every witness attests each multiple of this, so that even under load their words can be compared. */
-    private static final int CHECKPOINT = 4096;
+    private static final int CHECKPOINT = Miniature.size(4096, 16);
 
     private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 

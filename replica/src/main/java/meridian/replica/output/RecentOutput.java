@@ -2,6 +2,7 @@ package meridian.replica.output;
 
 import java.util.Set;
 import meridian.core.DamagedStateException;
+import meridian.platform.Miniature;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -30,9 +31,9 @@ public final class RecentOutput implements OutputHandler {
     private static final int MAX_ENTRY_BYTES = 512;
 
     /** Each entry also points back to its stream's last multiple of this, so a busy stream is searched in strides. */
-    private static final int MILESTONE = 256;
+    private static final int MILESTONE = Miniature.size(256, 8);
 
-    private static final int KEY_BITS = 20;
+    private static final int KEY_BITS = Miniature.size(20, 8);
     private static final Channel[] CHANNELS = Channel.values();
 
     private final UnsafeBuffer ring;

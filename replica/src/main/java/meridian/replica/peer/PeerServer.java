@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.replica.certify.ChainHistory;
@@ -13,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers other replicas' questions. Files are read off the replica's thread. */
 public final class PeerServer implements LinkHandler {
-    private static final int PART_BYTES = 2 << 20;
+    private static final int PART_BYTES = Miniature.size(2 << 20, 1 << 10);
     private static final int MAX_CHAINS = 1 << 18;
 
     private final SnapshotStore snapshots;

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import meridian.core.Core;
+import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
 import meridian.protocol.OutputHandler;
 
@@ -29,7 +30,7 @@ import meridian.protocol.OutputHandler;
  */
 public final class SnapshotStore {
     private static final Pattern NAME = Pattern.compile("(\\d{19})\\.snapshot");
-    private static final int BUFFER_BYTES = 1 << 20;
+    private static final int BUFFER_BYTES = Miniature.size(1 << 20, 1 << 10);
 
     private final Path directory;
 

@@ -9,7 +9,7 @@ import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.raft.Committed;
-import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.Block;
@@ -31,7 +31,7 @@ public final class Applier implements Duty {
     private final Network network;
     private final StreamLog log;
     private final StreamServer server;
-    private final RaftMember raft;
+    private final CommittedLog raft;
     private final CheckpointFile file;
     private final CheckpointExchange exchange;
     private final Fingerprints fingerprints;
@@ -60,7 +60,7 @@ public final class Applier implements Duty {
             Node node,
             Network network,
             StreamLog log,
-            RaftMember raft,
+            CommittedLog raft,
             CheckpointFile file,
             CheckpointExchange exchange,
             Fingerprints fingerprints) {
@@ -205,7 +205,8 @@ public final class Applier implements Duty {
     private void beginRestore(long oldestIndex, String reason) {
         node.admin().event("restore", numbering.sequence(), "fetching a peer's checkpoint: " + reason);
         stopRefill();
-        restore = new Restore(node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId()));
+        restore = new Restore(
+                node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId(), node.background()));
     }
 
     private int restore(long nowNanos) {

@@ -4,9 +4,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
@@ -14,8 +16,7 @@ import meridian.sequencer.peer.Peers;
 
 /** Hands this member's checkpoint to peers, and fetches theirs. A request names the oldest useful index and an offset. */
 public final class CheckpointExchange {
-    private static final int CHUNK_BYTES = 256 << 10;
-    private static final long CHUNK_TIMEOUT_SECONDS = 2;
+    private static final int CHUNK_BYTES = Miniature.size(256 << 10, 256);
 
     private final Peers peers;
     private final CheckpointFile file;
@@ -51,29 +52,36 @@ public final class CheckpointExchange {
         request.answer(chunk).sendOn(link);
     }
 
-    /** Asks each peer once, the leader last. Blocks. */
-    Optional<Checkpoint> fetch(long oldestIndex, int leaderId) {
-        return peers.all().stream()
-                .map(Peer::id)
-                .sorted(Comparator.comparing(id -> id == leaderId))
-                .flatMap(id -> fetchFrom(id, oldestIndex).stream())
-                .findFirst();
+    /** Asks each peer once, the leader last. One that falls silent loses its link, which ends the wait for it. */
+    CompletableFuture<Optional<Checkpoint>> fetch(long oldestIndex, int leaderId, Executor background) {
+        List<Peer> inTurn = peers.all().stream()
+                .sorted(Comparator.comparing(peer -> peer.id() == leaderId))
+                .toList();
+        CompletableFuture<Optional<Checkpoint>> found = CompletableFuture.completedFuture(Optional.empty());
+        for (Peer peer : inTurn) {
+            found = found.thenCompose(earlier -> earlier.isPresent()
+                    ? CompletableFuture.completedFuture(earlier)
+                    : fetchRest(peer.id(), oldestIndex, new ByteArrayOutputStream())
+                            .handleAsync((bytes, unavailable) -> decode(bytes), background));
+        }
+        return found;
     }
 
-    /** If the peer has none, or replaces its checkpoint meanwhile, the checksum fails. */
-    private Optional<Checkpoint> fetchFrom(int peerId, long oldestIndex) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private CompletableFuture<byte[]> fetchRest(int peerId, long oldestIndex, ByteArrayOutputStream bytes) {
+        return peers.call(peerId, PeerFrame.Type.CHECKPOINT, PeerFrame.longs(oldestIndex, bytes.size()))
+                .thenCompose(chunk -> {
+                    bytes.writeBytes(chunk.body());
+                    return chunk.body().length == CHUNK_BYTES
+                            ? fetchRest(peerId, oldestIndex, bytes)
+                            : CompletableFuture.completedFuture(bytes.toByteArray());
+                });
+    }
+
+    /** If the peer has none, or has replaced its checkpoint meanwhile, the checksum fails. */
+    private static Optional<Checkpoint> decode(byte[] bytes) {
         try {
-            byte[] chunk;
-            do {
-                chunk = peers.call(peerId, PeerFrame.Type.CHECKPOINT, PeerFrame.longs(oldestIndex, bytes.size()))
-                        .orTimeout(CHUNK_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .join()
-                        .body();
-                bytes.write(chunk);
-            } while (chunk.length == CHUNK_BYTES);
-            return Optional.of(Checkpoint.decode(bytes.toByteArray()));
-        } catch (IOException | CompletionException unavailable) {
+            return bytes == null ? Optional.empty() : Optional.of(Checkpoint.decode(bytes));
+        } catch (IOException unusable) {
             return Optional.empty();
         }
     }

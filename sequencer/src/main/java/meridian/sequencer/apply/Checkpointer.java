@@ -3,9 +3,10 @@ package meridian.sequencer.apply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.Setting;
-import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.raft.CommittedLog;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -14,14 +15,14 @@ import org.agrona.collections.LongArrayQueue;
  */
 final class Checkpointer {
     /** Roughly what Ratis spends in memory on an entry, so that an idle venue's ticks add up too. */
-    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+    private static final int ENTRY_OVERHEAD_BYTES = Miniature.size(1024, 64);
 
     /** How much log a follower that is catching up can hold back. With none, it could chase the leader for ever. */
     private static final int MAX_CHECKPOINTS_OF_LOG = 16;
 
     private final Node node;
     private final CheckpointFile file;
-    private final RaftMember raft;
+    private final CommittedLog raft;
     private final long everyBytes;
     private final LongArrayQueue earlierIndices = new LongArrayQueue();
 
@@ -29,11 +30,11 @@ final class Checkpointer {
     private Checkpoint unconfirmed;
     private CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(true);
 
-    Checkpointer(Node node, CheckpointFile file, RaftMember raft) {
+    Checkpointer(Node node, CheckpointFile file, CommittedLog raft) {
         this.node = node;
         this.file = file;
         this.raft = raft;
-        everyBytes = 2 * (node.cluster().get(Setting.SEGMENT_MB) << 20);
+        everyBytes = 2 * node.cluster().bytes(Setting.SEGMENT_MB);
     }
 
     void onEntry(int bytes) {

@@ -1,5 +1,6 @@
 package meridian.sequencer.apply;
 
+import meridian.platform.Miniature;
 import meridian.sequencer.rejoin.Report;
 
 /**
@@ -9,7 +10,7 @@ import meridian.sequencer.rejoin.Report;
 public final class Fingerprints {
     public static final long NO_INDEX = -1;
 
-    private static final int KEPT = 1 << 16;
+    private static final int KEPT = Miniature.size(1 << 16, 1 << 10);
 
     private final long[] recent = new long[KEPT];
     private final long[] sequences = new long[KEPT];

@@ -15,7 +15,7 @@ final class Restore implements AutoCloseable {
     private final Network network;
     private final StreamLog log;
     private final CheckpointFile file;
-    private final Supplier<Optional<Checkpoint>> source;
+    private final Supplier<CompletableFuture<Optional<Checkpoint>>> source;
 
     private CompletableFuture<Optional<Checkpoint>> fetching;
     private long fetchedNanos;
@@ -23,8 +23,12 @@ final class Restore implements AutoCloseable {
     private StreamRefill refill;
     private CompletableFuture<Void> saving;
 
-    /** @param source may block */
-    Restore(Node node, Network network, StreamLog log, CheckpointFile file, Supplier<Optional<Checkpoint>> source) {
+    Restore(
+            Node node,
+            Network network,
+            StreamLog log,
+            CheckpointFile file,
+            Supplier<CompletableFuture<Optional<Checkpoint>>> source) {
         this.node = node;
         this.network = network;
         this.log = log;
@@ -57,7 +61,7 @@ final class Restore implements AutoCloseable {
             checkpoint = fetching.join().orElseThrow();
             refill = new StreamRefill(node, network, log, checkpoint.state());
         } else if (fetching == null || (fetching.isDone() && nowNanos - fetchedNanos > RETRY_NANOS)) {
-            fetching = CompletableFuture.supplyAsync(source, node.background());
+            fetching = source.get();
             fetchedNanos = nowNanos;
         }
     }

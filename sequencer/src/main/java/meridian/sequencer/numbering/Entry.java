@@ -1,5 +1,6 @@
 package meridian.sequencer.numbering;
 
+import meridian.platform.Miniature;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -12,7 +13,7 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class Entry {
     public static final int HEADER_BYTES = 10;
-    public static final int MAX_BYTES = 1 << 20;
+    public static final int MAX_BYTES = Miniature.size(1 << 20, 4 << 10);
 
     private static final byte FORMAT = 1;
     private static final int TICK = 1;

@@ -7,27 +7,21 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.util.ProtoUtils;
 
-/** One committed entry of the Raft log. */
-public final class Committed {
-    private final LogEntryProto entry;
-
-    Committed(LogEntryProto entry) {
-        this.entry = entry;
-    }
-
-    public Position position() {
-        return new Position(entry.getTerm(), entry.getIndex());
-    }
-
-    /** What a leader's intake logged, or null for one of Raft's own entries. */
-    public ByteBuffer input() {
-        return entry.hasStateMachineLogEntry()
+/**
+ * One committed entry of the Raft log.
+ *
+ * @param input what a leader's intake logged, or null for one of Raft's own entries
+ * @param membership null unless the entry states it, as the first of every term does
+ */
+public record Committed(Position position, ByteBuffer input, Membership membership) {
+    static Committed of(LogEntryProto entry) {
+        ByteBuffer input = entry.hasStateMachineLogEntry()
                 ? entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer()
                 : null;
+        return new Committed(new Position(entry.getTerm(), entry.getIndex()), input, membership(entry));
     }
 
-    /** Null unless the entry states the membership, as the first of every term does. */
-    public Membership membership() {
+    private static Membership membership(LogEntryProto entry) {
         if (!entry.hasConfigurationEntry()) {
             return null;
         }

@@ -7,7 +7,6 @@ import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
-import meridian.stream.net.Standing;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 
@@ -15,7 +14,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * This node's seat in the Raft group. It opens a Ratis server on whatever the disk holds, and opens another when the
  * log has to start again from a peer's checkpoint. While none is open the member takes no part.
  */
-public final class RaftMember implements Standing, AutoCloseable {
+public final class RaftMember implements CommittedLog, AutoCloseable {
     private final Node node;
     private final Peers peers;
     private final RejoinGuard guard;
@@ -65,6 +64,7 @@ public final class RaftMember implements Standing, AutoCloseable {
     }
 
     /** Opens a server in the background, in place of any that is open. */
+    @Override
     public void reopenSoon() {
         peers.post(this::reopen);
     }
@@ -185,7 +185,7 @@ public final class RaftMember implements Standing, AutoCloseable {
         return open == null ? 0 : open.term();
     }
 
-    /** 0 if none is known. */
+    @Override
     public int leaderId() {
         RatisServer open = server;
         return open == null ? 0 : open.leaderId();
@@ -197,22 +197,20 @@ public final class RaftMember implements Standing, AutoCloseable {
         return open != null && open.leads();
     }
 
+    @Override
     public long committedIndex() {
         RatisServer open = server;
         return open == null ? RaftLog.INVALID_LOG_INDEX : open.committedIndex();
     }
 
-    /** Null unless the entry is committed and in the log. May read the disk. */
+    @Override
     public Committed committed(long index) {
         RatisServer open = server;
         LogEntryProto entry = open == null || index > open.committedIndex() ? null : LogReads.entry(open.log(), index);
-        return entry == null ? null : new Committed(entry);
+        return entry == null ? null : Committed.of(entry);
     }
 
-    /**
-     * Drops entries that the durable checkpoint covers: those up to {@code spareIndex} unless a follower is still
-     * catching up, and those up to {@code overdueIndex} in any case. Blocks on the disk.
-     */
+    @Override
     public void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
         purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, replication.oldestWantedIndex() - 1)));
         files.freeSpent();

@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.zip.CRC32C;
+import meridian.platform.Miniature;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Block {
     public static final int HEADER_BYTES = 52;
     public static final int RECORD_HEADER_BYTES = 7;
-    public static final int MAX_BYTES = 2 << 20;
+    public static final int MAX_BYTES = Miniature.size(2 << 20, 8 << 10);
 
     /** What the first block of a sequence follows. */
     public static final long INITIAL_DIGEST = 0;

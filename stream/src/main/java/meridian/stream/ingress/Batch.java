@@ -1,5 +1,6 @@
 package meridian.stream.ingress;
 
+import meridian.platform.Miniature;
 import meridian.protocol.RecordKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -16,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Batch {
     public static final int HEADER_BYTES = 28;
     public static final int INPUT_HEADER_BYTES = 19;
-    public static final int MAX_BYTES = 32 * 1024;
+    public static final int MAX_BYTES = Miniature.size(32 * 1024, 2 * 1024);
 
     private static final int SUBMITTER = 4;
     private static final int NUMBER = 12;

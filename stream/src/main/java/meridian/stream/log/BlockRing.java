@@ -2,6 +2,7 @@ package meridian.stream.log;
 
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import meridian.platform.Miniature;
 import meridian.stream.block.Block;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -22,7 +23,7 @@ public final class BlockRing {
     private static final int SLOT_POSITION = 8;
     private static final int SLOT_LENGTH = 16;
     private static final int SLOT_BYTES = 24;
-    private static final int SLOTS = 1 << 15;
+    private static final int SLOTS = Miniature.size(1 << 15, 32);
     private static final int DATA = INDEX + SLOTS * SLOT_BYTES;
 
     private final ByteBuffer memory;

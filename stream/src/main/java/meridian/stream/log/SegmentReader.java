@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import meridian.platform.Miniature;
 import meridian.protocol.RecordHandler;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
@@ -15,7 +16,7 @@ import org.agrona.CloseHelper;
  * rather than maps, so none of that can crash it. Reading on is cheap; any other number costs a scan of one segment.
  */
 public final class SegmentReader implements AutoCloseable {
-    private static final int READ_BYTES = 256 << 10;
+    private static final int READ_BYTES = Miniature.size(256 << 10, 1 << 10);
 
     public enum Result {
         FOUND,

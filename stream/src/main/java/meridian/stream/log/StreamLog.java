@@ -61,7 +61,7 @@ public final class StreamLog implements AutoCloseable {
     }
 
     private static long segmentBytes(Node node) {
-        return node.cluster().get(Setting.SEGMENT_MB) << 20;
+        return node.cluster().bytes(Setting.SEGMENT_MB);
     }
 
     /** @param archiveDirectory where segments go when retention is done with them; null to delete them */

@@ -2,6 +2,7 @@ package meridian.stream.net;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.stream.block.Block;
 import org.agrona.ExpandableArrayBuffer;
@@ -9,7 +10,7 @@ import org.agrona.ExpandableArrayBuffer;
 /** A {@link Frames#DATA} frame being filled. */
 final class DataFrame {
     /** Small enough that copying one does not show in the latency of live blocks. */
-    private static final int FULL_BYTES = 256 << 10;
+    private static final int FULL_BYTES = Miniature.size(256 << 10, 2 << 10);
 
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
     private Feed feed;

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
+import meridian.platform.Miniature;
 import meridian.platform.net.Network;
 import meridian.stream.block.Block;
 import org.agrona.DirectBuffer;
@@ -15,13 +16,13 @@ public final class Source extends Connection {
     /** A reader further behind than this is reading history, and not following live. */
     public static final long FAR_BEHIND = 200_000;
 
-    private static final int PAUSE_BYTES = 2 << 20;
+    private static final int PAUSE_BYTES = Miniature.size(2 << 20, 8 << 10);
     private static final long ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RESUBSCRIBE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Frames frames = new Frames();
     private final Block block = new Block();
-    private byte[] queue = new byte[64 << 10];
+    private byte[] queue = new byte[PAUSE_BYTES / 32];
     private int queueStart;
     private int queueEnd;
     private boolean paused;

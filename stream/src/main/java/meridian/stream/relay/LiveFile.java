@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import meridian.platform.Miniature;
 import meridian.stream.log.BlockRing;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -31,7 +32,8 @@ final class LiveFile {
     private static final int HEARTBEAT = 64;
     private static final int UPSTREAM_HEAD = 72;
     private static final int ATTESTATIONS = 128;
-    private static final int ATTESTATIONS_BYTES = (256 << 10) + BroadcastBufferDescriptor.TRAILER_LENGTH;
+    private static final int ATTESTATIONS_BYTES =
+            Miniature.size(256 << 10, 4 << 10) + BroadcastBufferDescriptor.TRAILER_LENGTH;
     private static final int RING = ATTESTATIONS + ATTESTATIONS_BYTES;
 
     private final Path path;

@@ -1,0 +1,25 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import meridian.sequencer.rejoin.Position;
+import meridian.stream.net.Standing;
+
+/** What the applier needs of consensus. */
+public interface CommittedLog extends Standing {
+    long committedIndex();
+
+    /** Null unless the entry is committed and in the log. May read the disk. */
+    Committed committed(long index);
+
+    /** 0 if none is known. */
+    int leaderId();
+
+    /** Has the log continue from the newest checkpoint, which has come from a peer. */
+    void reopenSoon();
+
+    /**
+     * Drops entries that the durable checkpoint covers: those up to {@code spareIndex} unless a follower is still
+     * catching up, and those up to {@code overdueIndex} in any case. Blocks on the disk.
+     */
+    void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException;
+}
