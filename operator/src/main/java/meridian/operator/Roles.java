@@ -4,7 +4,9 @@ import java.io.IOException;
 import meridian.dropcopy.DropCopy;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
+import meridian.operator.warmup.WarmUp;
 import meridian.platform.Node;
+import meridian.platform.NodeRole;
 import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
 import meridian.risk.Risk;
@@ -17,14 +19,22 @@ public final class Roles {
 
     /** @param newCluster true only for a founding sequencer's very first start */
     public static void start(Node node, boolean newCluster) throws IOException {
-        switch (node.config().role()) {
+        NodeRole role = node.config().role();
+        switch (role) {
             case SEQUENCER -> Sequencer.start(node, newCluster);
             case RELAY -> Relay.start(node);
-            case MATCHING, SNAPSHOTTER -> Replica.start(node, RoleFactory.NONE);
-            case GATEWAY -> Replica.start(node, new Gateway());
-            case RISK -> Replica.start(node, new Risk());
-            case MARKETDATA -> Replica.start(node, new MarketData());
-            case DROPCOPY -> Replica.start(node, new DropCopy());
+            default -> Replica.start(node, factory(role), WarmUp.start(node, factory(role)));
         }
+    }
+
+    /** A new one each time, since a factory belongs to one node. */
+    public static RoleFactory factory(NodeRole replicaRole) {
+        return switch (replicaRole) {
+            case GATEWAY -> new Gateway();
+            case RISK -> new Risk();
+            case MARKETDATA -> new MarketData();
+            case DROPCOPY -> new DropCopy();
+            default -> RoleFactory.NONE;
+        };
     }
 }

@@ -19,6 +19,7 @@ public enum Setting {
     RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
     OUTPUT_ARCHIVE_MB(4096, 1, 1 << 24, "Disk for compressed output on each snapshotter; the oldest is dropped"),
     RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
+    WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 
     // Gateway
     GATEWAY_TIMEOUT_MS(3_000, 2_000, 600_000, "A silent gateway's sessions are ended after this long");

@@ -2,6 +2,7 @@ package meridian.replica;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
@@ -69,6 +70,7 @@ public final class Replica implements Duty {
     private Serving serving; // Only while live.
     private DamagedStateException damageFoundByRole;
     private Dispute undecided; // Until the replay reaches it.
+    private Future<?> warmUp = CompletableFuture.completedFuture(null);
     private boolean wantsCore = true;
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
@@ -77,9 +79,15 @@ public final class Replica implements Duty {
     private boolean urgent;
 
     public static void start(Node node, RoleFactory roles) {
+        start(node, roles, CompletableFuture.completedFuture(null));
+    }
+
+    /** It loads, catches up and attests at once, but opens its role only after the warm-up. */
+    public static void start(Node node, RoleFactory roles, Future<?> warmUp) {
         Network network = node.newNetwork();
         Replica replica =
                 new Replica(node, network, new RelayTail(node, network), new SequencerClient(node, network), roles);
+        replica.warmUp = warmUp;
         node.run("replica", network, replica);
     }
 
@@ -197,7 +205,7 @@ public final class Replica implements Duty {
         Certifier certifier = follower.certifier();
         if (serving == null) {
             recent.release(certifier.certified(), OutputHandler.NOBODY);
-            if (progress.current(nowNanos) && certifier.certified() >= recent.lostThrough()) {
+            if (warmUp.isDone() && progress.current(nowNanos) && certifier.certified() >= recent.lostThrough()) {
                 Network guarded = new GuardedNetwork(network, damage -> damageFoundByRole = damage);
                 serving = new Serving(node, guarded, ingress, follower, recent, roles);
                 status.enter(ReplicaState.LIVE);

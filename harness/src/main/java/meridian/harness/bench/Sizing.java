@@ -55,7 +55,8 @@ record Sizing(Workload workload, int cores) {
         ClusterLayout layout = LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, gateways)
                 .nodes(NodeRole.MATCHING, matching)
-                .set(Setting.RETAIN_MESSAGES, retainedMessages());
+                .set(Setting.RETAIN_MESSAGES, retainedMessages())
+                .set(Setting.WARM_UP_MS, needsWarmUp() ? Setting.WARM_UP_MS.defaultValue() : 0);
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;
     }
 
@@ -72,6 +73,10 @@ record Sizing(Workload workload, int cores) {
     List<String> compilerFlags() {
         boolean light = workload.highestRate() <= LIGHT_RATE && workload.historyMessages() <= LIGHT_HISTORY_MESSAGES;
         return light && cores <= FEW_CORES ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+    }
+
+    private boolean needsWarmUp() {
+        return workload.highestRate() > LIGHT_RATE && cores > FEW_CORES;
     }
 
     /** Short, except that a slow reader must find its responses still there when it reads again. */

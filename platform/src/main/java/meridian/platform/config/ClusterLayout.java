@@ -26,6 +26,7 @@ public final class ClusterLayout {
     /** Each node gets a directory of its own name inside this one. */
     public ClusterLayout(Path directory) {
         this.directory = directory.toAbsolutePath().normalize();
+        settings.put(Setting.WARM_UP_MS, 0L); // On one machine, all the replicas would warm up at once.
     }
 
     public Path directory() {

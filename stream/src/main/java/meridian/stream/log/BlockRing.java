@@ -103,7 +103,7 @@ public final class BlockRing {
         return slot == nextSlot() ? 0 : nextPosition - positionAt(slot);
     }
 
-    void add(Block block) {
+    public void add(Block block) {
         int length = block.length();
         long oldest = oldestSlot();
         while (!fits(length, oldest)) {
@@ -131,7 +131,7 @@ public final class BlockRing {
         buffer.putLongVolatile(LAST_SEQUENCE, lastSequence);
     }
 
-    void oldestSequence(long sequence) {
+    public void oldestSequence(long sequence) {
         buffer.putLongVolatile(LOG_OLDEST_SEQUENCE, sequence);
     }
 

@@ -1,0 +1,139 @@
+package meridian.operator.warmup;
+
+import meridian.core.Core;
+import meridian.protocol.Credential;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.IndexPriceEncoder;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.ListAssetEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.SessionKind;
+
+/** What is listed on the scratch venue, and who trades there. */
+final class ScratchMarket {
+    static final int OPERATOR = 1;
+    static final int CLEARING_FIRM = 2;
+    static final int FIRST_TRADER = 3;
+    static final int TRADERS = 1_024;
+    static final int INSTRUMENTS = 32;
+    static final long MID = 10_000;
+    static final long TICK = 5;
+    static final long LOT = 10;
+    static final int[] WITNESSES = {1, 2, 3};
+
+    private static final int ACCOUNTS = TRADERS / 3;
+    private static final int ASSETS = 3;
+    private static final int UNREACHED_RATE = 1_000_000;
+
+    interface Sequence {
+        void append(RecordKind kind, int writerId, Message payload);
+    }
+
+    private final String password = Credential.newPassword();
+    private final byte[] credential = Credential.of(password);
+    private final Message message = new Message();
+    private long operatorRequests;
+
+    /** Of every session. */
+    String password() {
+        return password;
+    }
+
+    void open(Sequence sequence) {
+        GenesisEncoder genesis = message.begin(new GenesisEncoder())
+                .rules((short) Core.newestRules())
+                .putCredential(credential, 0, Credential.LENGTH);
+        for (int index = 0; index < WITNESSES.length; index++) {
+            genesis.witnesses(index, (short) WITNESSES[index]);
+        }
+        sequence.append(RecordKind.SERVICE, WITNESSES[0], message);
+        for (int id = 1; id <= ASSETS; id++) {
+            message.begin(new ListAssetEncoder()).assetId((short) id).symbol("ASSET" + id);
+            operate(sequence);
+        }
+        for (int id = 1; id <= INSTRUMENTS; id++) {
+            list(sequence, id);
+        }
+        openSession(sequence, CLEARING_FIRM, SessionKind.Clearing, 0);
+        for (int id = 1; id <= ACCOUNTS; id++) {
+            openAccount(sequence, id);
+        }
+        for (int trader = 0; trader < TRADERS; trader++) {
+            openSession(sequence, FIRST_TRADER + trader, SessionKind.Trader, 1 + trader % ACCOUNTS);
+        }
+        moveIndexes(sequence);
+    }
+
+    void moveIndexes(Sequence sequence) {
+        for (int id = 1; id <= INSTRUMENTS; id++) {
+            long price = MID + TICK * (operatorRequests % 7 - 3);
+            message.begin(new IndexPriceEncoder()).instrumentId((short) id).price(price);
+            operate(sequence);
+        }
+    }
+
+    private void list(Sequence sequence, int id) {
+        boolean perpetual = id % 2 == 0;
+        message.begin(new ListInstrumentEncoder())
+                .instrumentId((short) id)
+                .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
+                .symbol("BOOK" + id)
+                .baseAssetId((short) (perpetual ? 0 : ASSETS))
+                .quoteAssetId((short) (perpetual ? 1 : 2))
+                .tickSize(TICK)
+                .lotSize(LOT)
+                .maxPrice(10 * MID)
+                .maxQuantity(1_000_000)
+                .minNotional(1)
+                .maxNotional(1_000_000 * 10 * MID)
+                .referencePrice(MID)
+                .bandBps((short) 2_500)
+                .makerFeeBps((short) -1)
+                .takerFeeBps((short) 3)
+                .initialMarginBps((short) 500)
+                .maintenanceMarginBps((short) 250)
+                .liquidationFeeBps((short) 50)
+                .fundingIntervalSeconds(1)
+                .indexTimeoutMillis(15_000);
+        operate(sequence);
+    }
+
+    /** A few are poor, so that some orders lack funds or margin. */
+    private void openAccount(Sequence sequence, int id) {
+        message.begin(new OpenAccountEncoder())
+                .accountId(id)
+                .clearingSessionId(CLEARING_FIRM)
+                .maxOpenOrders(100_000);
+        operate(sequence);
+        for (int asset = 1; asset <= ASSETS; asset++) {
+            long amount = id % 50 == 0 ? 50 * LOT * MID : 1L << 45;
+            message.begin(new DepositEncoder())
+                    .accountId(id)
+                    .assetId((short) asset)
+                    .amount(amount);
+            operate(sequence);
+        }
+    }
+
+    private void openSession(Sequence sequence, int id, SessionKind kind, int accountId) {
+        message.begin(new OpenSessionEncoder())
+                .sessionId(id)
+                .kind(kind)
+                .accountId(accountId)
+                .cancelOnDisconnect(accountId % 5 == 1 ? Flag.Yes : Flag.No)
+                .ordersPerSecond(id % 4 == 0 ? 0 : UNREACHED_RATE)
+                .burst(UNREACHED_RATE)
+                .putCredential(credential, 0, Credential.LENGTH);
+        operate(sequence);
+    }
+
+    private void operate(Sequence sequence) {
+        message.setClientOrderId(++operatorRequests);
+        sequence.append(RecordKind.REQUEST, OPERATOR, message);
+    }
+}

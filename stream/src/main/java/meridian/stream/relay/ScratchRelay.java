@@ -1,0 +1,37 @@
+package meridian.stream.relay;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import meridian.stream.StreamTail.AttestationHandler;
+import meridian.stream.block.Block;
+import meridian.stream.log.BlockRing;
+
+/** A relay's shared memory with no files and no sequencers behind it, for a node that is warming up. */
+public final class ScratchRelay implements AutoCloseable {
+    private final Path directory;
+    private final LiveFile live;
+    private final AttestationHandler attestations;
+
+    public ScratchRelay(Path directory) throws IOException {
+        this.directory = directory;
+        live = LiveFile.create(directory, BlockRing.bytesFor(Long.MAX_VALUE));
+        live.ring().oldestSequence(1);
+        attestations = Attestations.writer(live);
+        live.publish(directory);
+    }
+
+    public void append(Block block) {
+        live.ring().add(block);
+        live.beat(block.lastSequence());
+    }
+
+    public void attest(int witnessId, long sequence, long chain) {
+        attestations.onAttestation(witnessId, sequence, chain);
+    }
+
+    @Override
+    public void close() throws IOException {
+        live.withdraw(directory);
+        live.unmap();
+    }
+}
