@@ -73,14 +73,14 @@ public final class RecentOutput implements OutputHandler {
         int size = sizeOf(length);
         makeRoom(size);
         int at = index(head);
-        ring.putLong(at + size - Long.BYTES, 0);
-        ring.putInt(at + LENGTH, length);
-        ring.putInt(at + STREAM, channel.ordinal() << KEY_BITS | key);
+        long identity = length | (long) (channel.ordinal() << KEY_BITS | key) << Integer.SIZE;
+        long links = distanceTo(positions[2 * key]) | (long) distanceTo(positions[2 * key + 1]) << Integer.SIZE;
+        ring.putLong(at + LENGTH, identity);
         ring.putLong(at + NUMBER, number);
-        ring.putInt(at + TO_PREVIOUS, distanceTo(positions[2 * key]));
-        ring.putInt(at + TO_MILESTONE, distanceTo(positions[2 * key + 1]));
+        ring.putLong(at + TO_PREVIOUS, links);
+        // From the original: reading the copy back would wait for its cache lines, which are a whole lap old.
+        ring.putLong(at + CHECKSUM, checksum(identity, number, links, message, offset, length));
         ring.putBytes(at + MESSAGE, message, offset, length);
-        ring.putLong(at + CHECKSUM, checksum(at, size));
         positions[2 * key] = head;
         if (number % MILESTONE == 0) {
             positions[2 * key + 1] = head;
@@ -176,19 +176,27 @@ public final class RecentOutput implements OutputHandler {
     /** The witnesses vouch for what the core produced; this vouches for what has happened to the bytes since. */
     private int verified(long position) {
         int at = index(position);
-        if (ring.getLong(at + CHECKSUM) != checksum(at, sizeOf(ring.getInt(at + LENGTH)))) {
+        int length = plausible(ring.getInt(at + LENGTH));
+        long identity = ring.getLong(at + LENGTH);
+        long sum = checksum(identity, ring.getLong(at + NUMBER), ring.getLong(at + TO_PREVIOUS), ring, at + MESSAGE, length);
+        if (ring.getLong(at + CHECKSUM) != sum) {
             throw new DamagedStateException("retained output fails its checksum");
         }
         return at;
     }
 
-    private long checksum(int at, int size) {
-        long sum = size;
-        for (int i = 0; i < size; i += Long.BYTES) {
-            // Each step is one-to-one, so damage to any one word always shows.
-            sum = i == CHECKSUM ? sum : Long.rotateLeft((sum ^ ring.getLong(at + i)) * 0x9E3779B97F4A7C15L, 29);
+    private static long checksum(long identity, long number, long links, DirectBuffer message, int offset, int length) {
+        long sum = mix(mix(mix(0, identity), number), links);
+        int lastWord = length - Long.BYTES;
+        for (int word = 0; word < lastWord; word += Long.BYTES) {
+            sum = mix(sum, message.getLong(offset + word));
         }
-        return sum;
+        return mix(sum, message.getLong(offset + lastWord));
+    }
+
+    /** One-to-one in each argument, so that a difference in one word cannot vanish. */
+    private static long mix(long sum, long word) {
+        return Long.rotateLeft((sum ^ word) * 0x9E3779B97F4A7C15L, 29);
     }
 
     private int distanceTo(long position) {
@@ -200,9 +208,13 @@ public final class RecentOutput implements OutputHandler {
     }
 
     private static int sizeOf(int messageLength) {
-        if (messageLength <= 0 || messageLength > MAX_ENTRY_BYTES - MESSAGE) {
+ return BitUtil.align(MESSAGE + plausible(messageLength), Long.BYTES);
+}
+
+private static int plausible(int messageLength) {
+        if (messageLength < Long.BYTES || messageLength > MAX_ENTRY_BYTES - MESSAGE) {
             throw new DamagedStateException("retained output claims a length of " + messageLength);
         }
-        return BitUtil.align(MESSAGE + messageLength, Long.BYTES);
+ return messageLength;
     }
 }
