@@ -57,7 +57,12 @@ public final class Bench {
                     ? sizing.loadProcesses()
                     : Math.min(options.loadProcesses, workload.sessions());
             LoadGenerator load = workspace.hosts(new LoadGenerator(
-                    shares, options.loadPort, sizing.compilerFlags(), workspace.evidence(), workspace.logs()));
+                    shares,
+                    sizing.sharesPerLoadProcess(shares),
+                    options.loadPort,
+                    sizing.compilerFlags(),
+                    workspace.evidence(),
+                    workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
             Report report = new Run(
                             workload, workspace, testbed, load, new DeclaredOutages(options.outages), this::progress)

@@ -14,11 +14,11 @@ import meridian.platform.config.ClusterLayout;
 
 /** How large a cluster and a load generator a workload needs on a machine with so many cores. */
 record Sizing(Workload workload, int cores) {
-    private static final int SESSIONS_PER_PROCESS = 7_500;
+    private static final int SESSIONS_PER_PROCESS = 10_000;
     /** Under a process's 20,000 open files. */
     private static final int MAX_SESSIONS_PER_PROCESS = 16_000;
 
-    private static final int RATE_PER_GATEWAY = 40_000;
+    private static final int RATE_PER_GATEWAY = 50_000;
     private static final int CORES_PER_GATEWAY = 4;
     /** About half of what its thread can carry: queues in the generator would be charged to the venue. */
     private static final int RATE_PER_LOAD_PROCESS = 25_000;
@@ -37,6 +37,11 @@ record Sizing(Workload workload, int cores) {
 
     int loadProcesses() {
         return Math.min(workload.sessions(), processes(RATE_PER_LOAD_PROCESS, CORES_PER_LOAD_PROCESS));
+    }
+
+    /** As many as its open files allow: every further JVM would compile the same code again, on the venue's cores. */
+    int sharesPerLoadProcess(int shares) {
+        return Math.max(1, MAX_SESSIONS_PER_PROCESS / ceilDiv(workload.sessions(), shares));
     }
 
     /** Enough that the others can take the sessions of one that fails. */
@@ -62,9 +67,16 @@ record Sizing(Workload workload, int cores) {
 
     Launch launch() {
         Launch launch = Launch.supervised().withFlags(compilerFlags().toArray(String[]::new));
+        if (workload.highestRate() > LIGHT_RATE) {
+            // A page's first touch can take a millisecond in a virtual machine.
+            launch = launch.withFlags("-XX:+AlwaysPreTouch");
+        }
         long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
         if (extraGb > 0) {
-            launch = launch.withFlags("-Xmx" + (4 + extraGb) + "g", "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
+            launch = launch.withFlags(
+                    "-Xms" + (1 + extraGb) + "g",
+                    "-Xmx" + (4 + extraGb) + "g",
+                    "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
         }
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
     }

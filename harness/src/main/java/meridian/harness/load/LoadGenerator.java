@@ -26,11 +26,15 @@ import meridian.platform.NodeRole;
 public final class LoadGenerator implements AutoCloseable {
     /** A collector without pauses, since a pause here would be reported as the venue's latency. */
     private static final List<String> JVM_FLAGS = List.of(
-            "-XX:+UseZGC",
-            "-XX:ConcGCThreads=1",
-            "-XX:ParallelGCThreads=1",
-            "-XX:CICompilerCount=2",
-            "-Xms256m",
+            "-XX:+UseParallelGC",
+            "-XX:ParallelGCThreads=3",
+            "-XX:+UseTransparentHugePages",
+            "-XX:-UseAdaptiveSizePolicy",
+            "-XX:MaxTenuringThreshold=0",
+            "-XX:+AlwaysPreTouch",
+            "-XX:CICompilerCount=3",
+            "-Xmn192m",
+            "-Xms640m",
             "-XX:MaxRAMPercentage=25");
 
     private static final Duration ARRIVAL_PATIENCE = Duration.ofMinutes(5);
@@ -44,7 +48,8 @@ public final class LoadGenerator implements AutoCloseable {
     private final int shares;
 
     /** @param remotePort where processes started by hand on other machines report; 0 to start them here */
-    public LoadGenerator(int shares, int remotePort, List<String> jvmFlags, Path evidence, Path logs)
+    public LoadGenerator(
+            int shares, int sharesPerProcess, int remotePort, List<String> jvmFlags, Path evidence, Path logs)
             throws IOException {
         this.shares = shares;
         this.remotePort = remotePort;
@@ -53,8 +58,11 @@ public final class LoadGenerator implements AutoCloseable {
         door.setSoTimeout((int) ARRIVAL_PATIENCE.toMillis());
         List<String> flags =
                 Stream.concat(JVM_FLAGS.stream(), jvmFlags.stream()).toList();
-        List<String> arguments = List.of(door.getInetAddress().getHostAddress(), Integer.toString(door.getLocalPort()));
-        for (int number = 0; number <= shares && remotePort == 0; number++) {
+        for (int left = shares + 1; left > 0 && remotePort == 0; left -= sharesPerProcess) {
+            List<String> arguments = List.of(
+                    door.getInetAddress().getHostAddress(),
+                    Integer.toString(door.getLocalPort()),
+                    "--threads=" + Math.min(left, sharesPerProcess));
             processes.add(Jvm.process(Distribution.current(), flags, LoadProcess.class, arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(

@@ -6,14 +6,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import meridian.harness.load.ControlLink.Command;
 import meridian.operator.Subcommand;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.reference.record.Recorder;
 import picocli.CommandLine;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** One process of the load generator. It ends when its benchmark does, however that ends. */
@@ -21,7 +25,6 @@ import picocli.CommandLine.Parameters;
         name = "load",
         description = "Run one load process for a 'bench --load-port' that waits on another machine.")
 public final class LoadProcess implements Subcommand {
-    private final Queue<Command> commands = new ConcurrentLinkedQueue<>();
 
     @Parameters(index = "0", description = "The benchmark's machine.")
     private String host;
@@ -29,12 +32,28 @@ public final class LoadProcess implements Subcommand {
     @Parameters(index = "1", description = "The benchmark's --load-port.")
     private int port;
 
+    @Option(names = "--threads", defaultValue = "1", description = "How many of the shares to take. Default: 1.")
+    private int threads;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new LoadProcess()).execute(arguments));
     }
 
     @Override
     public Integer call() throws Exception {
+        ExecutorService pool = Executors.newCachedThreadPool(body -> NettyNetwork.newPollingThread("load", body));
+        CompletionService<Void> shares = new ExecutorCompletionService<>(pool);
+        for (int thread = 0; thread < threads; thread++) {
+            shares.submit(this::takeShare);
+        }
+        for (int thread = 0; thread < threads; thread++) {
+            shares.take().get();
+        }
+        pool.shutdown();
+        return 0;
+    }
+
+    private Void takeShare() throws IOException {
         try (ControlLink control = new ControlLink(new Socket(host, port))) {
             Assignment assignment = control.receive(Assignment.class, Duration.ZERO);
             boolean remote = assignment.recording() == null;
@@ -42,13 +61,11 @@ public final class LoadProcess implements Subcommand {
             if (remote) {
                 recording.toFile().deleteOnExit();
             }
-            FutureTask<Measurements> load = new FutureTask<>(() -> run(assignment, recording, control));
-            NettyNetwork.newPollingThread("load", load).start();
-            control.send(load.get());
+            control.send(run(assignment, recording, control));
             if (remote) {
                 control.sendFile(recording);
             }
-            return 0;
+            return null;
         }
     }
 
@@ -58,15 +75,16 @@ public final class LoadProcess implements Subcommand {
             Load load = assignment.share() == null
                     ? new Subscribers(assignment, network, recorder)
                     : new Traders(assignment, network, recorder);
-            Thread listener = new Thread(() -> listen(control, network), "control");
+            Queue<Command> commands = new ConcurrentLinkedQueue<>();
+            Thread listener = new Thread(() -> listen(control, commands, network), "control");
             listener.setDaemon(true);
             listener.start();
-            obey(load, network, control);
+            obey(load, commands, network, control);
             return load.measurements();
         }
     }
 
-    private void obey(Load load, Network network, ControlLink control) throws IOException {
+    private void obey(Load load, Queue<Command> commands, Network network, ControlLink control) throws IOException {
         Command current = null;
         while (true) {
             if (current == null && (current = commands.poll()) != null) {
@@ -83,7 +101,7 @@ public final class LoadProcess implements Subcommand {
         }
     }
 
-    private void listen(ControlLink control, Network network) {
+    private void listen(ControlLink control, Queue<Command> commands, Network network) {
         try {
             Command command;
             do {

@@ -178,7 +178,8 @@ public final class RecentOutput implements OutputHandler {
         int at = index(position);
         int length = plausible(ring.getInt(at + LENGTH));
         long identity = ring.getLong(at + LENGTH);
-        long sum = checksum(identity, ring.getLong(at + NUMBER), ring.getLong(at + TO_PREVIOUS), ring, at + MESSAGE, length);
+        long sum = checksum(
+                identity, ring.getLong(at + NUMBER), ring.getLong(at + TO_PREVIOUS), ring, at + MESSAGE, length);
         if (ring.getLong(at + CHECKSUM) != sum) {
             throw new DamagedStateException("retained output fails its checksum");
         }
@@ -208,13 +209,13 @@ public final class RecentOutput implements OutputHandler {
     }
 
     private static int sizeOf(int messageLength) {
- return BitUtil.align(MESSAGE + plausible(messageLength), Long.BYTES);
-}
+        return BitUtil.align(MESSAGE + plausible(messageLength), Long.BYTES);
+    }
 
-private static int plausible(int messageLength) {
+    private static int plausible(int messageLength) {
         if (messageLength < Long.BYTES || messageLength > MAX_ENTRY_BYTES - MESSAGE) {
             throw new DamagedStateException("retained output claims a length of " + messageLength);
         }
- return messageLength;
+        return messageLength;
     }
 }
