@@ -36,6 +36,7 @@ public final class StreamLog implements AutoCloseable {
 
     private volatile long unwrittenSlot;
     private volatile long lastDigest;
+    private volatile long cuts;
     private volatile long retainFrom;
     private volatile long lastUpkeepNanos;
     private volatile RuntimeException failure;
@@ -126,6 +127,7 @@ public final class StreamLog implements AutoCloseable {
             files.keepUpTo(sequence);
             adoptFiles();
         });
+        cuts++;
     }
 
     /** Drops everything. The next block must follow the given number and digest. */
@@ -134,6 +136,12 @@ public final class StreamLog implements AutoCloseable {
             files.restartAfter(sequence, digest);
             adoptFiles();
         });
+        cuts++;
+    }
+
+    /** How often blocks have been taken back. */
+    public long cuts() {
+        return cuts;
     }
 
     /** 0 in a new log. */

@@ -40,6 +40,7 @@ public final class StreamServer implements Duty {
     private final DataFrame frame = new DataFrame();
     private final Block block = new Block();
     private boolean pacing;
+    private long cutsSeen;
 
     /** For a sequencer. */
     public StreamServer(Node node, Network network, StreamLog log, Standing standing) {
@@ -63,6 +64,11 @@ public final class StreamServer implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
+        if (cutsSeen != log.cuts()) {
+            // A relay keeps our word on a block until a majority agrees, and must not hold us to one that we took back.
+            cutsSeen = log.cuts();
+            List.copyOf(subscribers).forEach(Subscriber::close);
+        }
         long pace = standing.leads() ? historyBytesPerSecond / 2 : historyBytesPerSecond;
         int work = 0;
         pacing = false;

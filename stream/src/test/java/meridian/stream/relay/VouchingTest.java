@@ -37,6 +37,23 @@ class VouchingTest {
     }
 
     @Test
+    void aSequencerThatTakesBackAWrongBlockIsHeardAgain() {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.stop("sequencer-3");
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+            cluster.corrupt("sequencer-2");
+            cluster.commit(1_000);
+            cluster.expectReplicaStaysAt(1_000);
+
+            cluster.log("sequencer-2").truncateAfter(1_000);
+            cluster.commit(1_000);
+
+            cluster.awaitReplica();
+        }
+    }
+
+    @Test
     void aWrongBodyUnderTheTrueDigestIsRefused() {
         try (var cluster = new StreamCluster(directory, 3, 1)) {
             cluster.stop("sequencer-3");
