@@ -209,6 +209,46 @@ class GatewayFaultTest {
     }
 
     @Test
+    void loginsThatAClientGaveUpOnAreNotTakenForARival() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.order();
+        freezeAllGateways(4_000);
+        venue.runMillis(1_500);
+
+        for (int stray = 0; stray < 2; stray++) {
+            loggedIn(venue, 1, ALICE, 0);
+            venue.runMillis(200);
+        }
+        alice.order();
+        venue.runMillis(100);
+
+        assertThat(alice.failure).isNull();
+        assertThat(alice.outcomes()).hasSize(2);
+    }
+
+    @Test
+    void aGatewayThatFreezesSoonAfterAnOutageIsStillLeftInTime() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.order();
+        freezeAllGateways(5_000);
+        venue.runMillis(1_500);
+        alice.longestWaitMillis = 0;
+
+        alice.gateway().frozen = true;
+        alice.order();
+        venue.runMillis(4_000);
+
+        assertThat(alice.outcomes()).hasSize(2);
+        assertThat(alice.longestWaitMillis).isLessThan(1_500);
+    }
+
+    private void freezeAllGateways(long millis) {
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = true);
+        venue.runMillis(millis);
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = false);
+    }
+
+    @Test
     void ofTwoClientsOnOneSessionTheNewerStays() {
         LibraryClient older = new LibraryClient(venue, ALICE);
         LibraryClient newer = new LibraryClient(venue, ALICE);

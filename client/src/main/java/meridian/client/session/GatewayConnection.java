@@ -29,6 +29,7 @@ final class GatewayConnection implements LinkHandler {
     private final LoginRequest login;
     private final Link link;
 
+    private boolean asked;
     private boolean accepted;
     private boolean ended;
     private long nextNumber;
@@ -54,6 +55,11 @@ final class GatewayConnection implements LinkHandler {
     /** 0 until the gateway has said. */
     int epoch() {
         return epoch;
+    }
+
+    /** Whether its login may yet be sequenced. */
+    boolean leftLoginUnanswered() {
+        return asked && !accepted;
     }
 
     void send(DirectBuffer packet) {
@@ -101,6 +107,7 @@ final class GatewayConnection implements LinkHandler {
 
     @Override
     public void onOpen(Link opened) {
+        asked = true;
         send(login.encode());
         link.flush();
     }

@@ -30,12 +30,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Session implements Duty {
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
+    /** An outcome as quick as this shows that an overload or outage is over. */
+    private static final long PROMPT_NANOS = MILLISECONDS.toNanos(100);
+
     private static final long SILENCE_MEMORY_NANOS = SECONDS.toNanos(8);
-    private static final int MAX_EXTRA_PATIENCES = 4;
     /** Twice what a gateway takes at once. More would only have to be sent again after each move. */
     private static final int WINDOW = 2_048;
-
-    private static final long RIVALRY_NANOS = SECONDS.toNanos(5);
 
     private record Request(long clientOrderId, long madeNanos, DirectBuffer packet) {}
 
@@ -44,6 +44,7 @@ public final class Session implements Duty {
     private final SessionConfig config;
     private final SessionListener listener;
     private final ServerRota rota;
+    private final Rivalry rivalry = new Rivalry();
     private final VenueTime venueTime = new VenueTime();
     /** The oldest requests without an outcome. Only these are on the wire. */
     private final Queue<Request> window = new ArrayDeque<>();
@@ -61,7 +62,6 @@ public final class Session implements Duty {
     private long nextClientOrderId;
     private long connectNanos;
     private long cycleNanos;
-    private long replacedNanos;
     private long silenceNanos;
     private int recentSilences;
 
@@ -73,7 +73,6 @@ public final class Session implements Duty {
         rota = new ServerRota(config.gateways(), config.sessionId());
         nextResponse = config.firstResponse();
         connectNanos = cycleNanos = clock.nanoTime();
-        replacedNanos = cycleNanos - RIVALRY_NANOS;
     }
 
     /** True from the first login on, connected or not. Until then the next client order ID is unknown. */
@@ -193,6 +192,9 @@ public final class Session implements Duty {
                 return;
             }
             venueTime.stampedAfter(stampNanos, request.madeNanos());
+            if (nowNanos - request.madeNanos() < PROMPT_NANOS) {
+                recentSilences = 0;
+            }
             advanceWindow();
         }
         boolean ownLogin = false;
@@ -251,12 +253,10 @@ public final class Session implements Duty {
         }
     }
 
-    /** Once may be a late copy of a login of our own. Twice is a rival, and taking turns would help neither. */
     private void onReplaced(long nowNanos) {
-        if (nowNanos - replacedNanos < RIVALRY_NANOS) {
+        if (rivalry.isRival(nowNanos)) {
             fail("another client has logged in to this session");
         }
-        replacedNanos = nowNanos;
     }
 
     void onSilence(long nowNanos) {
@@ -264,16 +264,22 @@ public final class Session implements Duty {
         silenceNanos = nowNanos;
     }
 
-    /** One or two gateways may freeze. If more seem to, they are overloaded, and each further login makes it worse. */
+    /**
+     * One or two gateways may freeze. If more seem to, they are overloaded, and each further login makes it worse. Even
+     * so, waiting out a frozen one must leave time for a login within the two seconds.
+     */
     private long extraPatienceNanos(long nowNanos) {
         if (nowNanos - silenceNanos > SILENCE_MEMORY_NANOS) {
             recentSilences = 0;
         }
-        return recentSilences < 2 ? 0 : Math.min(recentSilences, MAX_EXTRA_PATIENCES) * OrderEntry.PATIENCE_NANOS;
+        return recentSilences < 2 ? 0 : OrderEntry.PATIENCE_NANOS;
     }
 
     void onDisconnected(String reason) {
         InetSocketAddress gateway = connection.gateway();
+        if (connection.leftLoginUnanswered()) {
+            rivalry.onLoginAbandoned(cycleNanos);
+        }
         connection = null;
         ready = false;
         connectNanos = cycleNanos + rota.failed();
