@@ -12,7 +12,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 ## The sequencer
 
+- [010](010-raft-over-our-own-links.md) Ratis talks over our own links
 - [011](011-rejoin-guard.md) A restarted sequencer votes as if it held what it may have acknowledged
+- [012](012-committing-one-short.md) A follower commits as soon as its own disk completes a majority
 - [013](013-sequencer-state-and-repair.md) The sequencer's state lives outside Ratis, and repairs itself by replay
 
 ## The stream
@@ -31,6 +33,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## The core
 
 - [040](040-state-as-sealed-rows.md) The core's state is sealed rows, hashed field by field
+- [041](041-where-the-cores-time-goes.md) Where the core's time goes, and why it misses two million a second
 
 ## The reference model
 
