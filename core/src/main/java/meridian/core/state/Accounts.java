@@ -8,7 +8,8 @@ import meridian.core.store.Store;
 public final class Accounts extends DenseTable {
     public static final int MAX_ID = 999_999;
 
-    private static final Layout LAYOUT = new Layout("account");
+    private static final int WIDTH = 8;
+    private static final Layout LAYOUT = new Layout("account", WIDTH);
     private static final Column CLEARING_SESSION = LAYOUT.unsigned("clearingSessionId", Layout.ID_BITS);
     private static final Column FIRST_SESSION = LAYOUT.unsigned("firstSessionId", Layout.ID_BITS);
     private static final Column BLOCKED = LAYOUT.unsigned("blocked", Layout.FLAG_BITS);
@@ -24,7 +25,7 @@ public final class Accounts extends DenseTable {
 
     @Override
     protected int width() {
-        return 6;
+        return WIDTH;
     }
 
     public void open(int account, int clearingSession, int maxOpenOrders) {

@@ -11,7 +11,8 @@ public final class Assets extends DenseTable {
     /** All perpetuals settle in this asset. */
     public static final int MARGIN_ASSET = 1;
 
-    private static final Layout LAYOUT = new Layout("asset");
+    private static final int WIDTH = 8;
+    private static final Layout LAYOUT = new Layout("asset", WIDTH);
     private static final Column LISTED = LAYOUT.unsigned("listed", Layout.FLAG_BITS);
     private static final Column DECIMALS = LAYOUT.unsigned("decimals", Byte.SIZE);
     private static final Column SUPPLY = LAYOUT.number("supply");
@@ -24,7 +25,7 @@ public final class Assets extends DenseTable {
 
     @Override
     protected int width() {
-        return 7;
+        return WIDTH;
     }
 
     public void list(ListAssetDecoder request) {

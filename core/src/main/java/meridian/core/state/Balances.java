@@ -8,7 +8,8 @@ import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
 public final class Balances extends AccountTable {
-    private static final Layout LAYOUT = new Layout("balance");
+    private static final int WIDTH = 4;
+    private static final Layout LAYOUT = new Layout("balance", WIDTH);
     private static final Column BALANCE = LAYOUT.number("balance");
     private static final Column HOLDS = LAYOUT.number("holds");
 
@@ -18,7 +19,7 @@ public final class Balances extends AccountTable {
 
     @Override
     protected int width() {
-        return 4;
+        return WIDTH;
     }
 
     public long balance(int account, int asset) {

@@ -9,7 +9,8 @@ import meridian.core.store.Store;
 public final class Fences extends DenseTable {
     public static final int KEPT = 16;
 
-    private static final Layout LAYOUT = new Layout("fence");
+    private static final int WIDTH = 8;
+    private static final Layout LAYOUT = new Layout("fence", WIDTH);
     private static final Column NODE = LAYOUT.unsigned("nodeId", Layout.SHORT_ID_BITS);
     private static final Column FIRST_DIVERGENT = LAYOUT.number("firstDivergentSequence");
     private static final Column SEQUENCE = LAYOUT.number("sequence");
@@ -21,7 +22,7 @@ public final class Fences extends DenseTable {
 
     @Override
     protected int width() {
-        return 6;
+        return WIDTH;
     }
 
     public void record(int node, long firstDivergentSequence, Venue venue) {

@@ -11,7 +11,8 @@ import meridian.protocol.sbe.ListInstrumentDecoder;
 public final class Instruments extends DenseTable {
     public static final int MAX_ID = 1023;
 
-    static final Layout LAYOUT = new Layout("instrument");
+    private static final int WIDTH = 32;
+    static final Layout LAYOUT = new Layout("instrument", WIDTH);
 
     // The listing, which never changes.
     static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
@@ -71,7 +72,7 @@ public final class Instruments extends DenseTable {
 
     @Override
     protected int width() {
-        return 30;
+        return WIDTH;
     }
 
     /** Returns the checked instrument, or null if that ID is not listed. */

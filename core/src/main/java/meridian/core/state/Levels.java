@@ -11,7 +11,8 @@ import meridian.core.store.Store;
 
 /** The queue of orders at each occupied price. All of it is derived from the orders. */
 final class Levels extends PooledTable {
-    private static final Layout LAYOUT = new Layout("level");
+    private static final int WIDTH = 4;
+    private static final Layout LAYOUT = new Layout("level", WIDTH);
     private static final Column QUANTITY = LAYOUT.derived("quantity", Long.SIZE);
     private static final Column FIRST = LAYOUT.derived("first", Layout.ROW_BITS);
     private static final Column LAST = LAYOUT.derived("last", Layout.ROW_BITS);
@@ -25,7 +26,7 @@ final class Levels extends PooledTable {
 
     @Override
     protected int width() {
-        return 4;
+        return WIDTH;
     }
 
     int find(long rung) {
@@ -56,7 +57,7 @@ final class Levels extends PooledTable {
         invariant(quantity(level) == 0, "an empty level shows nothing");
         byRung.put(key(level), NONE);
         ladder.remove(key(level));
-        recycle(level);
+        recycle(level, 0);
     }
 
     long quantity(int level) {

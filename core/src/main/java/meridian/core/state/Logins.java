@@ -8,7 +8,8 @@ import meridian.protocol.Credential;
 
 /** The seldom used half of each session. */
 public final class Logins extends DenseTable {
-    private static final Layout LAYOUT = new Layout("login");
+    private static final int WIDTH = 16;
+    private static final Layout LAYOUT = new Layout("login", WIDTH);
     private static final Column OPENED = LAYOUT.unsigned("opened", Layout.FLAG_BITS);
     private static final Column LOGGED_IN = LAYOUT.unsigned("loggedIn", Layout.FLAG_BITS);
     private static final Column EPOCH = LAYOUT.signed("epoch", Integer.SIZE);
@@ -23,7 +24,7 @@ public final class Logins extends DenseTable {
 
     @Override
     protected int width() {
-        return 11;
+        return WIDTH;
     }
 
     public void setCredential(int session, byte[] credential) {

@@ -21,7 +21,8 @@ public final class Orders extends PooledTable {
         }
     }
 
-    private static final Layout LAYOUT = new Layout("order");
+    private static final int WIDTH = 16;
+    private static final Layout LAYOUT = new Layout("order", WIDTH);
 
     // The busy links come first, so that relinking a neighbour finds them on the cache line of its seal.
     static final Links QUEUE = Links.named("queue");
@@ -55,7 +56,7 @@ public final class Orders extends PooledTable {
 
     @Override
     protected int width() {
-        return 14;
+        return WIDTH;
     }
 
     /** An order with nothing open yet. The venue's own orders, such as liquidations, stay like this: they have no session. */
@@ -78,11 +79,28 @@ public final class Orders extends PooledTable {
     }
 
     public void remove(int order) {
-        invariant(open(order) == 0 && !isResting(order), "a finished order has nothing open");
+        invariant(open(order) == 0 && shown(order) == 0 && !isResting(order), "a finished order has nothing open");
         if (isEnrolled(order)) {
             state.openOrders.remove(order);
         }
-        recycle(order);
+        recycle(order, weighFinished(order));
+    }
+
+    /** Column by column, since a loop over them takes several times as long. A snapshot would notice one left out. */
+    private long weighFinished(int order) {
+        return weigh(order, ORDER_REF)
+                + weigh(order, PRICE)
+                + weigh(order, DISPLAY)
+                + weigh(order, FILLED)
+                + weigh(order, FILLED_VALUE)
+                + weigh(order, JOINED)
+                + weigh(order, SESSION)
+                + weigh(order, ACCOUNT)
+                + weigh(order, INSTRUMENT)
+                + weigh(order, SELLS)
+                + weigh(order, REDUCE_ONLY)
+                + weigh(order, TIME_IN_FORCE)
+                + weigh(order, SELF_TRADE_RULE);
     }
 
     public long id(int order) {

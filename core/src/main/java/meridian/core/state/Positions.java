@@ -10,7 +10,8 @@ import meridian.protocol.sbe.Side;
 
 /** An account's stake in a perpetual. It exists while there is a position or an open order; {@link #NONE} reads as flat. */
 public final class Positions extends AccountTable {
-    private static final Layout LAYOUT = new Layout("position");
+    private static final int WIDTH = 8;
+    private static final Layout LAYOUT = new Layout("position", WIDTH);
     private static final Column SIZE = LAYOUT.number("size");
     private static final Column COST = LAYOUT.number("cost");
     private static final Column PAID = LAYOUT.number("paidFundingIndex");
@@ -24,7 +25,7 @@ public final class Positions extends AccountTable {
 
     @Override
     protected int width() {
-        return 8;
+        return WIDTH;
     }
 
     public long size(int position) {
@@ -89,7 +90,9 @@ public final class Positions extends AccountTable {
 
     public void removeIfFlat(int position) {
         if ((size(position) | buys(position) | sells(position)) == 0) {
-            invariant((cost(position) | reduceOnly(position)) == 0, "a flat position leaves nothing behind");
+            invariant(
+                    (cost(position) | paidFundingIndex(position) | reduceOnly(position)) == 0,
+                    "a flat position leaves nothing behind");
             remove(position);
         }
     }

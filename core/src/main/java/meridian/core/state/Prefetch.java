@@ -1,10 +1,9 @@
 package meridian.core.state;
 
-import java.util.stream.Stream;
+import static meridian.core.store.Table.NONE;
+
 import meridian.core.store.Directory;
 import meridian.protocol.sbe.Side;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 
 /**
  * Brings into the cache what a few coming requests will need, and changes nothing.
@@ -15,40 +14,59 @@ import org.agrona.collections.LongArrayList;
  * in a tight loop. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
-    /** A cancel or replace has a reference, and a new order or replace has a price. */
-    private static final class Request {
-        int session;
-        long orderRef;
-        long price;
-        int instrument;
-        boolean sells;
-    }
+    private static final int FIRST_LINE = 0;
+    private static final int SECOND_LINE = 8;
+    private static final int LINKS = 4;
 
     private final State state;
-    private final Request[] requests;
-    private int count;
 
-    private final IntArrayList sessions = new IntArrayList();
-    private final IntArrayList accounts = new IntArrayList();
-    private final LongArrayList references = new LongArrayList();
-    private final IntArrayList amending = new IntArrayList();
-    private final IntArrayList orders = new IntArrayList();
-    private final IntArrayList neighbours = new IntArrayList();
-    private final LongArrayList rungs = new LongArrayList();
-    private final IntArrayList levels = new IntArrayList();
-    private final IntArrayList ownedEntries = new IntArrayList();
-    private final IntArrayList balanceEntries = new IntArrayList();
-    private final IntArrayList positionEntries = new IntArrayList();
+    // New orders, and the new halves of replaces.
+    private final int[] placingSessions;
+    private final int[] placingBooks;
+    private final long[] placingPrices;
+    private int placing;
+
+    // Cancels and replaces. Only a replace has a price.
+    private final int[] endingSessions;
+    private final long[] endingReferences;
+    private final long[] endingPrices;
+    private int ending;
+
+    private final int[] orders;
+    private final int[] accounts;
+    private final int[] levels;
+    private final int[] neighbours;
+    private final long[] keys;
+    private final int[] ownedEntries;
+    private final int[] balanceEntries;
+    private final int[] positionEntries;
+    private int holders;
+    private int owners;
+    private int perpetualHolders;
+    private int rungs;
 
     public Prefetch(State state, int capacity) {
         this.state = state;
-        this.requests = Stream.generate(Request::new).limit(capacity).toArray(Request[]::new);
+        placingSessions = new int[capacity];
+        placingBooks = new int[capacity];
+        placingPrices = new long[capacity];
+        endingSessions = new int[capacity];
+        endingReferences = new long[capacity];
+        endingPrices = new long[capacity];
+        orders = new int[capacity];
+        accounts = new int[capacity];
+        levels = new int[capacity];
+        neighbours = new int[LINKS * capacity];
+        keys = new long[capacity];
+        ownedEntries = new int[capacity];
+        balanceEntries = new int[capacity];
+        positionEntries = new int[capacity];
     }
 
     public void expectOrder(int session, int instrument, boolean sells, long price) {
-        Request request = expect(session, 0, price);
-        request.instrument = instrument & Instruments.MAX_ID;
-        request.sells = sells;
+        placingSessions[placing] = session;
+        placingBooks[placing] = (instrument & Instruments.MAX_ID) << 1 | (sells ? 1 : 0);
+        placingPrices[placing++] = price;
     }
 
     public void expectCancel(int session, long orderRef) {
@@ -56,114 +74,110 @@ public final class Prefetch {
     }
 
     public void expectReplace(int session, long orderRef, long price) {
-        amending.addInt(count);
-        references.addLong(OpenOrders.key(session, orderRef));
-        expect(session, orderRef, price).instrument = 0;
+        endingSessions[ending] = session;
+        endingReferences[ending] = OpenOrders.key(session, orderRef);
+        endingPrices[ending++] = price;
     }
 
     public void run() {
-        if (count > 1) {
-            state.sessions.touch(sessions);
-            state.openOrders.byReference.touch(references);
-            touchAccountsAndOrders();
+        if (placing + ending > 1) {
+            holders = 0;
+            perpetualHolders = 0;
+            rungs = 0;
+            state.openOrders.byReference.touch(endingReferences, ending);
+            state.sessions.touch(placingSessions, placing, FIRST_LINE);
+            state.sessions.touch(endingSessions, ending, FIRST_LINE);
+            touchOrders();
+            listPlaced();
             touchAroundOrders();
-            touchEntries();
-            touchHoldingsAndLevels();
+            touchHoldings();
         }
-        count = 0;
-        sessions.clear();
-        amending.clear();
-        references.clear();
+        placing = 0;
+        ending = 0;
     }
 
-    private Request expect(int session, long orderRef, long price) {
-        Request request = requests[count++];
-        request.session = session;
-        request.orderRef = orderRef;
-        request.price = price;
-        sessions.addInt(session);
-        return request;
+    private void touchOrders() {
+        for (int index = 0; index < ending; index++) {
+            orders[index] = (int) state.openOrders.byReference.get(endingReferences[index]);
+        }
+        state.orders.touch(orders, ending, FIRST_LINE);
+        state.orders.touch(orders, ending, SECOND_LINE);
     }
 
-    private void touchAccountsAndOrders() {
-        state.openOrders.byReference.peekRows(references, orders);
-        state.orders.touch(orders);
-        accounts.clear();
-        references.clear();
-        for (int index = 0; index < count; index++) {
-            int session = requests[index].session;
-            boolean readable = state.sessions.isAllocated(session);
-            accounts.addInt(readable ? state.sessions.account(session) : 0);
-            if (readable && requests[index].orderRef == 0) {
-                references.addLong(OpenOrders.key(session, state.sessions.nextClientOrderId(session)));
+    private void listPlaced() {
+        Sessions sessions = state.sessions;
+        int references = 0;
+        for (int index = 0; index < placing; index++) {
+            int session = placingSessions[index];
+            if (sessions.isAllocated(session)) {
+                endingReferences[references++] = OpenOrders.key(session, sessions.nextClientOrderId(session));
+                list(
+                        sessions.account(session),
+                        placingBooks[index] >> 1,
+                        placingBooks[index] & 1,
+                        placingPrices[index]);
             }
         }
-        state.accounts.touch(accounts);
-        state.openOrders.byReference.touch(references);
+        owners = holders;
+        state.openOrders.byReference.touch(endingReferences, references);
     }
 
     private void touchAroundOrders() {
         Orders table = state.orders;
-        neighbours.clear();
-        levels.clear();
-        for (int index = 0; index < orders.size(); index++) {
-            int order = orders.getInt(index);
-            if (table.isAllocated(order)) {
-                Request request = requests[amending.getInt(index)];
-                request.instrument = table.instrument(order);
-                request.sells = table.side(order) == Side.Sell;
-                levels.addInt(table.level(order));
-                neighbours.addInt(table.previous(Orders.QUEUE, order));
-                neighbours.addInt(table.next(Orders.QUEUE, order));
-                neighbours.addInt(table.previous(Orders.OWNED, order));
-                neighbours.addInt(table.next(Orders.OWNED, order));
+        int found = 0;
+        for (int index = 0; index < ending; index++) {
+            int order = orders[index];
+            if (order != NONE && table.isAllocated(order)) {
+                levels[found] = table.level(order);
+                neighbours[LINKS * found] = table.previous(Orders.QUEUE, order);
+                neighbours[LINKS * found + 1] = table.next(Orders.QUEUE, order);
+                neighbours[LINKS * found + 2] = table.previous(Orders.OWNED, order);
+                neighbours[LINKS * found++ + 3] = table.next(Orders.OWNED, order);
+                list(
+                        table.account(order),
+                        table.instrument(order),
+                        table.side(order) == Side.Sell ? 1 : 0,
+                        endingPrices[index]);
             }
         }
-        table.touchStarts(neighbours);
-        state.levels.touch(levels);
+        table.touch(neighbours, LINKS * found, FIRST_LINE);
+        state.levels.touch(levels, found, FIRST_LINE);
     }
 
-    private void touchEntries() {
-        ownedEntries.clear();
-        balanceEntries.clear();
-        positionEntries.clear();
-        rungs.clear();
-        for (int index = 0; index < count; index++) {
-            Instrument instrument = state.instruments.peek(requests[index].instrument);
-            if (instrument != null && instrument.tickSize() != 0) {
-                listEntries(requests[index], accounts.getInt(index), instrument);
-            }
+    private void list(int account, int instrumentId, int sells, long price) {
+        Instrument instrument = state.instruments.peek(instrumentId);
+        if (instrument == null || instrument.tickSize() == 0) {
+            return;
         }
-        state.levels.byRung.touch(rungs);
-        state.openOrders.firstOwned.touch(ownedEntries);
-        state.balances.touchEntries(balanceEntries);
-        state.positions.touchEntries(positionEntries);
+        int entry = Directory.entry(account, instrumentId);
+        int asset = sells != 0 && !instrument.isPerpetual() ? instrument.baseAsset() : instrument.quoteAsset();
+        accounts[holders] = account;
+        ownedEntries[holders] = entry;
+        balanceEntries[holders++] = Directory.entry(account, asset & Assets.MAX_ID);
+        positionEntries[perpetualHolders] = entry;
+        perpetualHolders += instrument.isPerpetual() ? 1 : 0;
+        keys[rungs] = Ladder.rung(instrument, sells != 0 ? Side.Sell : Side.Buy, price);
+        rungs += price != 0 ? 1 : 0;
     }
 
-    private void listEntries(Request request, int account, Instrument instrument) {
-        int entry = Directory.entry(account, instrument.id());
-        int asset = request.sells && !instrument.isPerpetual() ? instrument.baseAsset() : instrument.quoteAsset();
-        ownedEntries.addInt(entry);
-        balanceEntries.addInt(Directory.entry(account, asset & Assets.MAX_ID));
-        if (instrument.isPerpetual()) {
-            positionEntries.addInt(entry);
+    private void touchHoldings() {
+        state.levels.byRung.touch(keys, rungs);
+        state.accounts.touch(accounts, holders, FIRST_LINE);
+        state.openOrders.firstOwned.touchSets(ownedEntries, holders);
+        state.positions.directory().touchSets(positionEntries, perpetualHolders);
+        state.openOrders.firstOwned.peek(ownedEntries, holders, ownedEntries);
+        state.positions.directory().peek(positionEntries, perpetualHolders, positionEntries);
+        state.balances.directory().peek(balanceEntries, holders, balanceEntries);
+        for (int index = 0; index < rungs; index++) {
+            levels[index] = (int) state.levels.byRung.get(keys[index]);
         }
-        if (request.price != 0) {
-            rungs.addLong(Ladder.rung(instrument, request.sells ? Side.Sell : Side.Buy, request.price));
+        state.levels.touch(levels, rungs, FIRST_LINE);
+        state.orders.touch(ownedEntries, owners, FIRST_LINE);
+        state.positions.touch(positionEntries, perpetualHolders, FIRST_LINE);
+        state.balances.touch(balanceEntries, holders, FIRST_LINE);
+        for (int index = 0; index < rungs; index++) {
+            neighbours[index] = state.levels.isAllocated(levels[index]) ? state.levels.last(levels[index]) : NONE;
         }
-    }
-
-    private void touchHoldingsAndLevels() {
-        state.levels.byRung.peekRows(rungs, levels);
-        state.levels.touch(levels);
-        state.balances.touchRecords(balanceEntries);
-        state.positions.touchRecords(positionEntries);
-        state.openOrders.firstOwned.peekRows(ownedEntries, neighbours);
-        for (int index = 0; index < levels.size(); index++) {
-            if (state.levels.isAllocated(levels.getInt(index))) {
-                neighbours.addInt(state.levels.last(levels.getInt(index)));
-            }
-        }
-        state.orders.touchStarts(neighbours);
+        state.orders.touch(neighbours, rungs, FIRST_LINE);
     }
 }

@@ -11,7 +11,8 @@ public final class Sessions extends DenseTable {
     public static final int MAX_ID = 999_999;
     public static final int MAX_ORDERS_PER_SECOND = 1_000_000_000;
 
-    private static final Layout LAYOUT = new Layout("session");
+    private static final int WIDTH = 8;
+    private static final Layout LAYOUT = new Layout("session", WIDTH);
     private static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
     private static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
     private static final Column CANCEL_ON_DISCONNECT = LAYOUT.unsigned("cancelOnDisconnect", Layout.FLAG_BITS);
@@ -27,7 +28,7 @@ public final class Sessions extends DenseTable {
 
     @Override
     protected int width() {
-        return 7;
+        return WIDTH;
     }
 
     public void open(

@@ -10,7 +10,8 @@ import meridian.core.store.Store;
 /** The one record of venue-wide state, and the number and time of the record being applied. */
 public final class Venue extends DenseTable {
     private static final int ROW = 1;
-    private static final Layout LAYOUT = new Layout("venue");
+    private static final int WIDTH = 16;
+    private static final Layout LAYOUT = new Layout("venue", WIDTH);
     private static final Column SEQUENCE = LAYOUT.number("sequence");
     private static final Column TIME = LAYOUT.number("timeNanos");
     private static final Column RULES = LAYOUT.unsigned("rules", Byte.SIZE);
@@ -33,7 +34,7 @@ public final class Venue extends DenseTable {
 
     @Override
     protected int width() {
-        return 11;
+        return WIDTH;
     }
 
     @Override

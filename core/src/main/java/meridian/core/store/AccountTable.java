@@ -5,14 +5,12 @@ import static meridian.core.store.Directory.entry;
 import static meridian.core.store.Directory.id;
 
 import java.util.function.IntConsumer;
-import org.agrona.collections.IntArrayList;
 
 /** Records that an account has one of for each asset or instrument that it uses. */
 public abstract class AccountTable extends PooledTable {
     private final Directory directory = new Directory();
     private final DenseTable accounts;
-    private final IntArrayList wantedEntries = new IntArrayList();
-    private final IntArrayList wantedRows = new IntArrayList();
+    private final int[] wanted = new int[1 << Layout.SHORT_ID_BITS];
 
     protected AccountTable(Store store, Layout layout, DenseTable accounts) {
         super(store, layout);
@@ -35,27 +33,25 @@ public abstract class AccountTable extends PooledTable {
         return directory.nextId(account, id);
     }
 
-    public final void touchEntries(IntArrayList entries) {
-        directory.touch(entries);
-    }
-
-    public final void touchRecords(IntArrayList entries) {
-        directory.peekRows(entries, wantedRows);
-        touch(wantedRows);
+    /** For reading ahead. */
+    public final Directory directory() {
+        return directory;
     }
 
     /** Lets the cache misses of a visit to all of the account's records overlap. */
     public final void touchAll(int account) {
-        wantedEntries.clear();
+        int count = 0;
         for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
-            wantedEntries.addInt(entry(account, id));
+            wanted[count++] = entry(account, id);
         }
-        touchRecords(wantedEntries);
+        directory.peek(wanted, count, wanted);
+        touch(wanted, count, SEAL);
     }
 
+    /** All of its fields must be 0 by now. */
     protected final void remove(int row) {
         directory.put(account(key(row)), id(key(row)), NONE);
-        recycle(row);
+        recycle(row, 0);
     }
 
     @Override

@@ -17,7 +17,7 @@ public abstract class DenseTable extends Table {
     protected final int insert(long key) {
         int id = Math.toIntExact(key);
         allocate(id);
-        setWord(check(id), KEY, id);
+        setWord(address(check(id)), KEY, id);
         return id;
     }
 

@@ -3,7 +3,7 @@ package meridian.core.store;
 import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
-import org.agrona.collections.IntArrayList;
+import java.util.Arrays;
 
 /**
  * Maps an account and an asset or instrument ID to a row. Entries are grouped by that ID, so the busy instruments' share
@@ -12,13 +12,13 @@ import org.agrona.collections.IntArrayList;
 public final class Directory {
     private static final int IDS = 1 << Layout.SHORT_ID_BITS;
     private static final int ACCOUNTS = 1 << Layout.ID_BITS;
-    private static final int PAGE_BITS = 12;
-    private static final int PAGE_ACCOUNTS = 1 << PAGE_BITS;
+    private static final int PAGE_ACCOUNT_BITS = 12;
+    private static final int PAGE_ID_BITS = 4;
     private static final int SET_PAGE_BITS = 8;
     private static final int SET_PAGE_ACCOUNTS = 1 << SET_PAGE_BITS;
     private static final int SET_WORDS = IDS / Long.SIZE;
 
-    private final int[][][] rows = new int[IDS][][];
+    private int[][] pages = {};
     private final long[][] sets = new long[ACCOUNTS / SET_PAGE_ACCOUNTS][];
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
@@ -38,27 +38,26 @@ public final class Directory {
     }
 
     /** Without the second opinion. */
-    private int peek(int account, int id) {
-        int[][] pages = rows[id];
-        int[] page = pages == null ? null : pages[account >>> PAGE_BITS];
-        return page == null ? NONE : page[account & (PAGE_ACCOUNTS - 1)];
+    public int peek(int account, int id) {
+        int index = pageIndex(account, id);
+        int[] page = index < pages.length ? pages[index] : null;
+        return page == null ? NONE : page[place(account, id)];
     }
 
-    /** Starts bringing entries into the cache. */
-    public void touch(IntArrayList entries) {
+    /** Looks many entries up at once, so that their cache misses overlap. */
+    public void peek(int[] entries, int count, int[] rows) {
+        for (int index = 0; index < count; index++) {
+            rows[index] = peek(account(entries[index]), id(entries[index]));
+        }
+    }
+
+    /** Starts bringing into the cache what it takes to add or remove these entries. */
+    public void touchSets(int[] entries, int count) {
         long sum = 0;
-        for (int index = 0; index < entries.size(); index++) {
-            int entry = entries.getInt(index);
-            sum += peek(account(entry), id(entry)) + setWord(account(entry), id(entry) / Long.SIZE);
+        for (int index = 0; index < count; index++) {
+            sum += setWord(account(entries[index]), id(entries[index]) / Long.SIZE);
         }
         touched = sum;
-    }
-
-    public void peekRows(IntArrayList entries, IntArrayList found) {
-        found.clear();
-        for (int index = 0; index < entries.size(); index++) {
-            found.addInt(peek(account(entries.getInt(index)), id(entries.getInt(index))));
-        }
     }
 
     public int get(int account, int id) {
@@ -71,10 +70,10 @@ public final class Directory {
 
     public void put(int account, int id, int row) {
         int[] page = page(account, id);
-        if ((page[account & (PAGE_ACCOUNTS - 1)] == NONE) != (row == NONE)) {
+        if ((page[place(account, id)] == NONE) != (row == NONE)) {
             setPage(account)[setStart(account) + id / Long.SIZE] ^= 1L << id;
         }
-        page[account & (PAGE_ACCOUNTS - 1)] = row;
+        page[place(account, id)] = row;
     }
 
     /** The lowest ID above this one for which the account has an entry, or 0. */
@@ -91,14 +90,22 @@ public final class Directory {
     }
 
     private int[] page(int account, int id) {
-        if (rows[id] == null) {
-            rows[id] = new int[ACCOUNTS / PAGE_ACCOUNTS][];
+        int index = pageIndex(account, id);
+        if (index >= pages.length) {
+            pages = Arrays.copyOf(pages, index + 1);
         }
-        int[][] pages = rows[id];
-        if (pages[account >>> PAGE_BITS] == null) {
-            pages[account >>> PAGE_BITS] = new int[PAGE_ACCOUNTS];
+        if (pages[index] == null) {
+            pages[index] = new int[1 << PAGE_ACCOUNT_BITS + PAGE_ID_BITS];
         }
-        return pages[account >>> PAGE_BITS];
+        return pages[index];
+    }
+
+    private static int pageIndex(int account, int id) {
+        return account >>> PAGE_ACCOUNT_BITS << Layout.SHORT_ID_BITS - PAGE_ID_BITS | id >>> PAGE_ID_BITS;
+    }
+
+    private static int place(int account, int id) {
+        return (id & (1 << PAGE_ID_BITS) - 1) << PAGE_ACCOUNT_BITS | account & (1 << PAGE_ACCOUNT_BITS) - 1;
     }
 
     private long[] setPage(int account) {

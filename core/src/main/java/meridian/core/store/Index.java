@@ -1,8 +1,5 @@
 package meridian.core.store;
 
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
-
 /**
  * A hash map in many shards, so that growing rehashes a small part of it at a time. Keys are never 0, and an absent key
  * has the value 0. It cannot be iterated, since hash order must never reach an output.
@@ -41,22 +38,14 @@ public final class Index {
     }
 
     /** Starts bringing the keys' places into the cache. */
-    public void touch(LongArrayList keys) {
+    public void touch(long[] keys, int count) {
         long sum = 0;
-        for (int index = 0; index < keys.size(); index++) {
-            long key = keys.getLong(index);
-            long[] entries = shards[shard(key)];
-            int home = home(entries, key);
-            sum += entries[home] + entries[next(entries, home)];
+        for (int index = 0; index < count; index++) {
+            long[] entries = shards[shard(keys[index])];
+            int home = home(entries, keys[index]);
+            sum += entries[home] + entries[next(entries, next(entries, home))];
         }
         touched = sum;
-    }
-
-    public void peekRows(LongArrayList keys, IntArrayList rows) {
-        rows.clear();
-        for (int index = 0; index < keys.size(); index++) {
-            rows.addInt((int) get(keys.getLong(index)));
-        }
     }
 
     /** The key's slot, or the empty one where it would go. */

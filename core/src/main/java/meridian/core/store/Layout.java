@@ -1,5 +1,7 @@
 package meridian.core.store;
 
+import static meridian.core.store.Invariant.invariant;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +25,14 @@ public final class Layout {
     public static final int AMOUNT_BITS = 40;
 
     private final String name;
+    private final int width;
     private final List<Column> logical = new ArrayList<>();
     private final IntArrayList usedBits = new IntArrayList();
 
-    public Layout(String name) {
+    public Layout(String name, int width) {
+        invariant(width >= 4 && width <= Slabs.MAX_WIDTH && Integer.bitCount(width) == 1, "rows can be aligned");
         this.name = name;
+        this.width = width;
         for (int word = 0; word < Table.FIRST_FIELD; word++) {
             usedBits.addInt(Long.SIZE);
         }
@@ -68,10 +73,11 @@ public final class Layout {
             word++;
         }
         if (word == usedBits.size()) {
+            invariant(word < width, name + " has room for " + column);
             usedBits.addInt(0);
         }
         int shift = usedBits.setInt(word, usedBits.getInt(word) + bits);
-        return new Column(column, word, shift, bits, signed, weight);
+        return new Column(column, width, word, shift, bits, signed, weight);
     }
 
     String name() {
@@ -79,7 +85,7 @@ public final class Layout {
     }
 
     int width() {
-        return usedBits.size();
+        return width;
     }
 
     Column[] logicalColumns() {

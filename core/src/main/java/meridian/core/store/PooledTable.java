@@ -13,19 +13,19 @@ public abstract class PooledTable extends Table {
     protected final int take(long key) {
         int row = firstFree;
         if (row == NONE) {
-            row = highestRow() + 1;
-            allocate(row);
+            row = allocateNext();
         } else {
-            firstFree = (int) word(check(row, 0), NEXT_FREE);
-            setWord(row, NEXT_FREE, 0);
+            firstFree = (int) word(address(check(row, 0)), NEXT_FREE);
+            setWord(address(row), NEXT_FREE, 0);
         }
-        setWord(row, KEY, key);
+        setWord(address(row), KEY, key);
         return row;
     }
 
-    protected final void recycle(int row) {
-        erase(row);
-        setWord(row, NEXT_FREE, firstFree);
+    /** @param weight what the logical fields still {@link #weigh} together */
+    protected final void recycle(int row, long weight) {
+        erase(check(row), weight);
+        setWord(address(row), NEXT_FREE, firstFree);
         firstFree = row;
     }
 }
