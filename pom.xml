@@ -14,6 +14,7 @@
   <modules>
     <module>protocol</module>
     <module>platform</module>
+    <module>simulator</module>
     <module>core</module>
     <module>rules-v2</module>
     <module>core-tests</module>
@@ -28,6 +29,7 @@
     <module>operator</module>
     <module>reference</module>
     <module>harness</module>
+    <module>simulation</module>
   </modules>
 
   <properties>

@@ -12,6 +12,7 @@ import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.MalformedPacketException;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Soup;
+import meridian.simulator.SimulatedNetwork;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -31,7 +32,7 @@ final class BareClient implements LinkHandler {
 
     BareClient(SteppedVenue venue, int gateway, String host) {
         this.venue = venue;
-        MemoryNetwork network = venue.newNetwork(host);
+        SimulatedNetwork network = venue.newNetwork(host);
         link = network.connect(venue.gateway(gateway).address(), Wire.SOUP, this);
         network.poll(0);
         venue.stepAlso(nowNanos -> network.poll(0));

@@ -9,6 +9,7 @@ import static meridian.gateway.SteppedVenue.CAUTIOUS;
 import static meridian.gateway.SteppedVenue.FIRST_OF_CROWD;
 import static meridian.gateway.SteppedVenue.LAST_OF_CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import meridian.client.Response;
+import meridian.platform.Admin;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
@@ -193,6 +195,24 @@ class GatewayFaultTest {
 
         assertThat(remaining.stream().distinct()).hasSizeGreaterThan(5).endsWith(0L);
         assertThat(crowd).allMatch(client -> client.outcomes().size() == 120 && client.longestWaitMillis < 100);
+    }
+
+    @Test
+    void aDrainThatIsCalledOffLeavesNobodyUnread() throws Exception {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        SteppedGateway gateway = alice.gateway();
+        Admin.Action drain = gateway.admin().actionAt("/admin/drain");
+        gateway.lagNanos = SECONDS.toNanos(1) / 5;
+        alice.order();
+        venue.runMillis(10);
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> drain.perform(Map.of("seconds", "0"))).isInstanceOf(InterruptedException.class);
+        venue.runMillis(100);
+        drain.perform(Map.of("on", "false"));
+        alice.order();
+        venue.runMillis(1_000);
+
+        assertThat(alice.outcomes()).hasSize(2);
     }
 
     @Test

@@ -12,6 +12,7 @@ import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
+import meridian.simulator.SimulatedNetwork;
 import org.agrona.DirectBuffer;
 
 /** The client library's session, on a machine whose clocks have nothing to do with the venue's. */
@@ -28,7 +29,7 @@ final class LibraryClient implements SessionListener, Clock {
 
     LibraryClient(SteppedVenue venue, int sessionId) {
         this.venue = venue;
-        MemoryNetwork network = venue.newNetwork("10.0.1." + sessionId);
+        SimulatedNetwork network = venue.newNetwork("10.0.1." + sessionId);
         session = new Session(
                 network, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
         venue.stepAlso(nowNanos -> {

@@ -22,6 +22,7 @@ import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
+import meridian.simulator.SimulatedNetwork;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -39,7 +40,7 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     private final NodeConfig config;
     private final int incarnation;
     private final AdminRegistry admin;
-    private final MemoryNetwork network;
+    private final SimulatedNetwork network;
     private final Ingress ingress;
     private final FrontDesk desk;
     private final Core core = new Core(this::onOutput);

@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
@@ -25,6 +23,9 @@ import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.simulator.Fabric;
+import meridian.simulator.Host;
+import meridian.simulator.SimulatedNetwork;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Three gateways, their clients and a clock, on the test's thread. Nothing happens except in {@link #runMillis}. */
@@ -49,7 +50,7 @@ final class SteppedVenue implements Clock {
             .build();
     boolean quorum = true;
 
-    private final Map<InetSocketAddress, MemoryNetwork.Listener> listeners = new LinkedHashMap<>();
+    private final Fabric fabric = new Fabric(this);
     private final List<SteppedGateway> gateways = new ArrayList<>();
     private final List<LongConsumer> clients = new ArrayList<>();
     private long millis;
@@ -75,8 +76,8 @@ final class SteppedVenue implements Clock {
         gateways.set(number - 1, new SteppedGateway(this, gateway(number).config(), ++incarnations));
     }
 
-    MemoryNetwork newNetwork(String host) {
-        return new MemoryNetwork(listeners, host);
+    SimulatedNetwork newNetwork(String host) {
+        return new SimulatedNetwork(fabric, new Host(host));
     }
 
     void stepAlso(LongConsumer client) {

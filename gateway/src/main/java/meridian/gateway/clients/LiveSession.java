@@ -120,6 +120,7 @@ final class LiveSession {
     void visit(long nowNanos) {
         waste = Math.max(0, waste - WASTE_PER_VISIT);
         resumeIfAllowed();
+        leaving = false;
         cursor.catchUp();
         if (nowNanos - toldTimeNanos >= TIME_NOTICE_NANOS && intake.flowing(nowNanos) && connection.hasRoom()) {
             toldTimeNanos = nowNanos;
@@ -134,7 +135,7 @@ final class LiveSession {
         }
     }
 
-    /** Takes no more requests, so that it will settle. */
+    /** Takes no more requests, so that it will settle. It must be asked at each visit, since a drain can be called off. */
     void startLeaving() {
         leaving = true;
         connection.pause(true);

@@ -22,6 +22,7 @@ import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
 import meridian.protocol.sbe.RejectedEncoder;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -31,7 +32,7 @@ final class Outputs {
     private final OutputHandler handler;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final long[][] lastNumbers = new long[Channel.values().length][Numbers.MAX_LARGE_ID + 1];
+    private final Long2LongCounterMap lastNumbers = new Long2LongCounterMap(0);
 
     Outputs(Venue venue, OutputHandler handler) {
         this.venue = venue;
@@ -286,11 +287,15 @@ final class Outputs {
     }
 
     private long nextNumber(Channel channel, int key) {
-        return lastNumbers[channel.ordinal()][key] + 1;
+        return lastNumbers.get(streamOf(channel, key)) + 1;
+    }
+
+    private static long streamOf(Channel channel, int key) {
+        return (long) channel.ordinal() << Integer.SIZE | key;
     }
 
     private void send(Channel channel, int key, MessageEncoderFlyweight message) {
-        long number = ++lastNumbers[channel.ordinal()][key];
+        long number = lastNumbers.incrementAndGet(streamOf(channel, key));
         handler.onOutput(
                 channel, key, number, buffer, 0, MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength());
     }

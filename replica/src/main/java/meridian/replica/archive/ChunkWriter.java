@@ -10,14 +10,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
 import net.jpountz.lz4.LZ4Compressor;
 import org.agrona.DirectBuffer;
 
 /** Writes one {@link Chunk} from messages that come sorted. Blocks on the disk. */
 final class ChunkWriter implements AutoCloseable {
-    private static final int PAGE_BYTES = 32 << 10;
-    private static final int MAX_MESSAGE_BYTES = 0xFFFF;
+    private static final int PAGE_BYTES = Miniature.size(32 << 10, 1 << 10);
+    private static final int MAX_MESSAGE_BYTES = Miniature.size(0xFFFF, 512);
 
     private final LZ4Compressor compressor = Chunk.LZ4.fastCompressor();
     private final FileChannel file;

@@ -1,0 +1,233 @@
+package meridian.simulation;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.SetWitnessEncoder;
+import meridian.simulator.Host;
+import meridian.simulator.Scheduler;
+import meridian.simulator.SimulatedProcess;
+
+/**
+ * Faults and operators' actions, in any overlap. Only what the design does not claim to survive is left out: the loss
+ * of two copies of the same data, and the same corruption in two nodes that then vouch for each other.
+ */
+final class Faults {
+    private enum Kind {
+        KILL,
+        KILL_ROLE,
+        WIPE,
+        DAMAGE_FILE,
+        PAUSE,
+        ISOLATE,
+        PARTITION,
+        RESET_LINKS,
+        SLOW_LINKS,
+        SLOW_DISK,
+        HIT_CLIENTS,
+        CHANGE_LEADER,
+        SKEW_CLOCK,
+        CORRUPT,
+        SWITCH_RULES,
+        CHANGE_WITNESS,
+        DRAIN
+    }
+
+    private final Venue venue;
+    private final Scheduler scheduler;
+    private final List<Kind> kinds;
+    private final Set<String> usedUp = new HashSet<>();
+    private int underWay;
+
+    /** Each run has only some of the kinds, so that those meet each other often. */
+    Faults(Venue venue) {
+        this.venue = venue;
+        scheduler = venue.scheduler;
+        Kind certain = scheduler.oneOf(List.of(Kind.values()));
+        kinds = Stream.of(Kind.values())
+                .filter(kind -> kind == certain || scheduler.oneIn(2))
+                .toList();
+    }
+
+    boolean areOver() {
+        return underWay == 0;
+    }
+
+    void injectOne() {
+        Kind kind = scheduler.oneOf(kinds);
+        Machine victim = chooseVictim(kind);
+        if (!victim.process().isAlive()) {
+            return;
+        }
+        String name = victim.config().name();
+        String label = kind.name().toLowerCase(Locale.ROOT);
+        long durationNanos = scheduler.oneIn(4)
+                ? scheduler.microseconds(1_000, 300_000)
+                : scheduler.microseconds(300_000, 4_000_000);
+        venue.trace.note(name, label, "for " + NANOSECONDS.toMillis(durationNanos) + " ms");
+        Runnable undo = inject(kind, victim);
+        underWay++;
+        scheduler.after(durationNanos, () -> {
+            venue.trace.note(name, "end", "of " + label);
+            undo.run();
+            underWay--;
+        });
+    }
+
+    private Machine chooseVictim(Kind kind) {
+        return scheduler.oneOf(venue.machines(
+                switch (kind) {
+                    case SKEW_CLOCK -> machine -> machine.is(NodeRole.SEQUENCER);
+                    case CHANGE_WITNESS -> machine -> machine.is(NodeRole.MATCHING);
+                    case DRAIN -> machine -> machine.is(NodeRole.GATEWAY);
+                    case CORRUPT -> machine -> !machine.is(NodeRole.RELAY);
+                    default ->
+                        venue.log.leaderId() != 0 && scheduler.oneIn(6)
+                                ? machine -> machine.config().id() == venue.log.leaderId()
+                                : machine -> true;
+                }));
+    }
+
+    /** Returns what undoes it. */
+    private Runnable inject(Kind kind, Machine victim) {
+        SimulatedProcess process = victim.process();
+        return switch (kind) {
+            case KILL -> kill(victim);
+            case KILL_ROLE ->
+                all(venue
+                        .machines(other -> other.is(victim.config().role())
+                                && other.process().isAlive())
+                        .stream()
+                        .map(this::kill));
+            case WIPE, DAMAGE_FILE -> killAndSpoilDisk(victim, kind == Kind.WIPE);
+            case PAUSE -> process.pause();
+            case ISOLATE -> victim.host().isolate();
+            case PARTITION -> partition(victim.host());
+            case RESET_LINKS -> once(() -> process.resetLinks(() -> scheduler.oneIn(2)));
+            case SLOW_LINKS -> slowLinks(victim.host());
+            case SLOW_DISK -> {
+                process.slowDisk(scheduler.microseconds(10_000, 1_000_000));
+                yield () -> process.slowDisk(0);
+            }
+            case HIT_CLIENTS -> hitClients(venue.clients.process());
+            case CHANGE_LEADER -> once(venue.log::depose);
+            case SKEW_CLOCK -> {
+                process.skewClock(isFirst("skew") ? HOURS.toNanos(scheduler.oneIn(2) ? 1 : -1) : 0);
+                yield () -> process.skewClock(0);
+            }
+            case CORRUPT -> once(() -> corrupt(victim));
+            case SWITCH_RULES -> once(() -> switchRules(victim));
+            case CHANGE_WITNESS -> once(() -> changeWitness(victim.config().id()));
+            case DRAIN -> {
+                victim.admin().begin("drain", Map.of("seconds", "0.2"));
+                yield () -> victim.admin().begin("drain", Map.of("on", "false"));
+            }
+        };
+    }
+
+    private Runnable kill(Machine victim) {
+        victim.process().resetLinks(() -> scheduler.oneIn(3));
+        victim.process().kill();
+        return victim::start;
+    }
+
+    private Runnable killAndSpoilDisk(Machine victim, boolean wipe) {
+        Runnable restart = kill(victim);
+        NodeConfig config = victim.config();
+        boolean keepsOnlyCopies = victim.is(NodeRole.SEQUENCER) || victim.is(NodeRole.SNAPSHOTTER);
+        if (keepsOnlyCopies && !isFirst("harm to a " + config.role())) {
+            return restart;
+        }
+        venue.trace.note(config.name(), "disk", wipe ? "wiped" : Disks.damage(config.directory(), scheduler));
+        if (wipe) {
+            Disks.wipe(config.directory());
+        }
+        if (wipe && victim.is(NodeRole.SEQUENCER)) {
+            venue.log.wipe(config.id());
+        }
+        return restart;
+    }
+
+    /** From some of the others, and perhaps in one direction only. */
+    private Runnable partition(Host victim) {
+        int ways = scheduler.between(1, 3);
+        return all(venue.machines(machine -> scheduler.oneIn(2)).stream()
+                .map(Machine::host)
+                .map(other -> all(Stream.of(
+                        ways == 1 ? () -> {} : victim.cutWayTo(other),
+                        ways == 2 ? () -> {} : other.cutWayTo(victim)))));
+    }
+
+    private Runnable slowLinks(Host host) {
+        venue.delay(host, scheduler.microseconds(10_000, 1_500_000));
+        return () -> venue.delay(host, 0);
+    }
+
+    private Runnable hitClients(SimulatedProcess clients) {
+        return switch (scheduler.between(1, 4)) {
+            case 1 -> clients.pause();
+            case 2 -> partition(clients.host());
+            case 3 -> slowLinks(clients.host());
+            default -> once(() -> clients.resetLinks(() -> true));
+        };
+    }
+
+    /** A replica that goes wrong twice at one number blames its binary and halts, so each goes wrong once. */
+    private void corrupt(Machine victim) {
+        if (victim.is(NodeRole.SEQUENCER)) {
+            if (isFirst("harm to a " + NodeRole.SEQUENCER)) {
+                victim.corrupt("corrupt", Map.of());
+            }
+        } else if (!victim.wasCorrupted()) {
+            switch (scheduler.between(victim.is(NodeRole.GATEWAY) ? 0 : 1, 3)) {
+                case 0 -> victim.corrupt("corrupt", Map.of("what", "output", "session", "2"));
+                case 1 -> victim.corrupt("corrupt", Map.of("seed", Long.toString(scheduler.upTo(1_000_000))));
+                default -> victim.corrupt("misread", Map.of());
+            }
+        }
+    }
+
+    private void switchRules(Machine victim) {
+        if (victim.config().role().isReplica() && !victim.wasCorrupted() && scheduler.oneIn(2) && isFirst("offset")) {
+            victim.corrupt("switch_offset", Map.of("by", scheduler.oneIn(2) ? "1" : "-1"));
+        }
+        int rules = scheduler.between(1, 2);
+        venue.clients.operate(Messages.of(new ActivateEncoder(), activate -> activate.rules((short) rules)));
+    }
+
+    /** One leaves only while there are four, so three always remain. */
+    private void changeWitness(int nodeId) {
+        boolean leaves = venue.oracle.control().witnesses().length == 4 && isFirst("retirement");
+        int lastId = venue.cluster.nodes(NodeRole.MATCHING).stream()
+                .mapToInt(NodeConfig::id)
+                .max()
+                .orElseThrow();
+        venue.clients.operate(Messages.of(
+                new SetWitnessEncoder(),
+                change -> change.nodeId((short) (leaves ? nodeId : lastId)).witness(leaves ? Flag.No : Flag.Yes)));
+    }
+
+    private boolean isFirst(String fault) {
+        return usedUp.add(fault);
+    }
+
+    private static Runnable once(Runnable fault) {
+        fault.run();
+        return () -> {};
+    }
+
+    private static Runnable all(Stream<Runnable> undoings) {
+        List<Runnable> made = undoings.toList();
+        return () -> made.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,131 @@
+package meridian.simulation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import meridian.gateway.Gateway;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.replica.Replica;
+import meridian.replica.RoleFactory;
+import meridian.sequencer.consensus.SimulatedConsensus;
+import meridian.simulator.Host;
+import meridian.simulator.SimulatedAdmin;
+import meridian.simulator.SimulatedNode;
+import meridian.simulator.SimulatedProcess;
+import meridian.stream.RelayTail;
+import meridian.stream.StreamTail;
+import meridian.stream.ingress.SequencerClient;
+import meridian.stream.relay.Relay;
+
+/** One node of the cluster through all its lives, with its disk and its place on the network. */
+final class Machine implements AutoCloseable {
+    private final Venue venue;
+    private final NodeConfig config;
+    private final Host host;
+    private final List<SimulatedNode> lives = new ArrayList<>();
+    private boolean corrupted;
+
+    Machine(Venue venue, NodeConfig config) {
+        this.venue = venue;
+        this.config = config;
+        host = venue.newHost(config.id());
+    }
+
+    NodeConfig config() {
+        return config;
+    }
+
+    Host host() {
+        return host;
+    }
+
+    SimulatedProcess process() {
+        return node().process();
+    }
+
+    SimulatedAdmin admin() {
+        return node().admin();
+    }
+
+    boolean is(NodeRole role) {
+        return config.role() == role;
+    }
+
+    boolean wasCorrupted() {
+        return corrupted;
+    }
+
+    void corrupt(String fault, Map<String, String> parameters) {
+        corrupted = true;
+        admin().begin(fault, parameters);
+    }
+
+    void start() {
+        int incarnation = venue.scheduler.between(1, Integer.MAX_VALUE - 1);
+        SimulatedNode node = new SimulatedNode(
+                venue.cluster, config, venue.newProcess(config.name(), host), venue.trace, incarnation);
+        lives.add(node);
+        try {
+            Files.createDirectories(config.directory());
+            switch (config.role()) {
+                case SEQUENCER -> SimulatedConsensus.start(node, venue.log);
+                case RELAY -> Relay.start(node);
+                default -> startReplica(node, is(NodeRole.GATEWAY) ? new Gateway() : RoleFactory.NONE);
+            }
+        } catch (IOException | RuntimeException e) {
+            throw new Violation(config.name() + " cannot start: " + e, e);
+        }
+    }
+
+    private static void startReplica(Node node, RoleFactory roles) {
+        Network network = node.newNetwork();
+        StreamTail tail = new MisreadTail(node, new RelayTail(node, network));
+        node.run("replica", network, new Replica(node, network, tail, new SequencerClient(node, network), roles));
+    }
+
+    /** Holds at every moment. */
+    void checkSafety() {
+        if (!config.role().isReplica()) {
+            if (admin().number("stream_oldest") > 1) {
+                venue.trace.count("history_expired");
+            }
+            return;
+        }
+        if (is(NodeRole.SNAPSHOTTER) && admin().number("archive_reads") > 0) {
+            venue.trace.count("archive_read");
+        }
+        Violation.unless(
+                corrupted || admin().number("times_fenced") == 0, () -> config.name() + " was sound, and is fenced");
+        long certified = admin().number("certified");
+        if (certified > 0) {
+            venue.oracle.checkChain(config.name(), certified, (String) admin().value("chain"));
+        }
+    }
+
+    Optional<String> whyNotAt(long sequence) {
+        long reached = admin().number(config.role().isReplica() ? "certified" : "sequence");
+        Optional<String> why = admin().whyNotReady();
+        if (reached < sequence) {
+            why = Optional.of(
+                    "at " + reached + " of " + sequence + why.map(", "::concat).orElse(""));
+        } else if (is(NodeRole.SEQUENCER) && !venue.oracle.isDigestAt(reached, admin().value("digest"))) {
+            why = Optional.of("has a wrong stream at " + reached);
+        }
+        return why.map(reason -> config.name() + ": " + reason);
+    }
+
+    private SimulatedNode node() {
+        return lives.get(lives.size() - 1);
+    }
+
+    @Override
+    public void close() {
+        lives.forEach(SimulatedNode::close);
+    }
+}

@@ -1,0 +1,123 @@
+package meridian.simulation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import meridian.core.Core;
+import meridian.core.view.ControlView;
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordHandler;
+import meridian.protocol.RecordKind;
+import meridian.reference.model.Exchange;
+import meridian.sequencer.numbering.Numbering;
+import meridian.sequencer.numbering.NumberingState;
+import meridian.sequencer.raft.Committed;
+import meridian.simulator.Trace;
+import meridian.stream.block.Block;
+import meridian.stream.block.RecordCursor;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The truth, as far as the log has committed it: what the reference model answers each session, and the chain that an
+ * undamaged core computes. Whatever anybody says before its entry is committed finds nothing here to match.
+ */
+final class Oracle implements RecordHandler {
+    private final Trace trace;
+    private final Numbering numbering = new Numbering(NumberingState.EMPTY);
+    private final RecordCursor records = new RecordCursor();
+    private final Exchange model = new Exchange(this::onOutput);
+    private final Core core = new Core(OutputHandler.NOBODY);
+    private final LongArrayList chains = new LongArrayList();
+    private final Map<Long, Long> digests = new HashMap<>(Map.of(0L, Block.INITIAL_DIGEST));
+    private final Map<Integer, List<byte[]>> responses = new HashMap<>();
+    private final Map<Integer, Queue<byte[]>> unsequenced = new HashMap<>();
+
+    Oracle(Trace trace) {
+        this.trace = trace;
+        chains.addLong(core.chain());
+    }
+
+    void onRequestMade(int sessionId, byte[] request) {
+        unsequenced.computeIfAbsent(sessionId, id -> new ArrayDeque<>()).add(request);
+    }
+
+    void onCommit(Committed entry) {
+        Block block = entry.input() == null ? null : numbering.apply(new UnsafeBuffer(entry.input()));
+        if (block != null) {
+            digests.put(block.lastSequence(), block.digest());
+            trace.mix(block.digest());
+            records.open(block, block.firstSequence()).deliver(this, block.count());
+        }
+    }
+
+    /** The numbering is the real one, so it is judged too: each request once, unaltered, in the order made. */
+    @Override
+    public void onRecord(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        Violation.unless(sequence == core.sequence() + 1, () -> sequence + " follows " + core.sequence());
+        Violation.unless(timeNanos >= core.timeNanos(), () -> "time goes back at " + sequence);
+        if (kind == RecordKind.REQUEST) {
+            byte[] request = Messages.copy(payload, offset, length);
+            Violation.unless(
+                    Arrays.equals(request, unsequenced.get(writerId).poll()),
+                    () -> "record " + sequence + " is not session " + writerId + "'s next request: "
+                            + Messages.text(request));
+        }
+        model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        chains.addLong(core.chain());
+    }
+
+    private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        if (channel == Channel.RESPONSE) {
+            responses(key).add(Messages.copy(message, offset, length));
+        }
+    }
+
+    void checkResponse(int sessionId, long number, byte[] response) {
+        List<byte[]> expected = responses(sessionId);
+        Violation.unless(
+                number <= expected.size() && Arrays.equals(response, expected.get((int) number - 1)),
+                () -> "response " + number + " of session " + sessionId + " is not " + Messages.text(response));
+    }
+
+    void checkChain(String replica, long sequence, String chain) {
+        Violation.unless(
+                sequence <= sequence() && HexFormat.fromHexDigitsToLong(chain) == chains.getLong((int) sequence),
+                () -> replica + " has certified a wrong chain at " + sequence);
+    }
+
+    boolean isDigestAt(long sequence, Object digest) {
+        return digest.equals(digests.get(sequence));
+    }
+
+    List<byte[]> responses(int sessionId) {
+        return responses.computeIfAbsent(sessionId, id -> new ArrayList<>());
+    }
+
+    long sequence() {
+        return core.sequence();
+    }
+
+    ControlView control() {
+        return core.control();
+    }
+
+    void checkMoney() {
+        Violation.unless(model.missingMoney().isEmpty(), () -> "money is missing: " + model.missingMoney());
+    }
+}

@@ -1,0 +1,89 @@
+package meridian.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** See docs/simulation.md. */
+class SimulationTest {
+    private static final int THREADS = Integer.getInteger(
+            "simulation.threads", Math.min(6, Runtime.getRuntime().availableProcessors()));
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final long SEEDS = Long.getLong("simulation.seeds", 400L * THREADS);
+
+    /** If the seeds stopped reaching one of these, they would go on passing and prove less. */
+    private static final List<String> MUST_HAPPEN = List.of(
+            "fill",
+            "election_losing_entries",
+            "fence",
+            "diverged",
+            "restored",
+            "sequencer_dissent",
+            "switch",
+            "snapshot_copied",
+            "snapshot_unusable",
+            "stream_torn",
+            "cut_off",
+            "no_majority",
+            "archive_read",
+            "history_expired");
+
+    @Test
+    void everyPromiseHoldsWhateverTheFaults() throws Exception {
+        Map<String, Integer> runsWith = new ConcurrentSkipListMap<>();
+        Map<Long, Simulation.Outcome> failures = new ConcurrentSkipListMap<>();
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS);
+        List<Callable<Object>> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .mapToObj(seed -> Executors.callable(() -> {
+                    Simulation.Outcome outcome = Simulation.run(seed);
+                    outcome.trace().counts().keySet().forEach(kind -> runsWith.merge(kind, 1, Integer::sum));
+                    if (SEEDS == 1) {
+                        outcome.trace().story().forEach(System.out::println);
+                        System.out.printf("trace %016x%n", outcome.trace().hash());
+                    }
+                    if (outcome.violation() != null) {
+                        failures.put(seed, outcome);
+                    }
+                }))
+                .toList();
+        try {
+            for (Future<Object> run : threads.invokeAll(runs)) {
+                run.get();
+            }
+        } finally {
+            threads.shutdown();
+        }
+        System.out.println(SEEDS + " seeds; runs with each event: " + runsWith);
+        if (!failures.isEmpty()) {
+            String list = failures.values().stream().map(Object::toString).collect(Collectors.joining("\n"));
+            fail(
+                    failures.size() + " seeds failed\n" + list,
+                    failures.values().iterator().next().violation());
+        }
+        if (SEEDS >= 400) {
+            assertThat(runsWith.keySet()).containsAll(MUST_HAPPEN);
+        }
+    }
+
+    @Test
+    void aSeedAlwaysGivesTheSameRun() {
+        List<Long> hashes = traceHashes();
+        assertThat(traceHashes()).isEqualTo(hashes).doesNotHaveDuplicates();
+    }
+
+    private static List<Long> traceHashes() {
+        return LongStream.rangeClosed(1, 30)
+                .mapToObj(seed -> Simulation.run(seed).trace().hash())
+                .toList();
+    }
+}

@@ -1,0 +1,92 @@
+package meridian.simulation;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.simulator.Fabric;
+import meridian.simulator.Host;
+import meridian.simulator.Scheduler;
+import meridian.simulator.SimulatedProcess;
+import meridian.simulator.Trace;
+
+/** A cluster of the real classes, whose size, settings and speed follow from a seed, and its clients. */
+final class Venue implements AutoCloseable {
+    final Scheduler scheduler;
+    final Trace trace;
+    final Oracle oracle;
+    final ClusterConfig cluster;
+    final SimulatedLog log;
+    final List<Machine> machines;
+    final Clients clients;
+
+    private final Path directory = Disks.newDirectory();
+    private final Fabric fabric;
+    private final long oversleepNanos;
+    private final long latencyNanos;
+
+    Venue(long seed, Fabric.Tap tap) {
+        scheduler = new Scheduler(seed);
+        trace = new Trace(scheduler);
+        oracle = new Oracle(trace);
+        fabric = new Fabric(scheduler, (wire, server, fromServer, frame) -> {
+            trace.mix((long) server.getPort() << Integer.SIZE | frame.length);
+            return tap.onFrame(wire, server, fromServer, frame);
+        });
+        oversleepNanos = scheduler.microseconds(15_000, 60_000);
+        latencyNanos = scheduler.microseconds(100, 5_000);
+        cluster = drawCluster();
+        log = new SimulatedLog(scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
+        machines = cluster.nodes().stream().map(node -> new Machine(this, node)).toList();
+        clients = new Clients(scheduler, oracle, trace, newProcess("the clients", newHost(0)), cluster);
+    }
+
+    /** A megabyte is a kilobyte here. */
+    private ClusterConfig drawCluster() {
+        return new ClusterLayout(directory)
+                .basePort(1_000)
+                .operatorCredential(Messages.CREDENTIAL)
+                .nodes(NodeRole.SEQUENCER, scheduler.oneIn(8) ? 5 : 3)
+                .nodes(NodeRole.RELAY, scheduler.oneIn(20) ? 5 : 2)
+                .nodes(NodeRole.MATCHING, scheduler.between(3, 4))
+                .nodes(NodeRole.GATEWAY, scheduler.between(2, 3))
+                .nodes(NodeRole.SNAPSHOTTER, 2)
+                .set(Setting.INITIAL_RULES, scheduler.between(1, 2))
+                .set(Setting.SEGMENT_MB, scheduler.between(2, 16))
+                .set(Setting.RECENT_OUTPUT_MB, 8 << scheduler.between(1, 4))
+                .set(Setting.OUTPUT_ARCHIVE_MB, 512)
+                .set(Setting.SNAPSHOT_EVERY_MESSAGES, scheduler.between(100, 400))
+                .set(Setting.RETAIN_MESSAGES, scheduler.oneIn(4) ? Long.MAX_VALUE : scheduler.between(0, 200))
+                .set(Setting.GATEWAY_TIMEOUT_MS, 2_000)
+                .build();
+    }
+
+    Host newHost(int number) {
+        Host host = new Host("10.0.0." + number);
+        delay(host, 0);
+        return host;
+    }
+
+    void delay(Host host, long extraNanos) {
+        host.setLatency(() -> scheduler.upTo(latencyNanos + extraNanos));
+    }
+
+    SimulatedProcess newProcess(String name, Host host) {
+        return new SimulatedProcess(scheduler, fabric, host, oversleepNanos, failure -> {
+            throw new Violation(name + " stopped: " + failure, failure);
+        });
+    }
+
+    List<Machine> machines(Predicate<Machine> wanted) {
+        return machines.stream().filter(wanted).toList();
+    }
+
+    @Override
+    public void close() {
+        machines.forEach(Machine::close);
+        Disks.wipe(directory);
+    }
+}

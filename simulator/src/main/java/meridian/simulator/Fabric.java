@@ -1,0 +1,39 @@
+package meridian.simulator;
+
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import meridian.platform.Clock;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Wire;
+
+/** What connects {@link SimulatedNetwork}s. */
+public final class Fabric {
+    /** Sees each frame as it is sent, and says what arrives. */
+    @FunctionalInterface
+    public interface Tap {
+        byte[] onFrame(Wire wire, InetSocketAddress server, boolean fromServer, byte[] frame);
+    }
+
+    record Listener(SimulatedNetwork network, LinkHandler handler, List<SimulatedLink> backlog) {}
+
+    final Clock clock;
+    final Tap tap;
+    final Map<InetSocketAddress, Listener> listeners = new HashMap<>();
+
+    private int dialled;
+
+    public Fabric(Clock clock) {
+        this(clock, (wire, server, fromServer, frame) -> frame);
+    }
+
+    public Fabric(Clock clock, Tap tap) {
+        this.clock = clock;
+        this.tap = tap;
+    }
+
+    int nextEphemeralPort() {
+        return 40_000 + dialled++ % 20_000;
+    }
+}
