@@ -5,9 +5,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -29,6 +32,10 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private final long createdNanos = System.nanoTime();
 
     private Channel channel;
+    /** Set only for a plain native socket, which can be written without going through Netty's pipeline and queue. */
+    private Socket socket;
+
+    private boolean nettyMayHoldBytes;
     private ByteBuf unread;
     private ByteBuf batch;
     private int expectedBatchBytes = SMALLEST_BATCH_BYTES;
@@ -77,13 +84,22 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private void sealBatch() {
         ByteBuf sealed = batch;
         batch = null;
-        expectedBatchBytes = Math.max(SMALLEST_BATCH_BYTES, Math.min(LARGEST_BATCH_BYTES, sealed.readableBytes()));
+        expectBatchLike(sealed);
         sealedButUnflushed = true;
+        nettyMayHoldBytes = true;
         channel.write(sealed, channel.voidPromise());
     }
 
     @Override
     public void flush() {
+        if (batch != null
+                && socket != null
+                && socket.isOpen()
+                && batch.hasMemoryAddress()
+                && bytesHeldByNetty() == 0
+                && !network.holdsBack(this)) {
+            writeStraight();
+        }
         if (batch != null) {
             sealBatch();
         }
@@ -93,10 +109,35 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         }
     }
 
+    /** Among thousands of links each of Netty's objects is a cache miss. What the socket does not take is left to Netty. */
+    private void writeStraight() {
+        try {
+            batch.skipBytes(socket.sendAddress(batch.memoryAddress(), batch.readerIndex(), batch.writerIndex()));
+        } catch (IOException e) {
+            socket = null; // Netty will meet the failure too, and end the link as it does any other.
+        }
+        if (!batch.isReadable()) {
+            expectBatchLike(batch);
+            batch.release();
+            batch = null;
+        }
+    }
+
+    private void expectBatchLike(ByteBuf last) {
+        expectedBatchBytes = Math.max(SMALLEST_BATCH_BYTES, Math.min(LARGEST_BATCH_BYTES, last.writerIndex()));
+    }
+
     @Override
     public long queuedBytes() {
-        ChannelOutboundBuffer sealed = channel == null ? null : channel.unsafe().outboundBuffer();
-        return (batch == null ? 0 : batch.readableBytes()) + (sealed == null ? 0 : sealed.totalPendingWriteBytes());
+        return (batch == null ? 0 : batch.readableBytes()) + bytesHeldByNetty();
+    }
+
+    private long bytesHeldByNetty() {
+        ChannelOutboundBuffer sealed = nettyMayHoldBytes ? channel.unsafe().outboundBuffer() : null;
+        long bytes = sealed == null ? 0 : sealed.totalPendingWriteBytes();
+        // With TLS, bytes pass through the handler first and may reach this queue later.
+        nettyMayHoldBytes &= bytes > 0 || socket == null;
+        return bytes;
     }
 
     @Override
@@ -242,6 +283,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         if (context.pipeline().get(SslHandler.class) == null) {
+            socket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket plain ? plain : null;
             onConnected();
         }
     }
