@@ -23,7 +23,8 @@ import org.agrona.DirectBuffer;
 /**
  * The exchange: a function from the sequence to its outputs, as docs/rules.md defines it. It belongs to one thread.
  *
- * <p>No record can make it throw, except one that needs rules which this binary lacks. After a
+ * <p>No record can make it throw, except one that needs rules which this binary lacks, or that takes a running
+ * total beyond 64 bits (an {@link ArithmeticException}). After that or a
  * {@link DamagedStateException} it is good only for evidence.
  */
 public final class Core extends ExchangeView implements RecordHandler {

@@ -30,7 +30,7 @@ public final class Balances extends AccountTable {
     /** The balance less holds. */
     public long unheld(int account, int asset) {
         int row = find(account, asset);
-        return row == NONE ? 0 : get(row, BALANCE) - get(row, HOLDS);
+        return row == NONE ? 0 : Math.subtractExact(get(row, BALANCE), get(row, HOLDS));
     }
 
     public void credit(int account, int asset, long amount) {

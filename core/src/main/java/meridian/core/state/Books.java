@@ -28,9 +28,7 @@ public final class Books {
         if (best == 0) {
             return NONE;
         }
-        int level = levels.find(Ladder.rung(instrument, side, best));
-        invariant(level != NONE, "the best price has a level");
-        return firstAt(level);
+        return firstAt(levels.occupied(Ladder.rung(instrument, side, best)));
     }
 
     /** The order next in priority, or {@code NONE}. */
@@ -112,7 +110,7 @@ public final class Books {
         if (best == 0 || Sides.reaches(side, price, best)) {
             instrument.setBestPrice(side, price);
         }
-        return levels.insert(rung);
+        return levels.open(rung);
     }
 
     private void dequeue(Instrument instrument, int order, int level) {
@@ -131,10 +129,10 @@ public final class Books {
 
     private void closeLevel(Instrument instrument, Side side, long price, int level) {
         if (price == instrument.bestPrice(side)) {
-            int next = firstAt(levels.behind(level));
-            instrument.setBestPrice(side, next == NONE ? 0 : orders.price(next));
+            int next = levels.behind(level);
+            instrument.setBestPrice(side, next == NONE ? 0 : Ladder.price(instrument, side, levels.key(next)));
         }
-        levels.remove(level);
+        levels.close(level);
     }
 
     private int firstAt(int level) {

@@ -26,13 +26,13 @@ public final class Funding {
         long index = perpetual.indexPrice();
         long mark = perpetual.clampPrice(index + smoothPremium(perpetual, index));
         perpetual.setReferencePrice(mark);
-        table.set(id, SAMPLE_SUM, get(SAMPLE_SUM) + (mark - index) * MILLION / index);
-        table.set(id, SAMPLE_COUNT, get(SAMPLE_COUNT) + 1);
+        table.add(id, SAMPLE_SUM, (mark - index) * MILLION / index);
+        table.add(id, SAMPLE_COUNT, 1);
         if (nowNanos < get(NEXT_FUNDING)) {
             return;
         }
         long ratePpm = clamp(get(SAMPLE_SUM) / get(SAMPLE_COUNT) + INTEREST_PPM, MAX_RATE_PPM);
-        table.set(id, FUNDING_INDEX, get(FUNDING_INDEX) + perpetual.notional(mark, 1) * ratePpm / MILLION);
+        table.add(id, FUNDING_INDEX, perpetual.notional(mark, 1) * ratePpm / MILLION);
         startInterval(nowNanos);
     }
 

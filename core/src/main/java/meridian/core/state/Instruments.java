@@ -80,8 +80,10 @@ public final class Instruments extends DenseTable {
         return exists(id) ? byId[id] : null;
     }
 
+    /** Unchecked, but safe to work out a rung from. */
     Instrument peek(int id) {
-        return byId[id];
+        Instrument instrument = byId[id];
+        return instrument == null || instrument.tickSize() == 0 ? null : instrument;
     }
 
     /** Returns the checked instrument that another record names. */

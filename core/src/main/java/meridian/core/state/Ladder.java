@@ -1,6 +1,11 @@
 package meridian.core.state;
 
-import meridian.core.store.Index;
+import static meridian.core.store.Invariant.invariant;
+
+import meridian.core.store.Column;
+import meridian.core.store.KeyedTable;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -8,14 +13,34 @@ import meridian.protocol.sbe.Side;
  *
  * <p>It is a tree of 64-bit masks: a bit of the lowest tier stands for a rung, and a bit of any other for a mask below
  * that is not empty. Only such masks are stored. Neighbouring prices share a mask, and no spread of prices, however
- * hostile, costs more than seven steps each way.
+ * hostile, costs more than nine steps each way.
+ *
+ * <p>No price can go missing unnoticed. A mask is sealed, a lost one contradicts the bit above it, and the root is never
+ * empty.
  */
-final class Ladder {
-    private static final int TIERS = 7;
+final class Ladder extends KeyedTable {
     private static final int TIER_BITS = 6;
-    private static final int RANK_BITS = TIERS * TIER_BITS;
+    /** The tiers whose masks each lie within one side of one book. */
+    private static final int SIDE_TIERS = 7;
 
-    private final Index masks = new Index();
+    private static final int TIERS = SIDE_TIERS + 2;
+    private static final int RANK_BITS = SIDE_TIERS * TIER_BITS;
+    private static final String WHOLE = "the ladder's tiers agree";
+
+    private static final int WIDTH = 4;
+    private static final Layout LAYOUT = Layout.chained("ladder", WIDTH);
+    private static final Column MASK = LAYOUT.derived("mask", Long.SIZE);
+
+    Ladder(Store store) {
+        super(store, LAYOUT);
+        // The bit stands for no book, and is never removed.
+        set(insert(key(TIERS - 1, 0)), MASK, Long.MIN_VALUE);
+    }
+
+    @Override
+    protected int width() {
+        return WIDTH;
+    }
 
     static long rung(Instrument instrument, Side side, long price) {
         long ticks = price / instrument.tickSize();
@@ -23,37 +48,51 @@ final class Ladder {
         return side == Side.Sell ? book + ticks : book + (2L << RANK_BITS) - ticks;
     }
 
-    void add(long rung) {
+    static long price(Instrument instrument, Side side, long rung) {
+        return Math.abs(rung - rung(instrument, side, 0)) * instrument.tickSize();
+    }
+
+    void occupy(long rung) {
         long bit = rung;
-        for (int tier = 0; tier < TIERS; tier++, bit >>>= TIER_BITS) {
-            long mask = masks.get(key(tier, bit));
-            masks.put(key(tier, bit), mask | 1L << bit);
-            if (mask != 0) {
+        for (int tier = 0; ; tier++, bit >>>= TIER_BITS) {
+            int row = find(key(tier, bit));
+            if (row != NONE) {
+                invariant((get(row, MASK) & 1L << bit) == 0, WHOLE);
+                set(row, MASK, get(row, MASK) | 1L << bit);
                 return;
             }
+            invariant(tier < TIERS - 1, WHOLE);
+            set(insert(key(tier, bit)), MASK, 1L << bit);
         }
     }
 
-    void remove(long rung) {
+    void vacate(long rung) {
         long bit = rung;
         for (int tier = 0; tier < TIERS; tier++, bit >>>= TIER_BITS) {
-            long mask = masks.get(key(tier, bit)) & ~(1L << bit);
-            masks.put(key(tier, bit), mask);
-            if (mask != 0) {
+            int row = find(key(tier, bit));
+            invariant(row != NONE && (get(row, MASK) & 1L << bit) != 0, WHOLE);
+            if (get(row, MASK) != 1L << bit) {
+                set(row, MASK, get(row, MASK) & ~(1L << bit));
                 return;
             }
+            remove(row);
         }
     }
 
     /** The next occupied rung on the same side of the same book, or 0. */
     long after(long rung) {
         long bit = rung;
+        long below = 0;
         for (int tier = 0; tier < TIERS; tier++, bit >>>= TIER_BITS) {
-            long later = masks.get(key(tier, bit)) & -2L << bit;
-            if (later != 0) {
+            long mask = mask(tier, bit);
+            invariant(tier == 0 || (mask >>> bit & 1) == (below == 0 ? 0 : 1), WHOLE);
+            long later = mask & -2L << bit;
+            if (later != 0 && tier < SIDE_TIERS) {
                 return lowestUnder(tier, bit & -Long.SIZE | Long.numberOfTrailingZeros(later));
             }
+            below = mask;
         }
+        invariant(below != 0, WHOLE);
         return 0;
     }
 
@@ -61,13 +100,20 @@ final class Ladder {
         long lowest = bit;
         for (int below = tier - 1; below >= 0; below--) {
             lowest <<= TIER_BITS;
-            lowest |= Long.numberOfTrailingZeros(masks.get(key(below, lowest)));
+            long mask = mask(below, lowest);
+            invariant(mask != 0, WHOLE);
+            lowest |= Long.numberOfTrailingZeros(mask);
         }
         return lowest;
     }
 
+    private long mask(int tier, long bit) {
+        int row = find(key(tier, bit));
+        return row == NONE ? 0 : get(row, MASK);
+    }
+
     /** Names the mask that holds this bit. */
     private static long key(int tier, long bit) {
-        return bit & -Long.SIZE | tier;
+        return tier + 1L << TIERS * TIER_BITS | bit >>> TIER_BITS;
     }
 }

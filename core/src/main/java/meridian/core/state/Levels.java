@@ -2,36 +2,29 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
-import java.util.function.IntConsumer;
 import meridian.core.store.Column;
-import meridian.core.store.Index;
+import meridian.core.store.KeyedTable;
 import meridian.core.store.Layout;
-import meridian.core.store.PooledTable;
 import meridian.core.store.Store;
 
 /** The queue of orders at each occupied price. All of it is derived from the orders. */
-final class Levels extends PooledTable {
-    private static final int WIDTH = 4;
-    private static final Layout LAYOUT = new Layout("level", WIDTH);
+final class Levels extends KeyedTable {
+    private static final int WIDTH = 8;
+    private static final Layout LAYOUT = Layout.chained("level", WIDTH);
     private static final Column QUANTITY = LAYOUT.derived("quantity", Long.SIZE);
     private static final Column FIRST = LAYOUT.derived("first", Layout.ROW_BITS);
     private static final Column LAST = LAYOUT.derived("last", Layout.ROW_BITS);
 
-    final Index byRung = new Index();
-    private final Ladder ladder = new Ladder();
+    private final Ladder ladder;
 
     Levels(Store store) {
         super(store, LAYOUT);
+        ladder = store.add(new Ladder(store));
     }
 
     @Override
     protected int width() {
         return WIDTH;
-    }
-
-    int find(long rung) {
-        int level = (int) byRung.get(rung);
-        return level == NONE ? NONE : check(level, rung);
     }
 
     /** The level with the next worse price on the same side of the same book. */
@@ -42,22 +35,24 @@ final class Levels extends PooledTable {
     /** The rung itself need not be occupied. */
     int behindRung(long ahead) {
         long rung = ladder.after(ahead);
-        return rung == 0 ? NONE : check((int) byRung.get(rung), rung);
+        return rung == 0 ? NONE : occupied(rung);
     }
 
-    @Override
-    protected int insert(long rung) {
-        int level = take(rung);
-        byRung.put(rung, level);
-        ladder.add(rung);
+    int occupied(long rung) {
+        int level = find(rung);
+        invariant(level != NONE, "an occupied price has a level");
         return level;
     }
 
-    void remove(int level) {
+    int open(long rung) {
+        ladder.occupy(rung);
+        return insert(rung);
+    }
+
+    void close(int level) {
         invariant(quantity(level) == 0, "an empty level shows nothing");
-        byRung.put(key(level), NONE);
-        ladder.remove(key(level));
-        recycle(level, 0);
+        ladder.vacate(key(level));
+        remove(level);
     }
 
     long quantity(int level) {
@@ -82,10 +77,5 @@ final class Levels extends PooledTable {
 
     void setLast(int level, int order) {
         set(level, LAST, order);
-    }
-
-    @Override
-    public void forEach(IntConsumer visitor) {
-        throw new UnsupportedOperationException("levels have no logical content");
     }
 }

@@ -1,10 +1,9 @@
 package meridian.core.state;
 
-import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
+import meridian.core.store.Chains;
 import meridian.core.store.Directory;
-import meridian.core.store.Index;
 import meridian.core.store.Layout;
 
 /**
@@ -15,24 +14,25 @@ public final class OpenOrders {
     private final Orders orders;
     private final Accounts accounts;
     private final Instruments instruments;
-    final Index byReference = new Index();
+    final Chains byReference;
     final Directory firstOwned = new Directory();
     private int icebergs;
 
     OpenOrders(State state) {
         this.orders = state.orders;
+        this.byReference = new Chains(orders);
         this.accounts = state.accounts;
         this.instruments = state.instruments;
     }
 
     /** Returns the checked order, or {@code NONE}. */
     public int find(int session, long orderRef) {
-        int order = (int) byReference.get(key(session, orderRef));
-        if (order == NONE) {
-            return NONE;
+        int order = byReference.first(hash(session, orderRef));
+        while (order != NONE
+                && (orders.orderRef(orders.check(order)) != orderRef || orders.session(order) != session)) {
+            order = byReference.next(order);
         }
-        invariant(orders.session(orders.check(order)) == session, "a reference leads to its own session's order");
-        return orders.orderRef(order) == orderRef ? order : NONE;
+        return order;
     }
 
     public int icebergs() {
@@ -43,7 +43,7 @@ public final class OpenOrders {
         int account = orders.account(order);
         int instrument = orders.instrument(order);
         orders.setEnrolled(order);
-        byReference.put(key(orders.session(order), orders.orderRef(order)), order);
+        byReference.add(order, hash(orders.session(order), orders.orderRef(order)));
         orders.link(Orders.OWNED, order, firstOwned.get(account, instrument));
         firstOwned.put(account, instrument, order);
         accounts.addOpenOrders(account, 1);
@@ -56,7 +56,7 @@ public final class OpenOrders {
         int account = orders.account(order);
         int ahead = orders.previous(Orders.OWNED, order);
         int behind = orders.next(Orders.OWNED, order);
-        byReference.put(key(orders.session(order), orders.orderRef(order)), NONE);
+        byReference.remove(order);
         orders.link(Orders.OWNED, ahead, behind);
         if (ahead == NONE) {
             firstOwned.put(account, orders.instrument(order), behind);
@@ -104,8 +104,7 @@ public final class OpenOrders {
         icebergs--;
     }
 
-    /** Two open orders of a session share a key only if 2^44 of its requests lie between them. */
-    static long key(int session, long orderRef) {
-        return orderRef << Layout.ID_BITS | session;
+    static int hash(int session, long orderRef) {
+        return Chains.hash(((long) session << Long.SIZE - Layout.ID_BITS) + orderRef);
     }
 }

@@ -22,7 +22,7 @@ public final class Orders extends PooledTable {
     }
 
     private static final int WIDTH = 16;
-    private static final Layout LAYOUT = new Layout("order", WIDTH);
+    private static final Layout LAYOUT = Layout.chained("order", WIDTH);
 
     // The busy links come first, so that relinking a neighbour finds them on the cache line of its seal.
     static final Links QUEUE = Links.named("queue");

@@ -60,7 +60,7 @@ public final class Positions extends AccountTable {
     }
 
     public long fundingOwed(int position, long fundingIndex) {
-        return size(position) * (fundingIndex - paidFundingIndex(position));
+        return Math.multiplyExact(size(position), Math.subtractExact(fundingIndex, paidFundingIndex(position)));
     }
 
     public long unrealised(int position, Instrument perpetual) {
@@ -68,7 +68,8 @@ public final class Positions extends AccountTable {
     }
 
     public long unrealisedAt(int position, Instrument perpetual, long mark, long fundingIndex) {
-        return perpetual.notional(mark, size(position)) - cost(position) - fundingOwed(position, fundingIndex);
+        return Math.subtractExact(
+                perpetual.notional(mark, size(position)) - cost(position), fundingOwed(position, fundingIndex));
     }
 
     public void addOpen(int position, Side side, long change, boolean reduceOnly) {

@@ -2,7 +2,7 @@ package meridian.core.state;
 
 import static meridian.core.store.Table.NONE;
 
-import meridian.core.store.Directory;
+import meridian.core.store.Chains;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -17,55 +17,61 @@ public final class Prefetch {
     private static final int FIRST_LINE = 0;
     private static final int SECOND_LINE = 8;
     private static final int LINKS = 4;
+    /** How many of the orders that a taker will meet are fetched for it. */
+    private static final int MAKERS = 2;
+    /** In place of a new price, for an order that a taker will meet. */
+    private static final long TRADES = -1;
 
     private final State state;
+    private final Chains byReference;
+    private final Chains byRung;
+    private final HoldingsPrefetch holdings;
 
-    // New orders, and the new halves of replaces.
+    // New orders.
     private final int[] placingSessions;
-    private final int[] placingBooks;
+    private final int[] instruments;
+    private final int[] sells;
     private final long[] placingPrices;
     private int placing;
 
-    // Cancels and replaces. Only a replace has a price.
+    // The orders that cancels, replaces and takers will change. Only a replace has a new price.
     private final int[] endingSessions;
-    private final long[] endingReferences;
-    private final long[] endingPrices;
+    private final int[] references;
+    private final long[] newPrices;
+    private final int[] orders;
     private int ending;
 
-    private final int[] orders;
-    private final int[] accounts;
-    private final int[] levels;
-    private final int[] neighbours;
-    private final long[] keys;
-    private final int[] ownedEntries;
-    private final int[] balanceEntries;
-    private final int[] positionEntries;
-    private int holders;
-    private int owners;
-    private int perpetualHolders;
-    private int rungs;
+    // Where orders will come to rest.
+    private final int[] rungs;
+    private int resting;
 
-    public Prefetch(State state, int capacity) {
+    private final int[] levels;
+    private final int[] rows;
+
+    public Prefetch(State state, int requests) {
+        int capacity = (1 + MAKERS) * requests;
         this.state = state;
-        placingSessions = new int[capacity];
-        placingBooks = new int[capacity];
-        placingPrices = new long[capacity];
+        byReference = state.openOrders.byReference;
+        byRung = state.levels.chains();
+        holdings = new HoldingsPrefetch(state, capacity);
+        placingSessions = new int[requests];
+        instruments = new int[requests];
+        sells = new int[requests];
+        placingPrices = new long[requests];
         endingSessions = new int[capacity];
-        endingReferences = new long[capacity];
-        endingPrices = new long[capacity];
+        references = new int[capacity];
+        newPrices = new long[capacity];
         orders = new int[capacity];
-        accounts = new int[capacity];
+        rungs = new int[requests];
         levels = new int[capacity];
-        neighbours = new int[LINKS * capacity];
-        keys = new long[capacity];
-        ownedEntries = new int[capacity];
-        balanceEntries = new int[capacity];
-        positionEntries = new int[capacity];
+        rows = new int[LINKS * capacity];
     }
 
-    public void expectOrder(int session, int instrument, boolean sells, long price) {
+    /** A market order has the price 0. */
+    public void expectOrder(int session, int instrument, boolean selling, long price) {
         placingSessions[placing] = session;
-        placingBooks[placing] = (instrument & Instruments.MAX_ID) << 1 | (sells ? 1 : 0);
+        instruments[placing] = instrument & Instruments.MAX_ID;
+        sells[placing] = selling ? 1 : 0;
         placingPrices[placing++] = price;
     }
 
@@ -74,110 +80,114 @@ public final class Prefetch {
     }
 
     public void expectReplace(int session, long orderRef, long price) {
-        endingSessions[ending] = session;
-        endingReferences[ending] = OpenOrders.key(session, orderRef);
-        endingPrices[ending++] = price;
+        references[ending] = OpenOrders.hash(session, orderRef);
+        newPrices[ending++] = price;
     }
 
     public void run() {
         if (placing + ending > 1) {
-            holders = 0;
-            perpetualHolders = 0;
-            rungs = 0;
-            state.openOrders.byReference.touch(endingReferences, ending);
             state.sessions.touch(placingSessions, placing, FIRST_LINE);
-            state.sessions.touch(endingSessions, ending, FIRST_LINE);
-            touchOrders();
+            touchReferredOrders();
             listPlaced();
             touchAroundOrders();
-            touchHoldings();
+            byRung.peekHeads(rungs, resting, levels);
+            state.levels.touch(levels, resting, FIRST_LINE);
+            holdings.run();
+            touchQueueEnds();
         }
         placing = 0;
         ending = 0;
+        resting = 0;
     }
 
-    private void touchOrders() {
-        for (int index = 0; index < ending; index++) {
-            orders[index] = (int) state.openOrders.byReference.get(endingReferences[index]);
-        }
+    private void touchReferredOrders() {
+        byReference.peekHeads(references, ending, orders);
         state.orders.touch(orders, ending, FIRST_LINE);
-        state.orders.touch(orders, ending, SECOND_LINE);
+        for (int index = 0; index < ending; index++) {
+            orders[index] = byReference.peekFrom(orders[index], references[index]);
+        }
     }
 
     private void listPlaced() {
         Sessions sessions = state.sessions;
-        int references = 0;
+        int count = 0;
         for (int index = 0; index < placing; index++) {
             int session = placingSessions[index];
-            if (sessions.isAllocated(session)) {
-                endingReferences[references++] = OpenOrders.key(session, sessions.nextClientOrderId(session));
-                list(
-                        sessions.account(session),
-                        placingBooks[index] >> 1,
-                        placingBooks[index] & 1,
-                        placingPrices[index]);
+            Instrument instrument = state.instruments.peek(instruments[index]);
+            if (instrument != null && sessions.isAllocated(session)) {
+                references[count++] = OpenOrders.hash(session, sessions.nextClientOrderId(session));
+                listOrder(sessions.account(session), instrument, sells[index], placingPrices[index]);
             }
         }
-        owners = holders;
-        state.openOrders.byReference.touch(endingReferences, references);
+        byReference.peekHeads(references, count, rows);
+    }
+
+    private void listOrder(int account, Instrument instrument, int sells, long price) {
+        Side side = Sides.of(sells);
+        long best = instrument.bestPrice(Sides.opposite(side));
+        if (best != 0 && (price == 0 || Sides.reaches(side, price, best))) {
+            holdings.expectTrade(account, instrument);
+            listMakers(Chains.hash(Ladder.rung(instrument, Sides.opposite(side), best)));
+        } else {
+            holdings.expectResting(account, instrument, sells);
+            rungs[resting++] = Chains.hash(Ladder.rung(instrument, side, price));
+        }
+    }
+
+    private void listMakers(int rung) {
+        int level = byRung.peekFrom(byRung.peekHead(rung), rung);
+        int order = state.levels.isAllocated(level) ? state.levels.first(level) : NONE;
+        for (int met = 0; met < MAKERS && order != NONE && state.orders.isAllocated(order); met++) {
+            orders[ending] = order;
+            newPrices[ending++] = TRADES;
+            order = met + 1 < MAKERS ? state.orders.next(Orders.QUEUE, order) : NONE;
+        }
     }
 
     private void touchAroundOrders() {
         Orders table = state.orders;
+        table.touch(orders, ending, SECOND_LINE);
         int found = 0;
         for (int index = 0; index < ending; index++) {
             int order = orders[index];
-            if (order != NONE && table.isAllocated(order)) {
-                levels[found] = table.level(order);
-                neighbours[LINKS * found] = table.previous(Orders.QUEUE, order);
-                neighbours[LINKS * found + 1] = table.next(Orders.QUEUE, order);
-                neighbours[LINKS * found + 2] = table.previous(Orders.OWNED, order);
-                neighbours[LINKS * found++ + 3] = table.next(Orders.OWNED, order);
-                list(
-                        table.account(order),
-                        table.instrument(order),
-                        table.side(order) == Side.Sell ? 1 : 0,
-                        endingPrices[index]);
+            Instrument instrument = table.isAllocated(order) ? state.instruments.peek(table.instrument(order)) : null;
+            if (instrument != null) {
+                listAround(order, found++);
+                listChange(order, instrument, newPrices[index]);
             }
         }
-        table.touch(neighbours, LINKS * found, FIRST_LINE);
+        table.touch(rows, LINKS * found, FIRST_LINE);
         state.levels.touch(levels, found, FIRST_LINE);
+        state.sessions.touch(endingSessions, found, FIRST_LINE);
     }
 
-    private void list(int account, int instrumentId, int sells, long price) {
-        Instrument instrument = state.instruments.peek(instrumentId);
-        if (instrument == null || instrument.tickSize() == 0) {
+    private void listAround(int order, int index) {
+        Orders table = state.orders;
+        endingSessions[index] = table.session(order);
+        levels[index] = table.level(order);
+        rows[LINKS * index] = table.previous(Orders.QUEUE, order);
+        rows[LINKS * index + 1] = table.next(Orders.QUEUE, order);
+        rows[LINKS * index + 2] = table.previous(Orders.OWNED, order);
+        rows[LINKS * index + 3] = table.next(Orders.OWNED, order);
+    }
+
+    private void listChange(int order, Instrument instrument, long newPrice) {
+        Orders table = state.orders;
+        if (newPrice == TRADES) {
+            holdings.expectTrade(table.account(order), instrument);
             return;
         }
-        int entry = Directory.entry(account, instrumentId);
-        int asset = sells != 0 && !instrument.isPerpetual() ? instrument.baseAsset() : instrument.quoteAsset();
-        accounts[holders] = account;
-        ownedEntries[holders] = entry;
-        balanceEntries[holders++] = Directory.entry(account, asset & Assets.MAX_ID);
-        positionEntries[perpetualHolders] = entry;
-        perpetualHolders += instrument.isPerpetual() ? 1 : 0;
-        keys[rungs] = Ladder.rung(instrument, sells != 0 ? Side.Sell : Side.Buy, price);
-        rungs += price != 0 ? 1 : 0;
+        holdings.expectRelease(table.account(order), instrument, table.side(order) == Side.Sell ? 1 : 0);
+        if (newPrice != 0) {
+            rungs[resting++] = Chains.hash(Ladder.rung(instrument, table.side(order), newPrice));
+        }
     }
 
-    private void touchHoldings() {
-        state.levels.byRung.touch(keys, rungs);
-        state.accounts.touch(accounts, holders, FIRST_LINE);
-        state.openOrders.firstOwned.touchSets(ownedEntries, holders);
-        state.positions.directory().touchSets(positionEntries, perpetualHolders);
-        state.openOrders.firstOwned.peek(ownedEntries, holders, ownedEntries);
-        state.positions.directory().peek(positionEntries, perpetualHolders, positionEntries);
-        state.balances.directory().peek(balanceEntries, holders, balanceEntries);
-        for (int index = 0; index < rungs; index++) {
-            levels[index] = (int) state.levels.byRung.get(keys[index]);
+    private void touchQueueEnds() {
+        for (int index = 0; index < resting; index++) {
+            int level = byRung.peekFrom(levels[index], rungs[index]);
+            rows[index] = state.levels.isAllocated(level) ? state.levels.last(level) : NONE;
         }
-        state.levels.touch(levels, rungs, FIRST_LINE);
-        state.orders.touch(ownedEntries, owners, FIRST_LINE);
-        state.positions.touch(positionEntries, perpetualHolders, FIRST_LINE);
-        state.balances.touch(balanceEntries, holders, FIRST_LINE);
-        for (int index = 0; index < rungs; index++) {
-            neighbours[index] = state.levels.isAllocated(levels[index]) ? state.levels.last(levels[index]) : NONE;
-        }
-        state.orders.touch(neighbours, rungs, FIRST_LINE);
+        state.orders.touch(rows, resting, FIRST_LINE);
     }
 }

@@ -5,6 +5,10 @@ import meridian.protocol.sbe.Side;
 public final class Sides {
     private Sides() {}
 
+    static Side of(int sells) {
+        return sells == 0 ? Side.Buy : Side.Sell;
+    }
+
     public static Side opposite(Side side) {
         return side == Side.Buy ? Side.Sell : Side.Buy;
     }

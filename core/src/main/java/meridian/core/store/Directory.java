@@ -3,8 +3,6 @@ package meridian.core.store;
 import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
-import java.util.Arrays;
-
 /**
  * Maps an account and an asset or instrument ID to a row. Entries are grouped by that ID, so the busy instruments' share
  * stays in the cache. A bit set for each account lists its entries, and is a second opinion on any that seem absent.
@@ -12,13 +10,15 @@ import java.util.Arrays;
 public final class Directory {
     private static final int IDS = 1 << Layout.SHORT_ID_BITS;
     private static final int ACCOUNTS = 1 << Layout.ID_BITS;
-    private static final int PAGE_ACCOUNT_BITS = 12;
-    private static final int PAGE_ID_BITS = 4;
+    private static final int PAGE_BITS = RowPages.PAGE_BITS - Layout.SHORT_ID_BITS;
+    private static final int PAGE_ACCOUNTS = 1 << PAGE_BITS;
     private static final int SET_PAGE_BITS = 8;
     private static final int SET_PAGE_ACCOUNTS = 1 << SET_PAGE_BITS;
     private static final int SET_WORDS = IDS / Long.SIZE;
 
-    private int[][] pages = {};
+    /** There is no ID 0, so each page has places to spare. */
+    private final RowPages rows = new RowPages(PAGE_ACCOUNTS);
+
     private final long[][] sets = new long[ACCOUNTS / SET_PAGE_ACCOUNTS][];
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
@@ -39,9 +39,7 @@ public final class Directory {
 
     /** Without the second opinion. */
     public int peek(int account, int id) {
-        int index = pageIndex(account, id);
-        int[] page = index < pages.length ? pages[index] : null;
-        return page == null ? NONE : page[place(account, id)];
+        return rows.get(place(account, id));
     }
 
     /** Looks many entries up at once, so that their cache misses overlap. */
@@ -69,11 +67,10 @@ public final class Directory {
     }
 
     public void put(int account, int id, int row) {
-        int[] page = page(account, id);
-        if ((page[place(account, id)] == NONE) != (row == NONE)) {
+        if ((peek(account, id) == NONE) != (row == NONE)) {
             setPage(account)[setStart(account) + id / Long.SIZE] ^= 1L << id;
         }
-        page[place(account, id)] = row;
+        rows.set(place(account, id), row);
     }
 
     /** The lowest ID above this one for which the account has an entry, or 0. */
@@ -89,23 +86,8 @@ public final class Directory {
         return 0;
     }
 
-    private int[] page(int account, int id) {
-        int index = pageIndex(account, id);
-        if (index >= pages.length) {
-            pages = Arrays.copyOf(pages, index + 1);
-        }
-        if (pages[index] == null) {
-            pages[index] = new int[1 << PAGE_ACCOUNT_BITS + PAGE_ID_BITS];
-        }
-        return pages[index];
-    }
-
-    private static int pageIndex(int account, int id) {
-        return account >>> PAGE_ACCOUNT_BITS << Layout.SHORT_ID_BITS - PAGE_ID_BITS | id >>> PAGE_ID_BITS;
-    }
-
     private static int place(int account, int id) {
-        return (id & (1 << PAGE_ID_BITS) - 1) << PAGE_ACCOUNT_BITS | account & (1 << PAGE_ACCOUNT_BITS) - 1;
+        return (account >>> PAGE_BITS << RowPages.PAGE_BITS) + (id - 1) * PAGE_ACCOUNTS + (account & PAGE_ACCOUNTS - 1);
     }
 
     private long[] setPage(int account) {

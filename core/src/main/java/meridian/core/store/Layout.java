@@ -38,6 +38,13 @@ public final class Layout {
         }
     }
 
+    /** For a table that {@link Chains} indexes. */
+    public static Layout chained(String name, int width) {
+        Layout layout = new Layout(name, width);
+        invariant(layout.derived("chain", Long.SIZE).word() == Chains.LINK, "the chain's link is the first field");
+        return layout;
+    }
+
     public Column number(String column) {
         return signed(column, Long.SIZE);
     }

@@ -1,7 +1,9 @@
 package meridian.core.store;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
 
 /**
  * The memory of a table: rows of 64-bit words, in slabs of 4 MB. Each row begins with a <i>seal</i>, a weighted sum of
@@ -9,6 +11,9 @@ import org.agrona.BitUtil;
  *
  * <p>The collector gives an array of that size regions of its own. So a slab is never copied in a pause, lies in huge
  * pages, and begins at a known place in a cache line, which lets rows be aligned. Only speed depends on any of that.
+ *
+ * <p>Bounds are checked once for a row, with its seal, and not again for each field. So a row number may be used only
+ * if it has passed {@link #isSealed} or {@link #isAllocated}, or was read from a row that is sealed.
  */
 abstract class Slabs {
     static final int SEAL = 0;
@@ -21,8 +26,12 @@ abstract class Slabs {
 
     private static final int PADDING_WORDS = ALIGNMENT_WORDS - 2;
     private static final int FIRST_ROWS = 64;
+    private static final long FIRST_WORD_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
     private long[][] slabs = {{}};
+    /** The slabs' lengths. Their own headers all lie at the start of a huge page, and so evict each other from the cache. */
+    private int[] lengths = {0};
+
     private int highestRow;
     /** Keeps the compiler from dropping loads that only fill the cache. */
     private long touched;
@@ -36,8 +45,7 @@ abstract class Slabs {
 
     /** Whether the row can be read, used or not. */
     public final boolean isAllocated(int row) {
-        int address = address(row);
-        return row >= 0 && row <= highestRow && start(address) < slab(address).length;
+        return row >= 0 && row <= highestRow && holds(address(row));
     }
 
     /** Starts bringing one word of each row into the cache. The rows need not exist. */
@@ -46,10 +54,8 @@ abstract class Slabs {
         long sum = 0;
         for (int index = 0; index < count; index++) {
             int address = rows[index] * width;
-            if (address >>> SLAB_BITS < slabs.length) {
-                long[] slab = slabs[address >>> SLAB_BITS];
-                int place = (address & SLAB_WORDS - 1) + PADDING_WORDS + word;
-                sum += place < slab.length ? slab[place] : 0;
+            if (holds(address)) {
+                sum += word(address, word);
             }
         }
         touched = sum;
@@ -61,7 +67,8 @@ abstract class Slabs {
     }
 
     final long[] slab(int address) {
-        return slabs[address >>> SLAB_BITS];
+        // Unless the compiler knows that it is no null, it fences every unchecked access.
+        return Objects.requireNonNull(slabs[address >>> SLAB_BITS]);
     }
 
     static int start(int address) {
@@ -69,14 +76,14 @@ abstract class Slabs {
     }
 
     final long word(int address, int word) {
-        return slab(address)[start(address) + word];
+        return load(slab(address), start(address), word);
     }
 
     final void addToWord(int address, int word, long change) {
         long[] slab = slab(address);
         int start = start(address);
-        slab[start + SEAL] += change * sealWeight(word);
-        slab[start + word] += change;
+        store(slab, start, SEAL, load(slab, start, SEAL) + change * sealWeight(word));
+        store(slab, start, word, load(slab, start, word) + change);
     }
 
     final void setWord(int address, int word, long value) {
@@ -86,6 +93,9 @@ abstract class Slabs {
     /** Spelled out, because the compiler turns a loop of this length into something several times slower. */
     final boolean isSealed(int row) {
         int width = width();
+        if (!holds(row * width)) {
+            return false;
+        }
         long[] slab = slab(row * width);
         int start = start(row * width);
         long sum = row + weighFour(slab, start, 0);
@@ -106,9 +116,9 @@ abstract class Slabs {
         long[] slab = slab(row * width);
         int start = start(row * width);
         for (int word = 0; word < width; word++) {
-            slab[start + word] = 0;
+            store(slab, start, word, 0);
         }
-        slab[start + SEAL] = row;
+        store(slab, start, SEAL, row);
     }
 
     /** Makes room for a row that the caller has chosen. */
@@ -127,12 +137,18 @@ abstract class Slabs {
         return row;
     }
 
+    private boolean holds(int address) {
+        int index = address >>> SLAB_BITS;
+        return index < lengths.length && start(address) < lengths[index];
+    }
+
     /** A slab doubles until it is whole, so that a small table stays small. */
     private void allocate(int row, int usableWords) {
         int index = Math.multiplyExact(row, width()) >>> SLAB_BITS;
         while (index >= slabs.length) {
             slabs = Arrays.copyOf(slabs, slabs.length + 1);
             slabs[slabs.length - 1] = new long[0];
+            lengths = Arrays.copyOf(lengths, slabs.length);
         }
         int length = slabs[index].length;
         if (start(address(row)) >= length) {
@@ -144,8 +160,21 @@ abstract class Slabs {
                 slab[start + SEAL] = ((index << SLAB_BITS) + start - PADDING_WORDS) / width();
             }
             slabs[index] = slab;
+            lengths[index] = slab.length;
         }
         highestRow = Math.max(highestRow, row);
+    }
+
+    private static long load(long[] slab, int start, int word) {
+        return UnsafeApi.getLong(slab, offset(start, word));
+    }
+
+    private static void store(long[] slab, int start, int word, long value) {
+        UnsafeApi.putLong(slab, offset(start, word), value);
+    }
+
+    private static long offset(int start, int word) {
+        return FIRST_WORD_OFFSET + (long) Long.BYTES * word + (long) Long.BYTES * start;
     }
 
     private static long weighEight(long[] slab, int start, int word) {
@@ -153,10 +182,10 @@ abstract class Slabs {
     }
 
     private static long weighFour(long[] slab, int start, int word) {
-        return slab[start + word] * sealWeight(word)
-                + slab[start + word + 1] * sealWeight(word + 1)
-                + slab[start + word + 2] * sealWeight(word + 2)
-                + slab[start + word + 3] * sealWeight(word + 3);
+        return load(slab, start, word) * sealWeight(word)
+                + load(slab, start, word + 1) * sealWeight(word + 1)
+                + load(slab, start, word + 2) * sealWeight(word + 2)
+                + load(slab, start, word + 3) * sealWeight(word + 3);
     }
 
     /** Odd, so that no change to a single word can vanish, and -1 for the seal itself. Each fits in an instruction. */

@@ -108,12 +108,13 @@ public abstract class Table extends Slabs {
 
     /** Checks a row that an index gave for this key, and so checks the index too. */
     protected final int check(int row, long key) {
-        invariant(isAllocated(row) && key(check(row)) == key, "an index leads to the record that it names");
+        invariant(key(check(row)) == key, "an index leads to the record that it names");
         return row;
     }
 
     private DamagedStateException damaged(int row) {
-        return new DamagedStateException(label(row) + " does not match its seal");
+        return new DamagedStateException(
+                (isAllocated(row) ? label(row) : name + " row " + row) + " does not match its seal");
     }
 
     /** The record's share of the state hash, from scratch. */

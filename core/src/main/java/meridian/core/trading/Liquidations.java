@@ -126,7 +126,7 @@ public final class Liquidations {
     private long roomBps(int account, Instrument perpetual) {
         Margin.Totals totals = margin.exact(account);
         long oneBasisPoint = (totals.gross() + Instrument.BPS - 1) / Instrument.BPS;
-        long room = Math.floorDiv(totals.equity() + state.venue.insuranceFund(), oneBasisPoint);
+        long room = Math.floorDiv(Math.addExact(totals.equity(), state.venue.insuranceFund()), oneBasisPoint);
         return Math.max(MIN_ROOM_BPS, Math.min(perpetual.bandBps(), room));
     }
 

@@ -37,7 +37,7 @@ public final class Margin {
         private long gross;
 
         public long equity() {
-            return cash + unrealised;
+            return Math.addExact(cash, unrealised);
         }
 
         public long initial() {
@@ -53,7 +53,7 @@ public final class Margin {
         }
 
         public long free() {
-            return Math.min(cash, equity() - initial);
+            return Math.min(cash, Math.subtractExact(equity(), initial));
         }
     }
 
@@ -75,7 +75,7 @@ public final class Margin {
             Instrument perpetual = instruments.listed(id);
             int position = positions.find(account, id);
             long value = perpetual.notional(perpetual.referencePrice(), Math.abs(positions.size(position)));
-            totals.unrealised += positions.unrealised(position, perpetual);
+            totals.unrealised = Math.addExact(totals.unrealised, positions.unrealised(position, perpetual));
             totals.initial += initial(perpetual, positions.exposure(position, 0, 0));
             totals.maintenance += ceilBps(value, perpetual.maintenanceMarginBps());
             totals.gross += value;
@@ -99,10 +99,10 @@ public final class Margin {
     /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
     boolean affords(int account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
         long moreMargin = (exposureAfter - exposureBefore) * worstUnitMargin(perpetual);
-        if (surelyCovers(account, cash(account) - loss - moreMargin)) {
+        if (surelyCovers(account, Math.subtractExact(cash(account), loss + moreMargin))) {
             return true;
         }
-        long equity = exact(account).equity() - loss;
+        long equity = Math.subtractExact(exact(account).equity(), loss);
         return exposureAfter > exposureBefore
                 ? equity >= totals.initial() - initial(perpetual, exposureBefore) + initial(perpetual, exposureAfter)
                 : equity >= 0;
@@ -120,7 +120,7 @@ public final class Margin {
     void move(int account, Instrument perpetual, int position, long size, long cost) {
         long before = worstCase(perpetual, position);
         positions.move(position, size, cost, perpetual.fundingIndex());
-        accounts.addWorstCase(account, worstCase(perpetual, position) - before);
+        accounts.addWorstCase(account, Math.subtractExact(worstCase(perpetual, position), before));
     }
 
     void onNewMark(Instrument perpetual) {
@@ -152,7 +152,7 @@ public final class Margin {
     private void renewWorstCase(int account) {
         long sum = 0;
         for (int id = positions.nextId(account, 0); id != 0; id = positions.nextId(account, id)) {
-            sum += worstCase(instruments.listed(id), positions.find(account, id));
+            sum = Math.addExact(sum, worstCase(instruments.listed(id), positions.find(account, id)));
         }
         accounts.setWorstCase(account, sum, era);
     }
@@ -160,8 +160,9 @@ public final class Margin {
     private long worstCase(Instrument perpetual, int position) {
         long anchor = perpetual.anchorPrice();
         long worstMark = anchor - Long.signum(positions.size(position)) * (anchor / CORRIDOR_DIVISOR);
-        return positions.exposure(position, 0, 0) * worstUnitMargin(perpetual)
-                - positions.unrealisedAt(position, perpetual, worstMark, perpetual.anchorFundingIndex());
+        return Math.subtractExact(
+                positions.exposure(position, 0, 0) * worstUnitMargin(perpetual),
+                positions.unrealisedAt(position, perpetual, worstMark, perpetual.anchorFundingIndex()));
     }
 
     private static long worstUnitMargin(Instrument perpetual) {

@@ -46,7 +46,7 @@ final class Settlement {
         long proceeds = instrument.isPerpetual()
                 ? movePosition(account, instrument, execution.price(), quantity)
                 : deliver(account, instrument, execution.price(), quantity);
-        balances.credit(account, instrument.quoteAsset(), proceeds - fee);
+        balances.credit(account, instrument.quoteAsset(), Math.subtractExact(proceeds, fee));
         assets.addFees(instrument.quoteAsset(), fee);
         risk.setOpen(instrument, order, orders.open(order) - execution.quantity());
         orders.addFill(order, execution.price(), execution.quantity());
@@ -84,7 +84,7 @@ final class Settlement {
         long signedClosed = Long.signum(size) * closed;
         long opened = quantity + signedClosed;
         margin.move(account, perpetual, position, size + quantity, cost - released + perpetual.notional(price, opened));
-        return perpetual.notional(price, signedClosed) - released - funding;
+        return Math.subtractExact(perpetual.notional(price, signedClosed) - released, funding);
     }
 
     private static int feeBps(Instrument instrument, Liquidity liquidity) {

@@ -1,9 +1,12 @@
 package meridian.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import meridian.core.DamagedStateException;
+import meridian.core.store.Store;
 import org.junit.jupiter.api.Test;
 
 class LadderTest {
@@ -11,9 +14,9 @@ class LadderTest {
 
     @Test
     void itAgreesWithASortedSetAtEveryScaleAndKeepsToItsSide() {
-        Ladder ladder = new Ladder();
-        ladder.add(SIDE - 1);
-        ladder.add(SIDE + (1L << 42) + 1);
+        Ladder ladder = new Ladder(new Store());
+        ladder.occupy(SIDE - 1);
+        ladder.occupy(SIDE + (1L << 42) + 1);
         TreeSet<Long> plain = new TreeSet<>();
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < 200_000; step++) {
@@ -22,10 +25,49 @@ class LadderTest {
             assertThat(ladder.after(rung)).isEqualTo(next == null ? 0 : next);
             if (next != null && random.nextInt(5) > 1) {
                 plain.remove(next);
-                ladder.remove(next);
+                ladder.vacate(next);
             } else if (plain.add(rung)) {
-                ladder.add(rung);
+                ladder.occupy(rung);
             }
         }
+    }
+
+    @Test
+    void aLostMaskOfAnyTierNeverHidesAPrice() {
+        long[] rungs = {SIDE + 5, SIDE + 70, SIDE + 71, SIDE + 5_000, SIDE + (1L << 39)};
+        int masks = ladderOf(rungs).highestRow();
+        for (int lost = 1; lost <= masks; lost++) {
+            Ladder ladder = ladderOf(rungs);
+            ladder.chains().remove(lost);
+
+            assertThatThrownBy(() -> {
+                        long rung = SIDE;
+                        for (long expected : rungs) {
+                            rung = ladder.after(rung);
+                            assertThat(rung).isEqualTo(expected);
+                        }
+                        ladder.after(rung);
+                    })
+                    .isInstanceOf(DamagedStateException.class);
+        }
+    }
+
+    @Test
+    void aLostLevelIsNeitherSkippedNorOpenedTwice() {
+        Levels levels = new Levels(new Store());
+        int best = levels.open(SIDE + 1);
+        levels.chains().remove(levels.open(SIDE + 2));
+        levels.open(SIDE + 3);
+
+        assertThatThrownBy(() -> levels.behind(best)).isInstanceOf(DamagedStateException.class);
+        assertThatThrownBy(() -> levels.open(SIDE + 2)).isInstanceOf(DamagedStateException.class);
+    }
+
+    private static Ladder ladderOf(long[] rungs) {
+        Ladder ladder = new Ladder(new Store());
+        for (long rung : rungs) {
+            ladder.occupy(rung);
+        }
+        return ladder;
     }
 }

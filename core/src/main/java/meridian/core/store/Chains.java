@@ -1,0 +1,132 @@
+package meridian.core.store;
+
+import static meridian.core.store.Invariant.invariant;
+import static meridian.core.store.Table.NONE;
+
+/**
+ * A hash index over one table's rows. A bucket is only a row number; the rows carry the rest of the chain, under their
+ * seals, and the newest comes first. It grows by splitting a few buckets at a time (linear hashing), so never pauses.
+ *
+ * <p>Sixteen consecutive keys share a cache line of buckets, since a session's recent references and a book's nearby
+ * prices are wanted together. It cannot be iterated, since hash order must never reach an output.
+ */
+public final class Chains {
+    /** The word of a row that holds its key's hash in the upper half, and the next row in the lower. */
+    static final int LINK = Table.FIRST_FIELD;
+
+    private static final int BUCKETS_PER_ROW = 4;
+    private static final int LINE_BITS = 4;
+    private static final int LINE_BUCKETS = 1 << LINE_BITS;
+
+    private final Table table;
+    private final int width;
+    private final RowPages heads = new RowPages(0);
+    private int buckets = LINE_BUCKETS;
+    /** The highest power of two that is at most that. */
+    private int half = LINE_BUCKETS;
+
+    private int rows;
+
+    /** The table's layout must be {@link Layout#chained}. */
+    public Chains(Table table) {
+        this.table = table;
+        this.width = table.width();
+    }
+
+    public static int hash(long key) {
+        long mixed = (key >>> LINE_BITS) * 0x9E3779B97F4A7C15L;
+        int line = (int) ((mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L >>> 32);
+        return line << LINE_BITS | (int) key & LINE_BUCKETS - 1;
+    }
+
+    /** The first row that may have a key with this hash, or {@code NONE}. The caller checks each row before going on. */
+    public int first(int hash) {
+        int bucket = bucket(hash);
+        int row = heads.get(bucket);
+        invariant(
+                row == NONE || table.isAllocated(row) && bucket(hashOf(row)) == bucket,
+                "a bucket leads to its own chain");
+        return row;
+    }
+
+    public int next(int row) {
+        return (int) table.word(row * width, LINK);
+    }
+
+    public void add(int row, int hash) {
+        push(row, hash);
+        rows++;
+        while (buckets < BUCKETS_PER_ROW * rows) {
+            split();
+        }
+    }
+
+    public void remove(int row) {
+        int bucket = bucket(hashOf(row));
+        if (heads.get(bucket) == row) {
+            heads.set(bucket, next(row));
+        } else {
+            int ahead = ahead(row);
+            link(ahead, hashOf(ahead), next(row));
+        }
+        rows--;
+    }
+
+    /** Finds the heads of many chains at once, so that the cache misses overlap. It checks nothing. */
+    public void peekHeads(int[] hashes, int count, int[] found) {
+        for (int index = 0; index < count; index++) {
+            found[index] = peekHead(hashes[index]);
+        }
+    }
+
+    public int peekHead(int hash) {
+        return heads.get(bucket(hash));
+    }
+
+    /** A guess at the row with this hash, from the head of its chain. It checks nothing. */
+    public int peekFrom(int head, int hash) {
+        return head == NONE || !table.isAllocated(head) || hashOf(head) == hash ? head : next(head);
+    }
+
+    private void push(int row, int hash) {
+        int bucket = bucket(hash);
+        link(row, hash, heads.get(bucket));
+        heads.set(bucket, row);
+    }
+
+    private int ahead(int row) {
+        int ahead = first(hashOf(row));
+        while (ahead != NONE && next(table.check(ahead)) != row) {
+            ahead = next(ahead);
+        }
+        invariant(ahead != NONE, "an index loses no entry");
+        return ahead;
+    }
+
+    /** Adds a bucket, and moves to it those rows of its older twin that now belong there. */
+    private void split() {
+        int twin = buckets - half;
+        int row = first(twin);
+        half = Integer.highestOneBit(++buckets);
+        heads.set(twin, NONE);
+        while (row != NONE) {
+            int next = next(table.check(row));
+            push(row, hashOf(row));
+            row = next;
+        }
+    }
+
+    /** A bucket that does not exist yet falls back on its twin; by arithmetic, since a branch would be a coin toss. */
+    private int bucket(int hash) {
+        int bucket = hash & 2 * half - 1;
+        return bucket - (half & buckets - 1 - bucket >> 31);
+    }
+
+    private int hashOf(int row) {
+        return (int) (table.word(row * width, LINK) >>> Integer.SIZE);
+    }
+
+    private void link(int row, int hash, int next) {
+        table.setWord(row * width, LINK, (long) hash << Integer.SIZE | Integer.toUnsignedLong(next));
+    }
+}

@@ -1,0 +1,43 @@
+package meridian.core.store;
+
+import java.util.function.IntConsumer;
+
+/** Derived records that are found by their keys. The layout must be {@link Layout#chained}. */
+public abstract class KeyedTable extends PooledTable {
+    private final Chains chains = new Chains(this);
+
+    protected KeyedTable(Store store, Layout layout) {
+        super(store, layout);
+    }
+
+    /** Returns the checked row, or {@link #NONE}. */
+    public final int find(long key) {
+        int row = chains.first(Chains.hash(key));
+        while (row != NONE && key(check(row)) != key) {
+            row = chains.next(row);
+        }
+        return row;
+    }
+
+    /** For reading ahead. */
+    public final Chains chains() {
+        return chains;
+    }
+
+    @Override
+    protected final int insert(long key) {
+        int row = take(key);
+        chains.add(row, Chains.hash(key));
+        return row;
+    }
+
+    protected final void remove(int row) {
+        chains.remove(row);
+        recycle(row, 0);
+    }
+
+    @Override
+    public final void forEach(IntConsumer visitor) {
+        throw new UnsupportedOperationException(name() + " has no logical content");
+    }
+}
