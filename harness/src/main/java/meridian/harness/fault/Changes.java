@@ -47,13 +47,26 @@ final class Changes {
     }
 
     FaultOutcome transfer(Fault fault) {
-        NodeStatus before = monitor.note(testbed.awaitLeader(PATIENCE));
+        NodeStatus before = claimLeader();
         long beganNanos = RunClock.now();
-        testbed.cluster().action(before.node(), "transfer", Map.of());
+        try {
+            testbed.cluster().action(before.node(), "transfer", Map.of());
+        } finally {
+            testbed.enable(before.node());
+        }
         if (monitor.note(testbed.awaitLeader(PATIENCE)).node().equals(before.node())) {
             throw new OperatorException(before.name() + " still leads");
         }
         return over(fault, List.of(before.node()), beganNanos);
+    }
+
+    /** Or a fault that is due at the same moment could kill it before it has heard the order. */
+    private NodeStatus claimLeader() {
+        NodeStatus leader;
+        do {
+            leader = monitor.note(testbed.awaitLeader(PATIENCE));
+        } while (!testbed.disable(leader.node()));
+        return leader;
     }
 
     FaultOutcome roll(Fault fault) {
