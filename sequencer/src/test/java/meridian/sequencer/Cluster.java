@@ -41,7 +41,7 @@ final class Cluster implements AutoCloseable {
     Cluster(Path directory, int founders, int sequencers) throws IOException {
         ClusterConfig full = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, sequencers)
-                .nodes(NodeRole.GATEWAY, 1)
+                .nodes(NodeRole.GATEWAY, 2)
                 .set(Setting.SEGMENT_MB, 1)
                 .build();
         List<NodeConfig> first = full.nodes(NodeRole.SEQUENCER).subList(0, founders);
@@ -80,6 +80,14 @@ final class Cluster implements AutoCloseable {
 
     void isolate(String name, boolean cutOff) {
         running.get(name).isolate(cutOff);
+    }
+
+    /** A gateway that reaches every sequencer but one. The caller closes it. */
+    LiveNode gatewayCutOffFrom(String name) {
+        List<NodeConfig> others = config.nodes().stream()
+                .filter(node -> !node.name().equals(name))
+                .toList();
+        return LiveNode.embedded(new ClusterConfig(config.name(), "", others, config.settings()), "gateway-2");
     }
 
     Path directory(String name) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import meridian.platform.node.LiveNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,20 @@ class FailoverTest {
             assertThat(cluster.leader()).isEqualTo(successor);
             cluster.awaitProgress();
             cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void aLeaderThatMostSubmittersCannotReachHandsOver() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String unreachable = cluster.leader();
+            try (LiveNode gateway = cluster.gatewayCutOffFrom(unreachable)) {
+                List<Trader> stranded = List.of(new Trader(gateway, 3), new Trader(gateway, 4), new Trader(gateway, 5));
+                stranded.forEach(trader -> trader.send(100));
+
+                cluster.await("their requests", () -> stranded.stream().allMatch(Trader::isAcknowledged));
+            }
+            assertThat(cluster.status(unreachable).get("events").toString()).contains("cannot reach it");
         }
     }
 

@@ -53,6 +53,7 @@ public final class Consensus implements Duty {
     private long surveyedNanos;
     private long auditedIndex = Fingerprints.NO_INDEX;
     private long announcedTerm;
+    private volatile boolean betterReached;
     private volatile long clockFaultNanos;
 
     public Consensus(
@@ -103,6 +104,7 @@ public final class Consensus implements Duty {
     }
 
     private void survey(long nowNanos) {
+        betterReached = intake.mostAreStranded();
         RatisServer ratis = raft.server();
         if (ratis != surveyedServer) {
             surveyedServer = ratis;
@@ -161,6 +163,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.LOST_DATA, guard.hasLostData());
         set(flags, Flag.LEADERLESS, watch.isLeaderless());
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());
+        set(flags, Flag.BETTER_REACHED, betterReached);
         return new Report(
                 node.config().id(),
                 Math.max(ratis.term(), guard.floorTerm()),

@@ -24,6 +24,9 @@ public final class Leadership implements ReplicatedLog {
 
     private static final long STEP_ASIDE_PAUSE_NANOS = 2_000_000_000L;
 
+    /** Complaints from before an election are about the last leader. */
+    private static final long SETTLING_NANOS = 500_000_000;
+
     private final Node node;
     private final RaftMember raft;
     private final RejoinGuard guard;
@@ -34,6 +37,8 @@ public final class Leadership implements ReplicatedLog {
     private long flushedIndex;
     private int slowDiskScore;
     private long steppedAsideNanos;
+    private long reviewedTerm;
+    private long leadsSinceNanos;
 
     Leadership(Node node, RaftMember raft, RejoinGuard guard, Survey survey) {
         this.node = node;
@@ -73,7 +78,8 @@ public final class Leadership implements ReplicatedLog {
         RatisServer ratis = requireLeading();
         Report successor = successors(ratis).stream()
                 .filter(peer -> chosen.isEmpty() || chosen.get().id() == peer.id())
-                .max(Comparator.comparing(Report::last))
+                .max(Comparator.comparing((Report peer) -> peer.is(Flag.BETTER_REACHED))
+                        .thenComparing(Report::last))
                 .orElseThrow(() -> new IOException(
                         chosen.map(peer -> peer.name() + " is not").orElse("no peer is") + " ready to lead"));
         if (!handingOver.compareAndSet(false, true)) {
@@ -102,7 +108,9 @@ public final class Leadership implements ReplicatedLog {
         boolean holdingUp = ratis.flushedIndex() == flushedIndex && ratis.followersAheadOfDisk() >= majority;
         flushedIndex = ratis.flushedIndex();
         slowDiskScore = holdingUp ? slowDiskScore + 1 : Math.max(0, slowDiskScore - 1);
-        Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE ? Optional.of("its disk is slow") : unfit;
+        Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE
+                ? Optional.of("its disk is slow")
+                : unfit.or(() -> whyOutOfReach(ratis, nowNanos));
         if (reason.isPresent()
                 && leadingTerm() != NOT_LEADING
                 && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
@@ -111,6 +119,16 @@ public final class Leadership implements ReplicatedLog {
             slowDiskScore = 0;
             node.background().execute(() -> stepAside(reason.get()));
         }
+    }
+
+    private Optional<String> whyOutOfReach(RatisServer ratis, long nowNanos) {
+        if (ratis.term() != reviewedTerm) {
+            reviewedTerm = ratis.term();
+            leadsSinceNanos = nowNanos;
+        }
+        boolean outOfReach = nowNanos - leadsSinceNanos > SETTLING_NANOS
+                && successors(ratis).stream().anyMatch(peer -> peer.is(Flag.BETTER_REACHED));
+        return outOfReach ? Optional.of("most submitters cannot reach it") : Optional.empty();
     }
 
     /** Hands over if it can. Blocks. */

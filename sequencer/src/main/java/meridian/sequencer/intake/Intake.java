@@ -38,6 +38,7 @@ public final class Intake implements LinkHandler {
     private long reigns;
     private long tickedNanos;
     private long announcedNanos;
+    private long cycleNanos;
 
     /** @param venueTime from the monotonic clock's reading to venue time */
     public Intake(ReplicatedLog log, LongUnaryOperator venueTime) {
@@ -70,6 +71,7 @@ public final class Intake implements LinkHandler {
 
     /** Tells submitters what is committed. No order waits for this, so it comes last in a cycle and is sparing. */
     public void report(long nowNanos) {
+        cycleNanos = nowNanos;
         boolean everybody = Math.abs(nowNanos - announcedNanos) >= IngressFrames.STATUS_PERIOD_NANOS;
         if (everybody) {
             announcedNanos = nowNanos;
@@ -80,6 +82,15 @@ public final class Intake implements LinkHandler {
                 sendStatus(submitter, nowNanos);
             }
         }
+    }
+
+    /** Whether most of those who reach this sequencer say that they reach no leader. */
+    public boolean mostAreStranded() {
+        int stranded = 0;
+        for (int i = 0; i < submitters.size(); i++) {
+            stranded += submitters.get(i).isStranded(cycleNanos) ? 1 : 0;
+        }
+        return stranded > submitters.size() / 2;
     }
 
     private void appendNext(boolean tick, long nowNanos) {
@@ -143,8 +154,10 @@ public final class Intake implements LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Submitter submitter = (Submitter) link.attachment();
-        if (IngressFrames.isOpen(length)) {
-            boolean current = reign != IngressFrames.NO_REIGN && IngressFrames.reign(frame, offset) == reign;
+        if (IngressFrames.isOpen(length) && IngressFrames.reign(frame, offset) == IngressFrames.NO_REIGN) {
+            submitter.onStranded(cycleNanos);
+        } else if (IngressFrames.isOpen(length)) {
+            boolean current = IngressFrames.reign(frame, offset) == reign;
             submitter.reset(current, indicesInFlight.size());
         } else if (submitter.isOpen()) {
             if (Batch.isWellFormed(frame, offset, length) && submitter.takes(Batch.number(frame, offset))) {

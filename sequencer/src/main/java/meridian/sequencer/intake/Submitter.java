@@ -1,6 +1,7 @@
 package meridian.sequencer.intake;
 
 import meridian.platform.net.Link;
+import meridian.stream.ingress.IngressFrames;
 import org.agrona.collections.LongArrayQueue;
 
 /** How far one link's batches have got in this reign. */
@@ -20,6 +21,8 @@ final class Submitter {
     private long committed;
     private long reported;
     private long reportedNanos;
+    private boolean complained;
+    private long complainedNanos;
 
     Submitter(Link link) {
         this.link = link;
@@ -42,6 +45,15 @@ final class Submitter {
 
     boolean isOpen() {
         return open;
+    }
+
+    void onStranded(long nowNanos) {
+        complained = true;
+        complainedNanos = nowNanos;
+    }
+
+    boolean isStranded(long nowNanos) {
+        return complained && nowNanos - complainedNanos < 3 * IngressFrames.STRANDED_PERIOD_NANOS;
     }
 
     /** False if a batch has gone missing before this one. */

@@ -27,7 +27,9 @@ public record Report(
         /** It has lost its leader. */
         LEADERLESS,
         /** Its stream is up to date and undisputed, so it would make a good leader. */
-        CURRENT
+        CURRENT,
+        /** Most of the submitters that reach it say that they reach no leader. */
+        BETTER_REACHED
     }
 
     public boolean is(Flag flag) {

@@ -18,6 +18,9 @@ public final class IngressFrames {
     /** Every sequencer sends its status at least this often. */
     public static final long STATUS_PERIOD_NANOS = 100_000_000;
 
+    /** A submitter that hears no leader says so at least this often. */
+    public static final long STRANDED_PERIOD_NANOS = 50_000_000;
+
     private static final int OPEN_BYTES = 8;
     private static final int STATUS_BYTES = 24;
 
@@ -26,6 +29,11 @@ public final class IngressFrames {
     public void sendOpen(Link link, long reign) {
         frame.putLong(0, reign);
         link.send(frame, 0, OPEN_BYTES);
+    }
+
+    /** Tells a sequencer that does not lead that the submitter can hear it, but no leader. */
+    public void sendStranded(Link link) {
+        sendOpen(link, NO_REIGN);
     }
 
     /** @param committedBatch the link's batches up to this one are on a majority of disks */

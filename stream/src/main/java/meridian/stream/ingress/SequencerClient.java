@@ -21,6 +21,9 @@ public final class SequencerClient implements Ingress {
     /** A link that says nothing, or a leader that commits nothing, for this long is dialled afresh. */
     private static final long PATIENCE_NANOS = 1_000_000_000;
 
+    /** Three statuses missed, and still well before a gateway gives up its clients. */
+    private static final long STRANDED_NANOS = 350_000_000;
+
     private static final long REDIAL_NANOS = 50_000_000;
     private static final DirectBuffer NO_PAYLOAD = new UnsafeBuffer(new byte[0]);
 
@@ -39,6 +42,7 @@ public final class SequencerClient implements Ingress {
     private long leaderReign;
     private long leaderHeardNanos;
     private long progressNanos;
+    private long complainedNanos;
 
     public SequencerClient(Node node, Network network) {
         this.network = network;
@@ -47,7 +51,7 @@ public final class SequencerClient implements Ingress {
         long instance = INSTANCES.incrementAndGet() & 0x3F_FFFF;
         outbox = new Outbox((long) nodeId << 54 | instance << 32 | Integer.toUnsignedLong(node.incarnation()));
         long nowNanos = clock.nanoTime();
-        leaderHeardNanos = nowNanos - PATIENCE_NANOS;
+        leaderHeardNanos = complainedNanos = nowNanos - PATIENCE_NANOS;
         connections = node.cluster().nodes(NodeRole.SEQUENCER).stream()
                 .map(sequencer -> new Connection(sequencer.serviceAddress(), nowNanos))
                 .toArray(Connection[]::new);
@@ -91,6 +95,9 @@ public final class SequencerClient implements Ingress {
         for (Connection connection : connections) {
             connection.maintain(nowNanos);
         }
+        if (nowNanos - leaderHeardNanos > STRANDED_NANOS) {
+            complain(nowNanos);
+        }
         if (leader == null) {
             return 0;
         }
@@ -105,6 +112,22 @@ public final class SequencerClient implements Ingress {
             leader.link.flush();
         }
         return batches;
+    }
+
+    /** The leader may be well and in touch with its peers. Only they can tell it that its submitters are not. */
+    private void complain(long nowNanos) {
+        if (nowNanos - complainedNanos < IngressFrames.STRANDED_PERIOD_NANOS) {
+            return;
+        }
+        complainedNanos = nowNanos;
+        for (Connection connection : connections) {
+            // Comparing the two silences leaves out any time for which this thread was not listening.
+            if (connection.follows
+                    && connection.heardNanos - leaderHeardNanos > STRANDED_NANOS - IngressFrames.STATUS_PERIOD_NANOS) {
+                frames.sendStranded(connection.link);
+                connection.link.flush();
+            }
+        }
     }
 
     @Override
@@ -128,7 +151,8 @@ public final class SequencerClient implements Ingress {
         if (from == leader && outbox.onCommitted(committedBatch)) {
             progressNanos = from.heardNanos;
         }
-        if (reign == IngressFrames.NO_REIGN) {
+        from.follows = reign == IngressFrames.NO_REIGN;
+        if (from.follows) {
             forget(from);
             return;
         }
@@ -160,6 +184,8 @@ public final class SequencerClient implements Ingress {
         private Link link;
         private long heardNanos;
         private long dialNanos;
+        /** Whether it has said on this link that it does not lead. */
+        private boolean follows;
 
         Connection(InetSocketAddress address, long nowNanos) {
             this.address = address;
@@ -180,6 +206,7 @@ public final class SequencerClient implements Ingress {
                 link.close();
                 link = null;
             }
+            follows = false;
             dialNanos = nowNanos + REDIAL_NANOS;
             forget(this);
         }
