@@ -123,6 +123,9 @@ final class FixSession extends ClientConnection {
 
     private int answerLogon(SessionView session) {
         if (session == null || session.kind() != SessionKind.Clearing) {
+            send(new FixWriter(Fix.VENUE, clientCompId)
+                    .begin(Fix.LOGOUT, Fix.NO_NUMBER, replica.node().clock().epochNanos())
+                    .text(Tag.TEXT, "wrong session or password"));
             close();
             return 1;
         }

@@ -232,7 +232,14 @@ class GatewayFaultTest {
     void loginsThatAClientGaveUpOnAreNotTakenForARival() {
         LibraryClient alice = new LibraryClient(venue, ALICE);
         alice.order();
-        freezeAllGateways(4_000);
+        venue.runMillis(10);
+        SteppedGateway awake = alice.gateway();
+        IntStream.rangeClosed(1, 3).mapToObj(venue::gateway).forEach(gateway -> gateway.frozen = gateway != awake);
+        for (int abandoned = 0; abandoned < 2; abandoned++) {
+            alice.session.changeGateway();
+            venue.runMillis(2_000);
+        }
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = false);
         venue.runMillis(1_500);
 
         for (int stray = 0; stray < 2; stray++) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.client.Response;
 import meridian.protocol.RecordKind;
 import meridian.protocol.soup.Notice;
@@ -39,7 +40,10 @@ class LoginTest {
 
     @Test
     void aResponseThatIsGoneOrInTheFutureIsRefusedWithTheNumberToAskFor() {
-        loggedIn(venue, 1, ALICE, 0).orders(1, 10);
+        BareClient before = loggedIn(venue, 1, ALICE, 0);
+        before.orders(1, 10);
+        venue.runMillis(10);
+        before.link.close();
         venue.runMillis(10);
         venue.gateway(2).oldestRetained = 5;
 
@@ -51,6 +55,49 @@ class LoginTest {
         assertThat(early.lastNotice())
                 .extracting(Notice::code, Notice::number)
                 .containsExactly(Code.IN_THE_FUTURE, 15L);
+    }
+
+    @Test
+    void aLoginThatCannotResumeLeavesAWorkingConnectionAlone() {
+        BareClient working = loggedIn(venue, 1, ALICE, 0);
+        working.orders(1, 10);
+        venue.runMillis(10);
+        venue.gateway(2).oldestRetained = 5;
+
+        BareClient late = loggedIn(venue, 2, ALICE, 4);
+        BareClient early = loggedIn(venue, 2, ALICE, 99);
+        venue.runMillis(400);
+
+        assertThat(late.lastNotice()).extracting(Notice::code, Notice::number).containsExactly(Code.GONE, 5L);
+        assertThat(early.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
+        assertThat(working.closed).isFalse();
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(1);
+    }
+
+    @Test
+    void aGatewayThatIsBehindItsClientLetsItInOnceItHasCaughtUp() {
+        BareClient first = loggedIn(venue, 1, ALICE, 0);
+        venue.gateway(2).cutFromStream = true;
+        first.orders(1, 10);
+        venue.runMillis(10);
+        BareClient second = loggedIn(venue, 2, ALICE, 12);
+
+        venue.gateway(2).cutFromStream = false;
+        venue.runMillis(15);
+
+        assertThat(((Response.LoggedIn) second.last()).nextClientOrderId()).isEqualTo(11);
+    }
+
+    @Test
+    void strangersAreLimitedAndLockNobodyOut() {
+        BareClient earlier = loggedIn(venue, 1, BOB, 0);
+        List<BareClient> strangers =
+                Stream.generate(() -> new BareClient(venue, 1)).limit(9_000).toList();
+        BareClient later = loggedIn(venue, 1, ALICE, 0);
+
+        assertThat(strangers.stream().filter(stranger -> !stranger.closed).count())
+                .isLessThanOrEqualTo(8_192);
+        assertThat(List.of(earlier, later)).allMatch(client -> client.accepted && !client.closed);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package meridian.gateway;
 
+import java.io.Reader;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     boolean cutFromSequencers;
     boolean cutFromStream;
     long lagNanos;
+    /** More than 1 for a gateway that is short of processor time. */
+    int cycleMillis = 1;
+
     boolean replaysWait;
     long oldestRetained = 1;
 
@@ -92,6 +96,9 @@ final class SteppedGateway implements Node, ReplicaContext, History {
         if (steps++ % 1_000 == 0 && ingress.available()) {
             DirectBuffer alive = Messages.of(new NodeAliveEncoder(), message -> message.incarnation(incarnation));
             ingress.service(alive, 0, alive.capacity());
+        }
+        if ((steps + 300L * config.id()) % cycleMillis != 0) {
+            return;
         }
         follow();
         if (!replaysWait) {

@@ -80,6 +80,10 @@ final class SteppedVenue implements Clock {
         return new SimulatedNetwork(fabric, new Host(host));
     }
 
+    void setSocketBytes(int bytes) {
+        fabric.setSocketBytes(bytes);
+    }
+
     void stepAlso(LongConsumer client) {
         clients.add(client);
     }

@@ -22,6 +22,9 @@ public final class Fabric {
     final Tap tap;
     final Map<InetSocketAddress, Listener> listeners = new HashMap<>();
 
+    /** What a link holds unread, in each direction. */
+    int socketBytes = 16 << 10;
+
     private int dialled;
 
     public Fabric(Clock clock) {
@@ -31,6 +34,10 @@ public final class Fabric {
     public Fabric(Clock clock, Tap tap) {
         this.clock = clock;
         this.tap = tap;
+    }
+
+    public void setSocketBytes(int bytes) {
+        socketBytes = bytes;
     }
 
     int nextEphemeralPort() {

@@ -11,7 +11,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One end of a connection. Frames keep their order, whatever their delays. */
 final class SimulatedLink implements Link {
-    private static final int SOCKET_BYTES = 16 << 10;
 
     private record Arrival(long dueNanos, byte[] frame) {}
 
@@ -104,11 +103,11 @@ final class SimulatedLink implements Link {
     }
 
     private void transmit() {
-        if (flushedFrames == 0 || closed || peer.receivedBytes >= SOCKET_BYTES) {
+        if (flushedFrames == 0 || closed || peer.receivedBytes >= network.fabric.socketBytes) {
             return;
         }
         long dueNanos = network.fabric.clock.nanoTime() + network.host.latencyNanos();
-        for (; flushedFrames > 0 && peer.receivedBytes < SOCKET_BYTES; flushedFrames--) {
+        for (; flushedFrames > 0 && peer.receivedBytes < network.fabric.socketBytes; flushedFrames--) {
             queuedBytes -= queued.element().length;
             byte[] frame = network.fabric.tap.onFrame(wire, server, accepted, queued.remove());
             peer.receivedBytes += frame.length;

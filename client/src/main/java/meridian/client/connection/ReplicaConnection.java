@@ -22,6 +22,7 @@ public abstract class ReplicaConnection implements Duty {
     private final Network network;
     private final Wire wire;
     private final ServerRota rota;
+    private final int refusalsTolerated;
     private final long patienceNanos;
     private final ConnectionListener listener;
     private final LinkHandler handler = new Handler();
@@ -29,6 +30,7 @@ public abstract class ReplicaConnection implements Duty {
     private Link link;
     private boolean loggedIn;
     private boolean closed;
+    private int refusalsLeft;
     private long connectAtNanos;
     private long cycleAtNanos;
     private long heardAtNanos;
@@ -46,6 +48,7 @@ public abstract class ReplicaConnection implements Duty {
         this.clock = clock;
         this.wire = wire;
         this.rota = new ServerRota(replicas, sessionId);
+        refusalsLeft = refusalsTolerated = 2 * replicas.size();
         this.patienceNanos = patienceNanos;
         this.listener = listener;
         connectAtNanos = clock.nanoTime();
@@ -109,7 +112,17 @@ public abstract class ReplicaConnection implements Duty {
         }
     }
 
+    /** One refusal is not final: a replica that is a moment behind may not have seen the session opened. */
+    protected final void onNotAuthorized(String reason) {
+        moveOn(reason);
+        if (--refusalsLeft == 0) {
+            close();
+            listener.onFailed(reason);
+        }
+    }
+
     protected final void onLoggedIn() {
+        refusalsLeft = refusalsTolerated;
         loggedIn = true;
         rota.succeeded();
         listener.onConnected(replica);

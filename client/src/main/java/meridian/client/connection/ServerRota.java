@@ -29,6 +29,12 @@ public final class ServerRota {
         return server;
     }
 
+    /** Unless it is the only one. */
+    public InetSocketAddress nextOtherThan(InetSocketAddress avoided) {
+        InetSocketAddress server = next();
+        return server.equals(avoided) ? next() : server;
+    }
+
     public void succeeded() {
         failuresInARow = 0;
     }

@@ -44,9 +44,6 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
 
     protected abstract void onMessage(int templateId, DirectBuffer message, int offset, int length);
 
-    /** Not final by itself: a replica that is a moment behind may not have seen the session opened. */
-    protected void onNotAuthorized() {}
-
     /** Points the encoder at an empty request, to be filled in and given to {@link #send}. */
     protected final <E extends MessageEncoderFlyweight> E request(E encoder) {
         return Envelope.begin(encoder, header, request, 1);
@@ -83,9 +80,8 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
 
     private void onNotice(Notice notice) {
         if (notice.code() == Notice.Code.NOT_AUTHORIZED) {
-            onNotAuthorized();
-        }
-        if (notice.code().closes()) {
+            onNotAuthorized(notice.text());
+        } else if (notice.code().closes()) {
             moveOn(notice.text());
         }
     }

@@ -94,7 +94,7 @@ public final class DropCopyClient extends ReplicaConnection {
             case Fix.EXECUTION_REPORT -> onReport(message, number);
             case Fix.LOGON -> onLogon(number);
             case Fix.TEST_REQUEST -> send(begin(Fix.HEARTBEAT).text(Tag.TEST_REQ_ID, message.text(Tag.TEST_REQ_ID)));
-            case Fix.LOGOUT -> moveOn(message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "logged out");
+            case Fix.LOGOUT -> onLogout(number, message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "logged out");
             default -> {}
         }
         if (expected) {
@@ -107,6 +107,14 @@ public final class DropCopyClient extends ReplicaConnection {
         listener.onReceived(replica(), number, report.flag(Tag.POSS_DUP_FLAG), fillBytes, 0, fillBytes.capacity());
         if (number == next) {
             listener.onFill(number, fillBytes, 0, fillBytes.capacity());
+        }
+    }
+
+    private void onLogout(long number, String reason) {
+        if (number == Fix.NO_NUMBER) {
+            onNotAuthorized(reason);
+        } else {
+            moveOn(reason);
         }
     }
 

@@ -27,6 +27,12 @@ public final class QueryClient extends SoupReplicaConnection {
 
     private static final class LastFailure implements ConnectionListener {
         private String reason = "no answer";
+        private boolean isFinal;
+
+        @Override
+        public void onFailed(String why) {
+            isFinal = true;
+        }
 
         @Override
         public void onDisconnected(InetSocketAddress replica, String why) {
@@ -35,14 +41,12 @@ public final class QueryClient extends SoupReplicaConnection {
     }
 
     private final Network network;
-    private final int replicaCount;
     private final LastFailure lastFailure;
     private long minSequence;
     private long queryId;
     private Supplier<MessageEncoderFlyweight> query;
     private Replies replies;
     private RefusalReason refusal;
-    private int refusedLogins;
 
     public QueryClient(Network network, Clock clock, List<InetSocketAddress> replicas, int sessionId, String password) {
         this(network, clock, replicas, sessionId, password, new LastFailure());
@@ -57,7 +61,6 @@ public final class QueryClient extends SoupReplicaConnection {
             LastFailure lastFailure) {
         super(network, clock, replicas, sessionId, password, lastFailure);
         this.network = network;
-        this.replicaCount = replicas.size();
         this.lastFailure = lastFailure;
     }
 
@@ -110,23 +113,17 @@ public final class QueryClient extends SoupReplicaConnection {
         }
     }
 
-    @Override
-    protected void onNotAuthorized() {
-        refusedLogins++;
-    }
-
     private Replies ask(Supplier<MessageEncoderFlyweight> question) {
         queryId++;
         query = question;
         refusal = null;
-        refusedLogins = 0;
         if (connected()) {
             resume();
         }
         long startNanos = clock.nanoTime();
         while (query != null) {
             long nowNanos = clock.nanoTime();
-            if (nowNanos - startNanos > TIMEOUT_NANOS || refusedLogins >= replicaCount) {
+            if (nowNanos - startNanos > TIMEOUT_NANOS || lastFailure.isFinal) {
                 String reason = lastFailure.reason;
                 query = null;
                 // Or a late answer would be taken for the next query's.

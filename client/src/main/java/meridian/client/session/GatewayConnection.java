@@ -17,7 +17,8 @@ import meridian.protocol.soup.OrderEntry;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 
-/** The SoupBinTCP side of one attempt at one gateway: login, heartbeats, and noticing that it has gone quiet. */
+/** The SoupBinTCP side of one attempt at one gateway: login, heartbeats, and noticing that it has gone quiet. Until it is given
+ * a login it is a <em>scout</em>, which only asks whether the gateway is serving promptly. */
 final class GatewayConnection implements LinkHandler {
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
     private static final DirectBuffer LOGOUT = Soup.packet(Soup.LOGOUT_REQUEST);
@@ -26,10 +27,10 @@ final class GatewayConnection implements LinkHandler {
     private final Session session;
     private final Clock clock;
     private final InetSocketAddress gateway;
-    private final LoginRequest login;
     private final Link link;
 
-    private boolean asked;
+    private LoginRequest login; // None while scouting.
+    private boolean loginUnanswered;
     private boolean accepted;
     private boolean ended;
     private long nextNumber;
@@ -39,11 +40,10 @@ final class GatewayConnection implements LinkHandler {
     private long owedNothingNanos;
     private long sentNanos;
 
-    GatewayConnection(Session session, Network network, Clock clock, InetSocketAddress gateway, LoginRequest login) {
+    GatewayConnection(Session session, Network network, Clock clock, InetSocketAddress gateway) {
         this.session = session;
         this.clock = clock;
         this.gateway = gateway;
-        this.login = login;
         heardNanos = owedNothingNanos = clock.nanoTime();
         link = network.connect(gateway, Wire.SOUP, this);
     }
@@ -57,9 +57,22 @@ final class GatewayConnection implements LinkHandler {
         return epoch;
     }
 
-    /** Whether its login may yet be sequenced. */
+    void logIn(LoginRequest request) {
+        login = request;
+        lastNotice = null;
+        heardNanos = owedNothingNanos = clock.nanoTime();
+        if (link.isOpen()) {
+            onOpen(link);
+        }
+    }
+
+    /** Whether the gateway has a Login Request that it may yet act on, whatever becomes of this connection. */
     boolean leftLoginUnanswered() {
-        return asked && !accepted;
+        return loginUnanswered;
+    }
+
+    boolean hasAnswered() {
+        return lastNotice != null && !lastNotice.code().closes();
     }
 
     void send(DirectBuffer packet) {
@@ -71,16 +84,20 @@ final class GatewayConnection implements LinkHandler {
         link.flush();
     }
 
-    void keepAlive(long nowNanos, boolean owedAnAnswer, long extraPatienceNanos) {
-        if (!owedAnAnswer) {
-            owedNothingNanos = nowNanos;
-        }
+    /** Positive once the gateway should have been heard from. */
+    long overdueNanos(long nowNanos) {
         long silentNanos = nowNanos - heardNanos;
         long owedNanos = Math.min(silentNanos, nowNanos - owedNothingNanos);
-        if (Math.max(silentNanos - IDLE_PATIENCE_NANOS, owedNanos - OrderEntry.PATIENCE_NANOS) > extraPatienceNanos) {
-            session.onSilence(nowNanos);
-            end("silent for " + silentNanos / MILLISECONDS.toNanos(1) + " ms");
-            return;
+        return Math.max(silentNanos - IDLE_PATIENCE_NANOS, owedNanos - OrderEntry.PATIENCE_NANOS);
+    }
+
+    void endForSilence(long nowNanos) {
+        end("silent for " + (nowNanos - heardNanos) / MILLISECONDS.toNanos(1) + " ms");
+    }
+
+    void keepAlive(long nowNanos, boolean owedAnAnswer) {
+        if (!owedAnAnswer) {
+            owedNothingNanos = nowNanos;
         }
         if (accepted && nowNanos - sentNanos > Soup.HEARTBEAT_NANOS) {
             send(HEARTBEAT);
@@ -107,8 +124,8 @@ final class GatewayConnection implements LinkHandler {
 
     @Override
     public void onOpen(Link opened) {
-        asked = true;
-        send(login.encode());
+        loginUnanswered = login != null;
+        send(login == null ? HEARTBEAT : login.encode());
         link.flush();
     }
 
@@ -121,7 +138,7 @@ final class GatewayConnection implements LinkHandler {
                 case Soup.SERVER_HEARTBEAT -> {}
                 case Soup.DEBUG -> onNotice(Notice.decode(packet, offset, length));
                 case Soup.LOGIN_ACCEPTED -> onAccepted(LoginAccepted.decode(packet, offset, length));
-                case Soup.LOGIN_REJECTED -> end("the login was refused");
+                case Soup.LOGIN_REJECTED -> onRejected();
                 default -> throw new MalformedPacketException("a packet has an unexpected type");
             }
         } catch (MalformedPacketException e) {
@@ -129,7 +146,16 @@ final class GatewayConnection implements LinkHandler {
         }
     }
 
+    private void onRejected() {
+        loginUnanswered = false;
+        end("the login was refused");
+    }
+
     private void onAccepted(LoginAccepted answer) throws MalformedPacketException {
+        if (login == null) {
+            throw new MalformedPacketException("Login Accepted came before any Login Request");
+        }
+        loginUnanswered = false;
         session.listener().onLoginAccepted(login.nextNumber(), answer.nextNumber());
         if (accepted || (login.nextNumber() != 0 && answer.nextNumber() != login.nextNumber())) {
             throw new MalformedPacketException("the gateway would not resume from response " + login.nextNumber());
@@ -139,7 +165,9 @@ final class GatewayConnection implements LinkHandler {
     }
 
     private void onResponse(DirectBuffer message, int offset, int length) throws MalformedPacketException {
-        session.listener().onReceived(message, offset, length);
+        if (login != null) {
+            session.listener().onReceived(message, offset, length);
+        }
         if (!accepted || length < Envelope.MIN_RESPONSE_BYTES) {
             throw new MalformedPacketException("a response is too short, or came before Login Accepted");
         }
@@ -151,7 +179,11 @@ final class GatewayConnection implements LinkHandler {
         if (notice.code() == Notice.Code.LOGGED_IN) {
             epoch = (int) notice.number();
         }
-        session.onNotice(notice, heardNanos);
+        if (login != null) {
+            session.onNotice(notice, heardNanos);
+        } else if (notice.code() == Notice.Code.AVAILABLE) {
+            session.onRefugeFound(heardNanos);
+        }
     }
 
     @Override
@@ -164,7 +196,7 @@ final class GatewayConnection implements LinkHandler {
             ended = true;
             link.close();
             boolean explained = lastNotice != null && lastNotice.code().closes();
-            session.onDisconnected(explained ? lastNotice.text() : reason);
+            session.onDisconnected(this, explained ? lastNotice.text() : reason);
         }
     }
 }

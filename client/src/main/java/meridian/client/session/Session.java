@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.client.SessionConfig;
@@ -30,12 +29,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Session implements Duty {
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
-    /** An outcome as quick as this shows that an overload or outage is over. */
-    private static final long PROMPT_NANOS = MILLISECONDS.toNanos(100);
+    private static final long SHORTEST_SCOUTING_NANOS = OrderEntry.PATIENCE_NANOS / 2;
+    private static final long LONGEST_SCOUTING_NANOS = SECONDS.toNanos(1);
+    private static final int REQUESTS_PER_FLUSH = 256;
 
-    private static final long SILENCE_MEMORY_NANOS = SECONDS.toNanos(8);
     /** Twice what a gateway takes at once. More would only have to be sent again after each move. */
-    private static final int WINDOW = 2_048;
+    private static final int WINDOW = 8_192;
 
     private record Request(long clientOrderId, long madeNanos, DirectBuffer packet) {}
 
@@ -52,6 +51,9 @@ public final class Session implements Duty {
     private final Queue<Request> backlog = new ArrayDeque<>(0);
 
     private GatewayConnection connection;
+    /** Only while the connection is overdue. */
+    private GatewayConnection scout;
+
     private boolean ready;
     private boolean closed;
     private boolean paused;
@@ -62,8 +64,7 @@ public final class Session implements Duty {
     private long nextClientOrderId;
     private long connectNanos;
     private long cycleNanos;
-    private long silenceNanos;
-    private int recentSilences;
+    private long scoutUntilNanos;
 
     public Session(Network network, Clock clock, SessionConfig config, SessionListener listener) {
         this.network = network;
@@ -149,15 +150,56 @@ public final class Session implements Duty {
             if (stalled || (paused && ready)) {
                 connection.excuseSilence(nowNanos);
             }
-            connection.keepAlive(nowNanos, !ready || !window.isEmpty(), extraPatienceNanos(nowNanos));
+            connection.keepAlive(nowNanos, !ready || !window.isEmpty());
+            reviewSilence(nowNanos);
         }
         if (connection != null || closed || nowNanos - connectNanos < 0) {
             return 0;
         }
-        LoginRequest login =
-                new LoginRequest(Integer.toString(config.sessionId()), config.password(), "", nextResponse);
-        connection = new GatewayConnection(this, network, clock, rota.next(), login);
+        logIn(new GatewayConnection(this, network, clock, rota.next()));
         return 1;
+    }
+
+    private void logIn(GatewayConnection next) {
+        connection = next;
+        next.logIn(new LoginRequest(Integer.toString(config.sessionId()), config.password(), "", nextResponse));
+    }
+
+    /**
+     * Silence cannot tell a frozen gateway from a venue that is slow or stopped all over, where a move would gain nothing
+     * and add a login to the load. So the connection is kept until another gateway has shown itself to be better.
+     */
+    private void reviewSilence(long nowNanos) {
+        long overdueNanos = connection.overdueNanos(nowNanos);
+        if (overdueNanos <= 0) {
+            dismissScout();
+            return;
+        }
+        if (scout != null && nowNanos - scoutUntilNanos >= 0) {
+            if (scout.hasAnswered() && overdueNanos >= OrderEntry.PATIENCE_NANOS) {
+                connection.endForSilence(nowNanos); // By now even a slow gateway is better.
+                return;
+            }
+            dismissScout();
+        }
+        if (scout == null && nowNanos - connectNanos >= 0) {
+            scout = new GatewayConnection(this, network, clock, rota.nextOtherThan(connection.gateway()));
+            scoutUntilNanos =
+                    nowNanos + Math.max(SHORTEST_SCOUTING_NANOS, Math.min(LONGEST_SCOUTING_NANOS, overdueNanos / 2));
+        }
+    }
+
+    void onRefugeFound(long nowNanos) {
+        if (connection.overdueNanos(nowNanos) > 0) {
+            connection.endForSilence(nowNanos);
+        }
+    }
+
+    private void dismissScout() {
+        if (scout != null) {
+            scout.logOut();
+            scout = null;
+        }
     }
 
     @Override
@@ -170,6 +212,7 @@ public final class Session implements Duty {
     public void close() {
         closed = true;
         ready = false;
+        dismissScout();
         if (connection != null) {
             connection.logOut();
             connection = null;
@@ -192,9 +235,6 @@ public final class Session implements Duty {
                 return;
             }
             venueTime.stampedAfter(stampNanos, request.madeNanos());
-            if (nowNanos - request.madeNanos() < PROMPT_NANOS) {
-                recentSilences = 0;
-            }
             advanceWindow();
         }
         boolean ownLogin = false;
@@ -217,7 +257,7 @@ public final class Session implements Duty {
             window.add(next);
             if (ready) {
                 connection.send(next.packet());
-                if (next.clientOrderId() % (WINDOW / 8) == 0) {
+                if (next.clientOrderId() % REQUESTS_PER_FLUSH == 0) {
                     connection.flush(); // The next doWork may be far off, if the thread has many sessions.
                 }
             }
@@ -259,31 +299,22 @@ public final class Session implements Duty {
         }
     }
 
-    void onSilence(long nowNanos) {
-        recentSilences++;
-        silenceNanos = nowNanos;
-    }
-
-    /**
-     * One or two gateways may freeze. If more seem to, they are overloaded, and each further login makes it worse. Even
-     * so, waiting out a frozen one must leave time for a login within the two seconds.
-     */
-    private long extraPatienceNanos(long nowNanos) {
-        if (nowNanos - silenceNanos > SILENCE_MEMORY_NANOS) {
-            recentSilences = 0;
-        }
-        return recentSilences < 2 ? 0 : OrderEntry.PATIENCE_NANOS;
-    }
-
-    void onDisconnected(String reason) {
-        InetSocketAddress gateway = connection.gateway();
-        if (connection.leftLoginUnanswered()) {
-            rivalry.onLoginAbandoned(cycleNanos);
+    void onDisconnected(GatewayConnection ended, String reason) {
+        connectNanos = cycleNanos + rota.failed();
+        GatewayConnection successor = scout;
+        scout = null;
+        if (ended == successor) {
+            return;
         }
         connection = null;
         ready = false;
-        connectNanos = cycleNanos + rota.failed();
-        listener.onDisconnected(gateway, reason);
+        if (ended.leftLoginUnanswered()) {
+            rivalry.onLoginAbandoned(cycleNanos);
+        }
+        if (successor != null) {
+            logIn(successor);
+        }
+        listener.onDisconnected(ended.gateway(), reason);
     }
 
     private void fail(String reason) {

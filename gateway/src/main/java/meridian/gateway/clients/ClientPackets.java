@@ -69,6 +69,8 @@ final class ClientPackets implements LinkHandler {
             connection.session().countWaste();
         } else if (!connection.toleratesChatter()) {
             throw new MalformedPacketException("too many packets came before Login Accepted");
+        } else if (!connection.loginRequested()) {
+            connection.answerScout();
         }
     }
 

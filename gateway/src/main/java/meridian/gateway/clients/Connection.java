@@ -31,6 +31,9 @@ final class Connection {
     private boolean unflushed;
     private boolean paused;
     private boolean toldUnavailable;
+    /** What a client that has asked, before logging in, was last told of this gateway. */
+    private Code toldScout;
+
     private int earlyPackets;
     private LiveSession session;
     private long heardNanos;
@@ -75,6 +78,15 @@ final class Connection {
         return ++earlyPackets <= MAX_EARLY_PACKETS;
     }
 
+    /** A heartbeat before any Login Request asks whether this gateway would be a good one to move to. */
+    void answerScout() {
+        Code answer = connections.hasRoomForMore() ? Code.AVAILABLE : Code.UNAVAILABLE;
+        if (answer != toldScout) {
+            toldScout = answer;
+            tell(answer, 0, answer == Code.AVAILABLE ? "this gateway is prompt" : "this gateway is waiting too");
+        }
+    }
+
     void onLoginRequested() {
         loginRequested = true;
     }
@@ -108,11 +120,20 @@ final class Connection {
     }
 
     boolean full() {
-        return link.queuedBytes() >= FULL_BYTES;
+        return holdsAtLeast(FULL_BYTES);
     }
 
     boolean hasRoom() {
-        return link.queuedBytes() < FULL_BYTES / 2;
+        return !holdsAtLeast(FULL_BYTES / 2);
+    }
+
+    /** Only what the socket has refused counts, or one long cycle would make a busy client look like a slow one. */
+    private boolean holdsAtLeast(int bytes) {
+        if (link.queuedBytes() < bytes) {
+            return false;
+        }
+        link.flush();
+        return link.queuedBytes() >= bytes;
     }
 
     boolean paused() {
@@ -142,6 +163,8 @@ final class Connection {
                 session.visit(nowNanos);
             }
             heartbeat(nowNanos);
+        } else if (toldScout != null) {
+            answerScout();
         }
     }
 

@@ -2,8 +2,11 @@ package meridian.gateway.clients;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.platform.net.Link;
 import meridian.protocol.soup.Notice.Code;
@@ -15,7 +18,12 @@ final class Connections {
 
     private static final long ROUND_NANOS = MILLISECONDS.toNanos(50);
 
+    /** Room for all of a dead gateway's clients, but not for strangers to use up the process's files. */
+    private static final int MAX_NEWCOMERS = 8_192;
+
+    private final Queue<Connection> newest = new ArrayDeque<>();
     private final GatewayStatus status;
+    private final BooleanSupplier roomForMore;
     private final ArrayList<Connection> all = new ArrayList<>();
     private final List<Connection> unflushed = new ArrayList<>();
 
@@ -25,7 +33,8 @@ final class Connections {
     /** A round runs downwards, so that new connections, and those moved to fill a gap, are behind it. */
     private int unvisited;
 
-    Connections(GatewayStatus status, long nowNanos) {
+    Connections(GatewayStatus status, BooleanSupplier roomForMore, long nowNanos) {
+        this.roomForMore = roomForMore;
         this.status = status;
         this.nowNanos = nowNanos;
         roundNanos = nowNanos;
@@ -40,9 +49,19 @@ final class Connections {
         nowNanos = cycleNanos;
     }
 
+    boolean hasRoomForMore() {
+        return roomForMore.getAsBoolean();
+    }
+
+    /** The oldest stranger makes way. Refusing the newest would let idle sockets lock everybody out. */
     Connection add(Link link) {
+        Connection oldest = newest.size() == MAX_NEWCOMERS ? newest.remove() : null;
+        if (oldest != null && oldest.session() == null) {
+            oldest.close(Code.TRY_AGAIN, 0, "too many connections have yet to log in");
+        }
         Connection connection = new Connection(link, this);
         all.add(connection);
+        newest.add(connection);
         return connection;
     }
 

@@ -57,7 +57,7 @@ public final class FrontDesk implements Duty {
         this.network = network;
         long nowNanos = node.clock().nanoTime();
         status = new GatewayStatus(node.admin());
-        connections = new Connections(status, nowNanos);
+        connections = new Connections(status, this::hasRoomForMore, nowNanos);
         intake = new Intake(ingress, nowNanos);
         health = new Health(new PeerGateways(node, network), intake, nowNanos);
         steppedNanos = nowNanos;
@@ -145,6 +145,14 @@ public final class FrontDesk implements Duty {
         }
     }
 
+    private boolean justWoke() {
+        return node.clock().nanoTime() - connections.nowNanos() > STALL_NANOS;
+    }
+
+    private boolean hasRoomForMore() {
+        return !justWoke() && health.condition() == Health.Condition.PROMPT;
+    }
+
     private void changeFeed() {
         if (sessions != null && sessions.feed().isClosed()) {
             sendEverybodyAway("this gateway is rebuilding; go to another");
@@ -152,12 +160,7 @@ public final class FrontDesk implements Duty {
         }
         VenueFeed feed = newestFeed;
         if (sessions == null && feed != null && !feed.isClosed()) {
-            sessions = new Sessions(
-                    node,
-                    feed,
-                    intake,
-                    connections,
-                    () -> node.clock().nanoTime() - connections.nowNanos() > STALL_NANOS);
+            sessions = new Sessions(node, feed, intake, connections, this::justWoke);
         }
     }
 

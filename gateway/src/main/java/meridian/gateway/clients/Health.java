@@ -10,12 +10,22 @@ import meridian.gateway.venue.VenueFeed;
  * and cancel some of their orders.
  */
 final class Health {
+    /** How a gateway is doing. The order is that of the wire. */
+    enum Condition {
+        STALLED,
+        /** It gives outcomes, but has lately been slow to, so it has no room for another's clients. */
+        SLOW,
+        PROMPT
+    }
+
     /** The leader ticks every 100 ms. */
     private static final long STALLED_NANOS = MILLISECONDS.toNanos(350);
 
     private static final long FAR_BEHIND_NANOS = MILLISECONDS.toNanos(700);
     /** Gateways do not all recover from an election in the same instant. */
     private static final long OWN_TROUBLE_NANOS = MILLISECONDS.toNanos(500);
+    /** After this long without an outcome, even a slow gateway is a better place. */
+    private static final long HOPELESS_NANOS = MILLISECONDS.toNanos(1_000);
     /** An election is over before clients are told of it. */
     private static final long UNAVAILABLE_NANOS = MILLISECONDS.toNanos(700);
 
@@ -23,8 +33,11 @@ final class Health {
     private final Intake intake;
 
     private boolean works;
+    private boolean cutOff;
     private long nowNanos;
+    private long awakeSinceNanos;
     private long workedNanos;
+    private long slowNanos;
     private long blamelessNanos;
     private long abreastNanos;
 
@@ -32,26 +45,48 @@ final class Health {
         this.peers = peers;
         this.intake = intake;
         this.nowNanos = nowNanos;
-        workedNanos = blamelessNanos = abreastNanos = nowNanos;
+        awakeSinceNanos = workedNanos = slowNanos = blamelessNanos = abreastNanos = nowNanos;
     }
 
     /** @param progress null while the replica has nothing to offer */
     void review(long reviewNanos, VenueFeed.Progress progress) {
         if (reviewNanos - nowNanos > STALLED_NANOS) {
-            blamelessNanos = abreastNanos = reviewNanos; // What this thread knows is as old as its own absence.
+            // What this thread knows is as old as its own absence.
+            awakeSinceNanos = slowNanos = blamelessNanos = abreastNanos = reviewNanos;
         }
         nowNanos = reviewNanos;
         works = progress != null && nowNanos - progress.localNanos() < STALLED_NANOS && intake.flowing(nowNanos);
         if (works) {
             workedNanos = nowNanos;
         }
-        if (works || !peers.othersMayWork(nowNanos)) {
+        if (!works || intake.sampledWaitNanos(nowNanos) > STALLED_NANOS) {
+            slowNanos = nowNanos;
+        }
+        int prompt = peers.count(Condition.PROMPT, nowNanos);
+        int slow = peers.count(Condition.SLOW, nowNanos);
+        if (works || prompt + slow == 0) {
             blamelessNanos = nowNanos;
         }
-        if (!works || !peers.mostAreBeyond(progress.venueNanos() + FAR_BEHIND_NANOS, nowNanos)) {
+        if (!works || !peers.mostArePromptBeyond(progress.venueNanos() + FAR_BEHIND_NANOS, nowNanos)) {
             abreastNanos = nowNanos;
         }
-        peers.poll(nowNanos, works, works ? progress.venueNanos() : 0);
+        // Once sent away, clients stay away, however slow their arrival makes the others.
+        cutOff =
+                isAlone() || nowNanos - blamelessNanos > (cutOff || prompt > slow ? OWN_TROUBLE_NANOS : HOPELESS_NANOS);
+        peers.poll(nowNanos, condition(), works ? progress.venueNanos() : 0);
+    }
+
+    /** Gateways that are merely busy fall silent too, so their silence counts only together with the leader's. */
+    private boolean isAlone() {
+        return !intake.hearsLeader()
+                && peers.mostAreOutOfReach(nowNanos)
+                && nowNanos - awakeSinceNanos > OWN_TROUBLE_NANOS;
+    }
+
+    Condition condition() {
+        return !works
+                ? Condition.STALLED
+                : nowNanos - slowNanos > OWN_TROUBLE_NANOS ? Condition.PROMPT : Condition.SLOW;
     }
 
     boolean works() {
@@ -59,10 +94,10 @@ final class Health {
     }
 
     boolean cutOff() {
-        return nowNanos - blamelessNanos > OWN_TROUBLE_NANOS;
+        return cutOff;
     }
 
-    /** It works, but most other gateways are well ahead of it. */
+    /** It works, but most other gateways are well ahead of it, and have room. */
     boolean farBehind() {
         return nowNanos - abreastNanos > OWN_TROUBLE_NANOS;
     }

@@ -16,10 +16,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * has come back through this gateway's own replica, so limiting those bounds every queue on the way, ours included.
  */
 final class Intake {
-    private static final int MAX_IN_FLIGHT_PER_SESSION = 1_024;
+    private static final int MAX_IN_FLIGHT_PER_SESSION = 4_096;
     /** Every session may have this many, so one that waits for its outcomes is never held back by the others. */
     private static final int ALLOWANCE = 2;
-    /** What all sessions together may have beyond their allowances, before those that want more get equal shares. */
+    /** What all sessions together may have beyond their allowances, before those that want more must share. */
     private static final int POOL = 8_192;
 
     /** A write for every request would cost the leader more than the requests do. */
@@ -38,6 +38,9 @@ final class Intake {
     private int inFlight;
     private int borrowed;
     private int borrowers;
+    private double activity;
+    private long sampledRequest;
+    private long sampledNanos;
     private boolean answered;
     private boolean unsent;
     private long sentNanos;
@@ -46,7 +49,7 @@ final class Intake {
 
     Intake(Ingress ingress, long nowNanos) {
         this.ingress = ingress;
-        sentNanos = polledNanos = movedNanos = nowNanos;
+        sentNanos = polledNanos = movedNanos = sampledNanos = nowNanos;
     }
 
     long venueNanos() {
@@ -95,16 +98,29 @@ final class Intake {
         unsent = true;
     }
 
-    /** How many requests one session may have in flight just now. */
-    int share() {
+    /** One session's count of recent requests has changed. */
+    void addActivity(double change) {
+        activity += change;
+    }
+
+    /**
+     * How many requests one session may have in flight just now. Equal shares alone would all but stop a market maker
+     * whenever thousands of small sessions are each a few requests behind.
+     */
+    int share(double sessionActivity) {
         if (borrowed < POOL) {
             return MAX_IN_FLIGHT_PER_SESSION;
         }
-        return Math.min(MAX_IN_FLIGHT_PER_SESSION, ALLOWANCE + POOL / borrowers);
+        int proportional = (int) (POOL * sessionActivity / Math.max(1, activity));
+        return Math.min(MAX_IN_FLIGHT_PER_SESSION, ALLOWANCE + Math.max(POOL / borrowers, proportional));
     }
 
     void poll(long nowNanos) {
-        if (answered || inFlight == 0) {
+        if (requests - inFlight >= sampledRequest) {
+            sampledRequest = requests;
+            sampledNanos = nowNanos;
+        }
+        if (answered || inFlight == 0 || allCommitted()) {
             answered = false;
             movedNanos = nowNanos;
         }
@@ -120,9 +136,18 @@ final class Intake {
         return unsent ? sentNanos + SEND_INTERVAL_NANOS - nowNanos : Long.MAX_VALUE;
     }
 
-    /** Whether what goes in is coming out. */
+    /** How long one request, picked whenever the last was answered, has waited so far. */
+    long sampledWaitNanos(long nowNanos) {
+        return nowNanos - sampledNanos;
+    }
+
+    boolean hearsLeader() {
+        return ingress.available();
+    }
+
+    /** Whether what goes in is being sequenced, however long its outcome then takes. */
     boolean flowing(long nowNanos) {
-        return nowNanos - movedNanos < STUCK_NANOS && ingress.available();
+        return nowNanos - movedNanos < STUCK_NANOS && hearsLeader();
     }
 
     boolean allCommitted() {

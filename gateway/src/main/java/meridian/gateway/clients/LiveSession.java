@@ -14,6 +14,9 @@ final class LiveSession {
     /** Packets that achieve nothing are allowed at this rate a visit, about 2,500 a second. Then TCP holds them back. */
     private static final int WASTE_PER_VISIT = 128;
 
+    /** Of the count of recent requests, at each visit. Half is left after about nine seconds. */
+    private static final double ACTIVITY_DECAY = 1 / 256.0;
+
     private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
     private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 
@@ -26,6 +29,7 @@ final class LiveSession {
 
     private long nextClientOrderId;
     private int inFlight;
+    private double activity;
     private int waste;
     private boolean leaving;
     private long toldTimeNanos;
@@ -73,10 +77,16 @@ final class LiveSession {
         }
         intake.request(id, epoch, request, offset, length);
         nextClientOrderId++;
+        addActivity(1);
         setInFlight(inFlight + 1);
-        if (inFlight >= intake.share()) {
+        if (inFlight >= intake.share(activity)) {
             connection.pause(true);
         }
+    }
+
+    private void addActivity(double change) {
+        intake.addActivity(change);
+        activity += change;
     }
 
     private void setInFlight(int count) {
@@ -119,6 +129,7 @@ final class LiveSession {
 
     void visit(long nowNanos) {
         waste = Math.max(0, waste - WASTE_PER_VISIT);
+        addActivity(activity < 1 ? -activity : -activity * ACTIVITY_DECAY);
         resumeIfAllowed();
         leaving = false;
         cursor.catchUp();
@@ -130,7 +141,7 @@ final class LiveSession {
 
     /** At half its share, so that a busy session does not cost two system calls a request. */
     private void resumeIfAllowed() {
-        if (connection.paused() && !leaving && waste <= WASTE_PER_VISIT && inFlight <= intake.share() / 2) {
+        if (connection.paused() && !leaving && waste <= WASTE_PER_VISIT && inFlight <= intake.share(activity) / 2) {
             connection.pause(false);
         }
     }
@@ -144,6 +155,7 @@ final class LiveSession {
     void end() {
         intake.logout(id, epoch);
         setInFlight(0);
+        addActivity(-activity);
         sessions.remove(id);
     }
 }

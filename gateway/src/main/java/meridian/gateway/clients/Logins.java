@@ -29,6 +29,7 @@ final class Logins {
     /** An older login may have been given up without our hearing of it, and would evict its successor. */
     private static final long STALE_NANOS = SECONDS.toNanos(2);
 
+    private static final long RECHECK_NANOS = MILLISECONDS.toNanos(5);
     private static final int TOKEN_COUNTER_BITS = 22;
 
     interface Freshness {
@@ -36,7 +37,7 @@ final class Logins {
         boolean justWoke();
     }
 
-    private record Penalized(LoginAttempt attempt, long untilNanos) {}
+    private record Delayed(LoginAttempt attempt, long untilNanos) {}
 
     private record Submitted(LoginAttempt attempt, int replacedEpoch, long token) {}
 
@@ -46,7 +47,8 @@ final class Logins {
     private final Freshness freshness;
     private final LoginThrottle throttle = new LoginThrottle();
     private final Queue<LoginAttempt> waiting = new ArrayDeque<>();
-    private final Queue<Penalized> penalized = new ArrayDeque<>();
+    private final Queue<Delayed> early = new ArrayDeque<>();
+    private final Queue<Delayed> penalized = new ArrayDeque<>();
     private final Map<String, Integer> penalizedByHost = new HashMap<>();
     /** Kept even if the client leaves, since its login may yet be sequenced and must then be ended. */
     private final Int2ObjectHashMap<List<Submitted>> submitted = new Int2ObjectHashMap<>();
@@ -74,6 +76,9 @@ final class Logins {
 
     /** While the venue is not working, logins wait here and not in the way into the sequence, which has no bound. */
     int poll(long nowNanos, boolean venueWorks) {
+        while (!early.isEmpty() && nowNanos - early.element().untilNanos() >= 0) {
+            waiting.add(early.remove().attempt());
+        }
         int work = 0;
         for (; work < CHECKS_PER_CYCLE && !waiting.isEmpty(); work++) {
             if (!venueWorks && !isStale(waiting.element(), nowNanos)) {
@@ -97,26 +102,62 @@ final class Logins {
         if (isStale(attempt, nowNanos)) {
             tryAgain(attempt, "the venue is unavailable");
         } else if (!attempt.connection().isClosed()) {
-            String password = attempt.request().password();
-            feed.authenticate(attempt.sessionId(), password, epoch -> onChecked(attempt, isFinal, epoch));
+            feed.authenticate(
+                    attempt.sessionId(),
+                    attempt.request().password(),
+                    attempt.firstResponse(),
+                    new Check(attempt, isFinal));
         }
     }
 
-    /** A failure is checked again after its penalty, since the session may be newer than this replica's core. */
-    private void onChecked(LoginAttempt attempt, boolean isFinal, int epoch) {
-        long nowNanos = node.clock().nanoTime();
-        if (epoch == VenueFeed.NOT_AUTHORIZED) {
+    private final class Check implements VenueFeed.Verdict {
+        private final LoginAttempt attempt;
+        private final boolean isFinal;
+
+        Check(LoginAttempt attempt, boolean isFinal) {
+            this.attempt = attempt;
+            this.isFinal = isFinal;
+        }
+
+        @Override
+        public void onAdmitted(int epoch) {
+            if (attempt.connection().isClosed()
+                    || freshness.justWoke()
+                    || isStale(attempt, node.clock().nanoTime())) {
+                feed.unwatch(attempt.sessionId());
+                tryAgain(attempt, "this gateway was held up");
+            } else {
+                submit(attempt, epoch);
+            }
+        }
+
+        /** It is checked again after its penalty, since the session may be newer than this replica's core. */
+        @Override
+        public void onNotAuthorized() {
+            long nowNanos = node.clock().nanoTime();
             throttle.onFailure(attempt.client(), attempt.sessionId(), nowNanos);
             if (isFinal) {
                 attempt.connection().close(Code.NOT_AUTHORIZED, 0, "the session ID or the password is wrong");
             } else {
                 penalize(attempt, nowNanos);
             }
-        } else if (attempt.connection().isClosed() || freshness.justWoke() || isStale(attempt, nowNanos)) {
-            feed.unwatch(attempt.sessionId());
-            tryAgain(attempt, "this gateway was held up");
-        } else {
-            submit(attempt, epoch);
+        }
+
+        /** Only a login's own {@code LoggedIn} can tell the future from this gateway's lag, so this is never final. */
+        @Override
+        public void onNotYet() {
+            long nowNanos = node.clock().nanoTime();
+            if (mayRetry(attempt, nowNanos)) {
+                early.add(new Delayed(attempt, nowNanos + RECHECK_NANOS));
+            } else {
+                tryAgain(attempt, "response " + attempt.firstResponse() + " does not exist here yet");
+            }
+        }
+
+        @Override
+        public void onGone(long oldestRetained) {
+            attempt.connection()
+                    .close(Code.GONE, oldestRetained, "response " + attempt.firstResponse() + " is no longer retained");
         }
     }
 
@@ -127,7 +168,7 @@ final class Logins {
             tryAgain(attempt, "too many logins from this address have failed");
         } else {
             penalizedByHost.merge(host, 1, Integer::sum);
-            penalized.add(new Penalized(attempt, nowNanos + PENALTY_NANOS));
+            penalized.add(new Delayed(attempt, nowNanos + PENALTY_NANOS));
         }
     }
 
@@ -162,14 +203,18 @@ final class Logins {
         return winner;
     }
 
-    /** If the client could have lost patience by now, the winner may be its own newer login, which must stand. */
     private void onLost(LoginAttempt attempt, long nowNanos) {
         feed.unwatch(attempt.sessionId());
-        if (nowNanos - attempt.receivedNanos() < OrderEntry.PATIENCE_NANOS / 2) {
+        if (mayRetry(attempt, nowNanos)) {
             waiting.add(attempt);
         } else {
             tryAgain(attempt, "another login to this session came first");
         }
+    }
+
+    /** Once the client could have lost patience, the session's newest login may be its own next, which must stand. */
+    private static boolean mayRetry(LoginAttempt attempt, long nowNanos) {
+        return nowNanos - attempt.receivedNanos() < OrderEntry.PATIENCE_NANOS / 2;
     }
 
     private static boolean isStale(LoginAttempt attempt, long nowNanos) {

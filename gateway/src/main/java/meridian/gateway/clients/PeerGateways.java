@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.gateway.clients.Health.Condition;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
@@ -20,10 +21,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class PeerGateways {
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final long HEARD_LATELY_NANOS = MILLISECONDS.toNanos(400);
+    private static final long OUT_OF_REACH_NANOS = MILLISECONDS.toNanos(900);
     private static final long REDIAL_NANOS = SECONDS.toNanos(2);
     private static final int MAX_QUEUED_BYTES = 4_096;
 
-    private static final int WORKS = 0;
+    private static final int CONDITION = 0;
     private static final int VENUE_TIME = 1;
     private static final int REPORT_BYTES = VENUE_TIME + Long.BYTES;
 
@@ -45,12 +47,12 @@ final class PeerGateways {
         network.listen(node.config().extraAddress(), Wire.PEER, new Audience());
     }
 
-    void poll(long nowNanos, boolean works, long venueNanos) {
+    void poll(long nowNanos, Condition condition, long venueNanos) {
         if (nowNanos - reportedNanos < REPORT_INTERVAL_NANOS) {
             return;
         }
         reportedNanos = nowNanos;
-        report.putByte(WORKS, (byte) (works ? 1 : 0));
+        report.putByte(CONDITION, (byte) condition.ordinal());
         report.putLong(VENUE_TIME, venueNanos, LITTLE_ENDIAN);
         for (Link listener : listeners) {
             listener.send(report, 0, REPORT_BYTES);
@@ -62,26 +64,29 @@ final class PeerGateways {
         peers.forEach(peer -> peer.dial(nowNanos));
     }
 
-    /** Whether clients would do better elsewhere: another gateway works, or most of them are out of our reach. */
-    boolean othersMayWork(long nowNanos) {
+    /** Of those heard from lately. */
+    int count(Condition condition, long nowNanos) {
+        int count = 0;
+        for (Peer peer : peers) {
+            count += peer.heardLately(nowNanos) && peer.condition == condition.ordinal() ? 1 : 0;
+        }
+        return count;
+    }
+
+    boolean mostAreOutOfReach(long nowNanos) {
         int inTouch = 1;
         for (Peer peer : peers) {
-            if (peer.heardLately(nowNanos)) {
-                if (peer.works) {
-                    return true;
-                }
-                inTouch++;
-            }
+            inTouch += nowNanos - peer.heardNanos < OUT_OF_REACH_NANOS ? 1 : 0;
         }
         return 2 * inTouch <= peers.size() + 1;
     }
 
-    /** Whether more than half of the peers in touch work, and have records newer than this. */
-    boolean mostAreBeyond(long venueNanos, long nowNanos) {
+    /** Whether more than half of the peers in touch are prompt, and have records newer than this. */
+    boolean mostArePromptBeyond(long venueNanos, long nowNanos) {
         int lead = 0;
         for (Peer peer : peers) {
-            if (peer.heardLately(nowNanos)) {
-                lead += peer.works && peer.venueNanos > venueNanos ? 1 : -1;
+            if (nowNanos - peer.heardNanos < OUT_OF_REACH_NANOS) {
+                lead += peer.condition == Condition.PROMPT.ordinal() && peer.venueNanos > venueNanos ? 1 : -1;
             }
         }
         return lead > 0;
@@ -92,7 +97,7 @@ final class PeerGateways {
         private Link link;
         private long dialledNanos;
         private long heardNanos = reportedNanos - HEARD_LATELY_NANOS;
-        private boolean works;
+        private int condition;
         private long venueNanos;
 
         Peer(InetSocketAddress address) {
@@ -119,7 +124,7 @@ final class PeerGateways {
         public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
             if (length >= REPORT_BYTES) {
                 heardNanos = node.clock().nanoTime();
-                works = frame.getByte(offset + WORKS) != 0;
+                condition = frame.getByte(offset + CONDITION);
                 venueNanos = frame.getLong(offset + VENUE_TIME, LITTLE_ENDIAN);
             }
         }

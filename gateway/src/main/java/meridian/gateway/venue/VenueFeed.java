@@ -3,7 +3,6 @@ package meridian.gateway.venue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import meridian.platform.net.Network;
 import org.agrona.DirectBuffer;
@@ -15,9 +14,21 @@ import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
  * session's epoch it cannot have missed the login that raises it.
  */
 public final class VenueFeed {
-    public static final int NOT_AUTHORIZED = -1;
 
     private static final int BATCHES = 4;
+
+    /** Hears exactly one of these about a login. */
+    public interface Verdict {
+        /** A watch on the session has started. */
+        void onAdmitted(int epoch);
+
+        void onNotAuthorized();
+
+        /** The session is logged in, and this replica has not reached the response asked for, if that exists. */
+        void onNotYet();
+
+        void onGone(long oldestRetained);
+    }
 
     /** Messages are certified, and valid only during the call. */
     public interface Responses {
@@ -56,9 +67,8 @@ public final class VenueFeed {
         }
     }
 
-    /** Answers with the session's epoch and starts a watch on it, or else answers {@link #NOT_AUTHORIZED}. */
-    public void authenticate(int sessionId, String password, IntConsumer answer) {
-        ask(role -> role.authenticate(sessionId, password, answer));
+    public void authenticate(int sessionId, String password, long firstResponse, Verdict verdict) {
+        ask(role -> role.authenticate(sessionId, password, firstResponse, verdict));
     }
 
     /** Ends one watch. */

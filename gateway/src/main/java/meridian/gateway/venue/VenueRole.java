@@ -2,8 +2,9 @@ package meridian.gateway.venue;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
@@ -19,13 +20,15 @@ import org.agrona.DirectBuffer;
 public final class VenueRole implements Role {
     private static final int SESSION_IDS = Miniature.size(1_000_000, 256);
     private static final int QUESTIONS_PER_CYCLE = 64;
-    private static final int RESPONSES_PER_REPLAY = Miniature.size(1_024, 16);
+    private static final int RESPONSES_PER_REPLAY = Miniature.size(4_096, 16);
     private static final int MAX_BACKLOG_BYTES = 128 << 20;
+    private static final long SEARCH_NANOS = MILLISECONDS.toNanos(100);
     private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
     private final ReplicaContext replica;
     private final VenueFeed feed;
     private final AbandonedSessions abandoned;
+    private final Queue<Search> searches = new ArrayDeque<>();
     /** By session ID. Every response of the venue is looked up here, so it is small enough to stay in the cache. */
     private final char[] watches = new char[SESSION_IDS];
 
@@ -53,6 +56,9 @@ public final class VenueRole implements Role {
         for (Consumer<VenueRole> question; work < QUESTIONS_PER_CYCLE && (question = feed.nextQuestion()) != null; ) {
             question.accept(this);
             work++;
+        }
+        while (!searches.isEmpty() && nowNanos - searches.element().startNanos > SEARCH_NANOS) {
+            searches.remove().onEnd();
         }
         feed.handOver();
         if (feed.filling().sizeBytes() > MAX_BACKLOG_BYTES) {
@@ -83,15 +89,63 @@ public final class VenueRole implements Role {
         }
     }
 
-    /** The core runs ahead of what is certified, but nothing follows from this answer until the login is. */
-    void authenticate(int sessionId, String password, IntConsumer answer) {
+    /**
+     * The core runs ahead of what is certified, but nothing follows from this answer until the login is. A login that
+     * is bound to fail must not end a connection that works, so where there is one, its first response is looked for.
+     */
+    void authenticate(int sessionId, String password, long firstResponse, VenueFeed.Verdict verdict) {
         SessionView session = replica.core().session(sessionId);
-        boolean authorized = session != null && Credential.matches(session.credential(), password);
-        if (authorized) {
-            watches[sessionId]++;
+        if (session == null || !Credential.matches(session.credential(), password)) {
+            feed.filling().addAnswer(verdict::onNotAuthorized);
+            return;
         }
-        int epoch = authorized ? session.epoch() : VenueFeed.NOT_AUTHORIZED;
-        feed.filling().addAnswer(() -> answer.accept(epoch));
+        long next = replica.core().lastNumber(Channel.RESPONSE, sessionId) + 1;
+        if (!session.loggedIn() || firstResponse == 0 || firstResponse == next) {
+            admit(session, verdict);
+        } else if (firstResponse > next) {
+            feed.filling().addAnswer(verdict::onNotYet);
+        } else {
+            Search search = new Search(sessionId, verdict);
+            searches.add(search);
+            replica.history().read(Channel.RESPONSE, sessionId, firstResponse, 1, search);
+        }
+    }
+
+    private void admit(SessionView session, VenueFeed.Verdict verdict) {
+        watches[session.id()]++;
+        feed.filling().addAnswer(() -> verdict.onAdmitted(session.epoch()));
+    }
+
+    /** Finds out whether a response is gone. Unless history says so soon, the login goes ahead. */
+    private final class Search implements History.Reader {
+        private final long startNanos = replica.node().clock().nanoTime();
+        private final int sessionId;
+        private final VenueFeed.Verdict verdict;
+        private boolean over;
+
+        Search(int sessionId, VenueFeed.Verdict verdict) {
+            this.sessionId = sessionId;
+            this.verdict = verdict;
+        }
+
+        @Override
+        public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {}
+
+        @Override
+        public void onEnd() {
+            if (!over) {
+                over = true;
+                admit(replica.core().session(sessionId), verdict);
+            }
+        }
+
+        @Override
+        public void onGone(long oldestRetained) {
+            if (!over) {
+                over = true;
+                feed.filling().addAnswer(() -> verdict.onGone(oldestRetained));
+            }
+        }
     }
 
     void unwatch(int sessionId) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.client.dropcopy.DropCopyClient;
+import meridian.client.dropcopy.DropCopyListener;
 import meridian.dropcopy.DropCopy;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
@@ -123,10 +124,29 @@ class DropCopyTest {
 
     @Test
     void onlyAClearingSessionWithItsPasswordGetsAnything() {
-        new Firm(OTHER_FIRM, "guess", logon -> {}).expect("closed");
-        new Firm(10, PASSWORD, logon -> {}).expect("closed");
+        new Firm(OTHER_FIRM, "guess", logon -> {}).expect("0 5 wrong session or password", "closed");
+        new Firm(10, PASSWORD, logon -> {}).expect("0 5 wrong session or password", "closed");
         new Firm(FIRM, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'))
                 .expect("3 5 message numbers are for life: log on without ResetSeqNumFlag", "closed");
+    }
+
+    @Test
+    void theLibraryGivesUpOnAWrongPassword() {
+        List<String> news = new ArrayList<>();
+        venue.clients.add(new DropCopyClient(venue, venue, replicas, FIRM, "guess", 1, new DropCopyListener() {
+            @Override
+            public void onFill(long number, DirectBuffer fill, int offset, int length) {
+                news.add("a fill");
+            }
+
+            @Override
+            public void onFailed(String reason) {
+                news.add(reason);
+            }
+        }));
+        venue.run(4_000);
+
+        assertThat(news).containsExactly("wrong session or password");
     }
 
     private void tradeFor(int steps) {

@@ -201,6 +201,9 @@ class MarketDataTest {
         assertThat(stranger.disconnections)
                 .containsOnly("wrong session or password")
                 .hasSizeBetween(2, 6);
+        venue.run(2_500);
+        assertThat(stranger.disconnections).hasSize(4);
+        assertThat(stranger.failure).isEqualTo("wrong session or password");
     }
 
     @Test

@@ -16,6 +16,9 @@ public final class Fix {
     public static final char EXECUTION_REPORT = '8';
     public static final char LOGON = 'A';
 
+    /** On the Logout that refuses a Logon. It is no number of the session, so an engine that counts it skips no report. */
+    public static final long NO_NUMBER = 0;
+
     static final byte SEPARATOR = 1;
     static final byte[] PREFIX = "8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII);
     static final int TRAILER_BYTES = "10=000\u0001".length();
