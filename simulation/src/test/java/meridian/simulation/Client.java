@@ -1,16 +1,25 @@
 package meridian.simulation;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
 import meridian.platform.net.Network;
+import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.MessageText;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.RejectedDecoder;
+import meridian.simulator.Scheduler;
 import meridian.simulator.Trace;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
@@ -18,11 +27,17 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A session of the client library, with everything that passes held against the oracle at once. */
 final class Client implements SessionListener {
+    private static final long LONGEST_WAIT_MILLIS = 2_000;
+
     private final Oracle oracle;
     private final Trace trace;
     private final int sessionId;
-    private final Session session;
+    private final Clock clock;
+    private final LongFunction<Session> sessionResumingFrom;
+    private final Map<Long, Long> madeNanos = new HashMap<>();
     private final LongArrayList orderRefs = new LongArrayList();
+    private Session session;
+    private boolean impatient;
     private long lastRequestId;
     private long lastResponse;
     private byte[] lastRequest;
@@ -31,8 +46,23 @@ final class Client implements SessionListener {
         this.oracle = oracle;
         this.trace = trace;
         this.sessionId = sessionId;
-        session = new Session(
-                network, clock, new SessionConfig(gateways, sessionId, Messages.PASSWORD).resumingFrom(1), this);
+        this.clock = clock;
+        SessionConfig config = new SessionConfig(gateways, sessionId, Messages.PASSWORD);
+        sessionResumingFrom = number -> new Session(network, clock, config.resumingFrom(number), this);
+        session = sessionResumingFrom.apply(1);
+    }
+
+    /** A program that stops with requests outstanding has nobody to resend them, so this one does not. */
+    void restart(Scheduler scheduler) {
+        if (session.unanswered() == 0) {
+            session.close();
+            lastResponse = scheduler.upTo(lastResponse);
+            session = sessionResumingFrom.apply(lastResponse + 1);
+        }
+    }
+
+    void demandPromptOutcomes() {
+        impatient = true;
     }
 
     Session session() {
@@ -55,7 +85,7 @@ final class Client implements SessionListener {
     }
 
     Optional<String> whatItAwaits() {
-        long owed = oracle.responses(sessionId).size() - lastResponse;
+        long owed = oracle.output(Channel.RESPONSE, sessionId).size() - lastResponse;
         return session.canSend() && session.unanswered() == 0 && owed == 0
                 ? Optional.empty()
                 : Optional.of("session " + sessionId + " awaits " + session.unanswered() + " outcomes and " + owed
@@ -66,6 +96,9 @@ final class Client implements SessionListener {
     public void onRequest(DirectBuffer request, int offset, int length) {
         if (Envelope.requestId(request, offset) > lastRequestId) {
             lastRequestId++;
+            if (impatient) {
+                madeNanos.put(lastRequestId, clock.nanoTime());
+            }
             lastRequest = Messages.copy(request, offset, length);
             oracle.onRequestMade(sessionId, lastRequest);
         }
@@ -73,23 +106,28 @@ final class Client implements SessionListener {
 
     @Override
     public void onLoginAccepted(long requestedNumber, long grantedNumber) {
-        Violation.unless(
+        oracle.demand(
                 grantedNumber == lastResponse + 1,
                 () -> "session " + sessionId + " has " + lastResponse + " responses, and resumes at " + grantedNumber);
     }
 
     @Override
     public void onReceived(DirectBuffer message, int offset, int length) {
-        oracle.checkResponse(sessionId, ++lastResponse, Messages.copy(message, offset, length));
+        oracle.checkOutput(Channel.RESPONSE, sessionId, ++lastResponse, Messages.copy(message, offset, length));
     }
 
     @Override
     public void onResponse(long number, DirectBuffer message, int offset, int length) {
         int template = Envelope.templateId(message, offset);
+        Long sinceNanos = madeNanos.remove(Envelope.outcomeId(message, offset));
+        if (sinceNanos != null && template != RejectedDecoder.TEMPLATE_ID) {
+            long waitMillis = NANOSECONDS.toMillis(clock.nanoTime() - sinceNanos);
+            oracle.demand(waitMillis <= LONGEST_WAIT_MILLIS, () -> "session " + sessionId + " waited " + waitMillis + " ms for " + MessageText.describe(message, offset, length));
+        }
         if (template == OrderAcceptedDecoder.TEMPLATE_ID) {
             orderRefs.addLong(Envelope.outcomeId(message, offset));
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
-            trace.count("fill");
+            trace.saw("fill");
         }
     }
 
@@ -100,6 +138,6 @@ final class Client implements SessionListener {
 
     @Override
     public void onFailed(String reason) {
-        throw new Violation("session " + sessionId + " gave up: " + reason);
+        oracle.demand(false, () -> "session " + sessionId + " gave up: " + reason);
     }
 }

@@ -2,7 +2,6 @@ package meridian.simulation;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -11,19 +10,10 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.protocol.Credential;
 import meridian.protocol.sbe.CancelOrderEncoder;
-import meridian.protocol.sbe.DepositEncoder;
-import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.InstrumentKind;
-import meridian.protocol.sbe.ListAssetEncoder;
-import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
-import meridian.protocol.sbe.OpenAccountEncoder;
-import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
-import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.simulator.Scheduler;
@@ -34,18 +24,13 @@ import org.agrona.DirectBuffer;
 
 /** One process with an operator, who opens the venue, and a few traders on two books. */
 final class Clients implements Duty {
-    private static final int BOOKS = 2;
-    private static final int OPERATOR = 1;
-    private static final short CASH = 1;
-    private static final short GOLD = 2;
-    private static final int FAIR_PRICE = 100;
-
     private final Scheduler scheduler;
     private final SimulatedProcess process;
     private final IntFunction<Client> newClient;
     private final Client operator;
     private final List<Client> traders = new ArrayList<>();
     private final List<Client> everybody = new ArrayList<>();
+    private final Optional<Subscribers> subscribers;
     private final int traderCount;
     private final long meanGapNanos;
     private boolean opened;
@@ -56,17 +41,32 @@ final class Clients implements Duty {
         this.scheduler = scheduler;
         this.process = process;
         SimulatedNetwork network = process.newNetwork();
-        List<InetSocketAddress> gateways = cluster.nodes(NodeRole.GATEWAY).stream()
-                .map(NodeConfig::serviceAddress)
-                .toList();
+        List<InetSocketAddress> gateways = addresses(cluster, NodeRole.GATEWAY);
+        subscribers = cluster.nodes(NodeRole.MARKETDATA).isEmpty() ? Optional.empty() : Optional.of(new Subscribers(oracle, network, process, cluster));
         newClient = sessionId -> {
             everybody.add(new Client(oracle, trace, network, process, gateways, sessionId));
             return everybody.get(everybody.size() - 1);
         };
-        operator = newClient.apply(OPERATOR);
+        operator = newClient.apply(Listings.OPERATOR);
         traderCount = scheduler.between(2, 5);
         meanGapNanos = scheduler.microseconds(15_000, 100_000);
         process.run(network, this);
+    }
+
+    static List<InetSocketAddress> addresses(ClusterConfig cluster, NodeRole role) {
+        return cluster.nodes(role).stream().map(NodeConfig::serviceAddress).toList();
+    }
+
+    /** From now on, an outcome that is no rejection must come within two seconds. */
+    void demandPromptOutcomes() {
+        traders.forEach(Client::demandPromptOutcomes);
+    }
+
+    /** One trader's program starts again, and asks for responses that it has had. */
+    void restartOne() {
+        if (areTrading()) {
+            scheduler.oneOf(traders).restart(scheduler);
+        }
     }
 
     SimulatedProcess process() {
@@ -89,13 +89,13 @@ final class Clients implements Duty {
         return areTrading()
                 ? everybody.stream()
                         .flatMap(client -> client.whatItAwaits().stream())
-                        .findFirst()
+                        .findFirst().or(() -> subscribers.flatMap(Subscribers::whatTheyAwait))
                 : Optional.of("the venue has not opened");
     }
 
     /** Does nothing before the venue is open. */
     void operate(DirectBuffer request) {
-        if (opened) {
+        if (operator.session().canSend() && opened) {
             operator.send(request);
         }
     }
@@ -104,14 +104,17 @@ final class Clients implements Duty {
     public int doWork(long nowNanos) {
         if (!opened && operator.session().canSend()) {
             opened = true;
-            openVenue();
+            new Listings(scheduler, operator::send).openVenue(traderCount);
         } else if (opened && traders.isEmpty() && operator.session().unanswered() == 0) {
-            IntStream.rangeClosed(1, traderCount).forEach(number -> traders.add(newClient.apply(OPERATOR + number)));
+            IntStream.rangeClosed(1, traderCount).forEach(number -> traders.add(newClient.apply(Listings.OPERATOR + number)));
         } else if (trading && areTrading() && nowNanos >= nextOrderNanos) {
             nextOrderNanos = nowNanos + scheduler.upTo(2 * meanGapNanos);
             trade(scheduler.oneOf(traders));
         }
         everybody.forEach(client -> client.session().doWork(nowNanos));
+        if (areTrading()) {
+            subscribers.ifPresent(feeds -> feeds.doWork(nowNanos));
+        }
         return 0;
     }
 
@@ -133,11 +136,11 @@ final class Clients implements Duty {
     private DirectBuffer order() {
         return Messages.of(
                 new NewOrderEncoder(),
-                order -> order.instrumentId((short) scheduler.between(1, BOOKS))
+                order -> order.instrumentId((short) scheduler.between(1, Listings.BOOKS))
                         .side(scheduler.oneIn(2) ? Side.Buy : Side.Sell)
                         .orderType(OrderType.Limit)
                         .timeInForce(scheduler.oneIn(8) ? TimeInForce.ImmediateOrCancel : TimeInForce.GoodTillCancel)
-                        .price(FAIR_PRICE + scheduler.between(-3, 3))
+                        .price(Listings.FAIR_PRICE + scheduler.between(-3, 3))
                         .quantity(scheduler.between(2, 9))
                         .displayQuantity(scheduler.oneIn(6) ? 1 : 0));
     }
@@ -150,51 +153,7 @@ final class Clients implements Duty {
                 : Messages.of(
                         new ReplaceOrderEncoder(),
                         replace -> replace.orderRef(orderRef)
-                                .price(FAIR_PRICE + scheduler.between(-1, 1))
+                                .price(Listings.FAIR_PRICE + scheduler.between(-1, 1))
                                 .quantity(scheduler.between(1, 9)));
-    }
-
-    private void openVenue() {
-        operate(Messages.of(new ListAssetEncoder(), asset -> asset.assetId(CASH).symbol("USD")));
-        operate(Messages.of(new ListAssetEncoder(), asset -> asset.assetId(GOLD).symbol("GOLD")));
-        IntStream.rangeClosed(1, BOOKS).forEach(this::list);
-        IntStream.rangeClosed(1, traderCount).forEach(number -> admit(OPERATOR + number));
-    }
-
-    private void list(int instrumentId) {
-        operate(Messages.of(
-                new ListInstrumentEncoder(),
-                listing -> listing.instrumentId((short) instrumentId)
-                        .kind(InstrumentKind.Spot)
-                        .baseAssetId(GOLD)
-                        .quoteAssetId(CASH)
-                        .tickSize(1)
-                        .lotSize(1)
-                        .maxPrice(1_000)
-                        .maxQuantity(1_000)
-                        .maxNotional(1_000_000)
-                        .referencePrice(FAIR_PRICE)
-                        .bandBps((short) 1_000)
-                        .takerFeeBps((short) 20)));
-    }
-
-    /** A trader's account has the number of its session. */
-    private void admit(int id) {
-        operate(Messages.of(
-                new OpenAccountEncoder(), account -> account.accountId(id).maxOpenOrders(100)));
-        for (short asset : new short[] {CASH, GOLD}) {
-            operate(Messages.of(
-                    new DepositEncoder(),
-                    deposit -> deposit.accountId(id).assetId(asset).amount(1_000_000)));
-        }
-        operate(Messages.of(
-                new OpenSessionEncoder(),
-                session -> session.sessionId(id)
-                        .kind(SessionKind.Trader)
-                        .accountId(id)
-                        .cancelOnDisconnect(scheduler.oneIn(2) ? Flag.Yes : Flag.No)
-                        .ordersPerSecond(scheduler.oneIn(4) ? 20 : 0)
-                        .burst(10)
-                        .putCredential(HexFormat.of().parseHex(Messages.CREDENTIAL), 0, Credential.LENGTH)));
     }
 }

@@ -3,6 +3,7 @@ package meridian.simulation;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -35,6 +36,7 @@ final class Faults {
         SLOW_LINKS,
         SLOW_DISK,
         HIT_CLIENTS,
+        RESTART_CLIENT,
         CHANGE_LEADER,
         SKEW_CLOCK,
         CORRUPT,
@@ -43,6 +45,9 @@ final class Faults {
         DRAIN
     }
 
+    /** Even one of these may leave no majority, or is the client's own trouble, and so excuses a long wait. */
+    private static final Set<Kind> SEVERE = EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS);
+
     private final Venue venue;
     private final Scheduler scheduler;
     private final List<Kind> kinds;
@@ -50,11 +55,12 @@ final class Faults {
     private int underWay;
 
     /** Each run has only some of the kinds, so that those meet each other often. */
-    Faults(Venue venue) {
+    Faults(Venue venue, boolean mild) {
         this.venue = venue;
         scheduler = venue.scheduler;
-        Kind certain = scheduler.oneOf(List.of(Kind.values()));
-        kinds = Stream.of(Kind.values())
+        List<Kind> allowed = Stream.of(Kind.values()).filter(kind -> !mild || !SEVERE.contains(kind)).toList();
+        Kind certain = scheduler.oneOf(allowed);
+        kinds = allowed.stream()
                 .filter(kind -> kind == certain || scheduler.oneIn(2))
                 .toList();
     }
@@ -120,6 +126,7 @@ final class Faults {
                 yield () -> process.slowDisk(0);
             }
             case HIT_CLIENTS -> hitClients(venue.clients.process());
+            case RESTART_CLIENT -> once(venue.clients::restartOne);
             case CHANGE_LEADER -> once(venue.log::depose);
             case SKEW_CLOCK -> {
                 process.skewClock(isFirst("skew") ? HOURS.toNanos(scheduler.oneIn(2) ? 1 : -1) : 0);
@@ -150,10 +157,7 @@ final class Faults {
         }
         venue.trace.note(config.name(), "disk", wipe ? "wiped" : Disks.damage(config.directory(), scheduler));
         if (wipe) {
-            Disks.wipe(config.directory());
-        }
-        if (wipe && victim.is(NodeRole.SEQUENCER)) {
-            venue.log.wipe(config.id());
+            victim.wipe();
         }
         return restart;
     }

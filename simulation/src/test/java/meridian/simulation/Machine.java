@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import meridian.dropcopy.DropCopy;
 import meridian.gateway.Gateway;
+import meridian.marketdata.MarketData;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -66,6 +68,13 @@ final class Machine implements AutoCloseable {
         admin().begin(fault, parameters);
     }
 
+    void wipe() {
+        Disks.wipe(config.directory());
+        if (is(NodeRole.SEQUENCER)) {
+            venue.log.wipe(config.id());
+        }
+    }
+
     void start() {
         int incarnation = venue.scheduler.between(1, Integer.MAX_VALUE - 1);
         SimulatedNode node = new SimulatedNode(
@@ -76,7 +85,10 @@ final class Machine implements AutoCloseable {
             switch (config.role()) {
                 case SEQUENCER -> SimulatedConsensus.start(node, venue.log);
                 case RELAY -> Relay.start(node);
-                default -> startReplica(node, is(NodeRole.GATEWAY) ? new Gateway() : RoleFactory.NONE);
+                case GATEWAY -> startReplica(node, new Gateway());
+                case MARKETDATA -> startReplica(node, new MarketData());
+                case DROPCOPY -> startReplica(node, new DropCopy());
+                default -> startReplica(node, RoleFactory.NONE);
             }
         } catch (IOException | RuntimeException e) {
             throw new Violation(config.name() + " cannot start: " + e, e);
@@ -93,12 +105,12 @@ final class Machine implements AutoCloseable {
     void checkSafety() {
         if (!config.role().isReplica()) {
             if (admin().number("stream_oldest") > 1) {
-                venue.trace.count("history_expired");
+                venue.trace.saw("history_expired");
             }
             return;
         }
         if (is(NodeRole.SNAPSHOTTER) && admin().number("archive_reads") > 0) {
-            venue.trace.count("archive_read");
+            venue.trace.saw("archive_read");
         }
         Violation.unless(
                 corrupted || admin().number("times_fenced") == 0, () -> config.name() + " was sound, and is fenced");

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.protocol.Channel;
@@ -26,7 +27,7 @@ import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The truth, as far as the log has committed it: what the reference model answers each session, and the chain that an
+ * The truth, as far as the log has committed it: what the reference model says on each stream, and the chain that an
  * undamaged core computes. Whatever anybody says before its entry is committed finds nothing here to match.
  */
 final class Oracle implements RecordHandler {
@@ -37,12 +38,23 @@ final class Oracle implements RecordHandler {
     private final Core core = new Core(OutputHandler.NOBODY);
     private final LongArrayList chains = new LongArrayList();
     private final Map<Long, Long> digests = new HashMap<>(Map.of(0L, Block.INITIAL_DIGEST));
-    private final Map<Integer, List<byte[]>> responses = new HashMap<>();
+    private final Map<Long, List<byte[]>> outputs = new HashMap<>();
     private final Map<Integer, Queue<byte[]>> unsequenced = new HashMap<>();
+    private boolean judging = true;
 
     Oracle(Trace trace) {
         this.trace = trace;
         chains.addLong(core.chain());
+    }
+
+    /** For a run in which nodes lie to each other, and only their survival is judged. */
+    void lookAway() {
+        judging = false;
+    }
+
+    /** Throws unless the promise was kept. */
+    void demand(boolean kept, Supplier<String> what) {
+        Violation.unless(kept || !judging, what);
     }
 
     void onRequestMade(int sessionId, byte[] request) {
@@ -68,12 +80,12 @@ final class Oracle implements RecordHandler {
             DirectBuffer payload,
             int offset,
             int length) {
-        Violation.unless(sequence == core.sequence() + 1, () -> sequence + " follows " + core.sequence());
-        Violation.unless(timeNanos >= core.timeNanos(), () -> "time goes back at " + sequence);
+        demand(sequence == core.sequence() + 1, () -> sequence + " follows " + core.sequence());
+        demand(timeNanos >= core.timeNanos(), () -> "time goes back at " + sequence);
         if (kind == RecordKind.REQUEST) {
             byte[] request = Messages.copy(payload, offset, length);
-            Violation.unless(
-                    Arrays.equals(request, unsequenced.get(writerId).poll()),
+            demand(
+                    Arrays.equals(request, unsequenced.getOrDefault(writerId, new ArrayDeque<>()).poll()),
                     () -> "record " + sequence + " is not session " + writerId + "'s next request: "
                             + Messages.text(request));
         }
@@ -83,20 +95,17 @@ final class Oracle implements RecordHandler {
     }
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        if (channel == Channel.RESPONSE) {
-            responses(key).add(Messages.copy(message, offset, length));
-        }
+        output(channel, key).add(Messages.copy(message, offset, length));
     }
 
-    void checkResponse(int sessionId, long number, byte[] response) {
-        List<byte[]> expected = responses(sessionId);
-        Violation.unless(
-                number <= expected.size() && Arrays.equals(response, expected.get((int) number - 1)),
-                () -> "response " + number + " of session " + sessionId + " is not " + Messages.text(response));
+    void checkOutput(Channel channel, int key, long number, byte[] message) {
+        List<byte[]> expected = output(channel, key);
+        demand(number <= expected.size() && Arrays.equals(message, expected.get((int) number - 1)),
+                () -> "number " + number + " of " + channel + " " + key + " is not " + Messages.text(message));
     }
 
     void checkChain(String replica, long sequence, String chain) {
-        Violation.unless(
+        demand(
                 sequence <= sequence() && HexFormat.fromHexDigitsToLong(chain) == chains.getLong((int) sequence),
                 () -> replica + " has certified a wrong chain at " + sequence);
     }
@@ -105,8 +114,8 @@ final class Oracle implements RecordHandler {
         return digest.equals(digests.get(sequence));
     }
 
-    List<byte[]> responses(int sessionId) {
-        return responses.computeIfAbsent(sessionId, id -> new ArrayList<>());
+    List<byte[]> output(Channel channel, int key) {
+        return outputs.computeIfAbsent((long) channel.ordinal() << Integer.SIZE | key, stream -> new ArrayList<>());
     }
 
     long sequence() {

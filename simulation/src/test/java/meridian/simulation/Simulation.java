@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.simulator.Scheduler;
 import meridian.simulator.Trace;
 
@@ -16,7 +18,11 @@ public final class Simulation {
     private static final long RECOVERY_NANOS = SECONDS.toNanos(20);
 
     /** @param violation null if every promise held */
-    record Outcome(long seed, Trace trace, Violation violation) {
+    record Outcome(long seed, long traceHash, List<String> story, Set<String> events, Violation violation) {
+        Outcome(long seed, Trace trace, Violation violation) {
+            this(seed, trace.hash(), trace.story(), trace.events(), violation);
+        }
+
         @Override
         public String toString() {
             return "seed " + seed + ": " + (violation == null ? "passed" : violation.getMessage());
@@ -53,28 +59,57 @@ public final class Simulation {
 
     private void run() {
         venue.machines.forEach(Machine::start);
-        if (!scheduler.oneIn(8)) {
-            await(() -> venue.clients.whatTheyAwait().filter(reason -> !venue.clients.areTrading()));
-        }
-        Faults faults = new Faults(venue);
-        long stormNanos = scheduler.microseconds(1_000_000, 8_000_000);
-        for (int left = scheduler.between(1, 12); left > 0; left--) {
-            scheduler.after(scheduler.upTo(stormNanos), faults::injectOne);
-        }
-        for (long endNanos = scheduler.nanoTime() + stormNanos;
-                scheduler.nanoTime() < endNanos || !faults.areOver(); ) {
-            advance();
+        if (scheduler.oneIn(4)) {
+            strikeInTurn();
+        } else {
+            strikeInAStorm();
         }
         venue.clients.stopTrading();
         venue.trace.note("the run", "calm", "at " + venue.oracle.sequence());
         await(venue.clients::whatTheyAwait);
         venue.clients.sendOneOrderEach();
         await(venue.clients::whatTheyAwait);
-        long sequence = venue.oracle.sequence();
-        await(() -> venue.machines.stream()
-                .flatMap(machine -> machine.whyNotAt(sequence).stream())
-                .findFirst());
+        awaitEveryNode();
         venue.oracle.checkMoney();
+    }
+
+    /** With one fault at a time there is always a majority of everything, and no excuse for keeping a client waiting. */
+    private void strikeInTurn() {
+        awaitOpening();
+        venue.clients.demandPromptOutcomes();
+        Faults faults = new Faults(venue, true);
+        for (int left = scheduler.between(1, 3); left > 0; left--) {
+            awaitEveryNode();
+            scheduler.runFor(scheduler.upTo(SECONDS.toNanos(1)));
+            faults.injectOne();
+            while (!faults.areOver()) {
+                advance();
+            }
+        }
+    }
+
+    private void strikeInAStorm() {
+        if (!scheduler.oneIn(8)) {
+            awaitOpening();
+        }
+        Faults faults = new Faults(venue, false);
+        long stormNanos = scheduler.microseconds(1_000_000, 8_000_000);
+        for (int left = scheduler.between(2, 16); left > 0; left--) {
+            scheduler.after(scheduler.upTo(stormNanos), faults::injectOne);
+        }
+        long endNanos = scheduler.nanoTime() + stormNanos;
+        while (scheduler.nanoTime() < endNanos || !faults.areOver()) {
+            advance();
+        }
+    }
+
+    private void awaitOpening() {
+        await(() -> venue.clients.whatTheyAwait().filter(reason -> !venue.clients.areTrading()));
+    }
+
+    private void awaitEveryNode() {
+        long sequence = venue.oracle.sequence();
+        await(() -> laggards(sequence).findFirst());
     }
 
     private void await(Supplier<Optional<String>> whyNot) {
@@ -82,16 +117,13 @@ public final class Simulation {
         while (whyNot.get().isPresent()) {
             Violation.unless(
                     scheduler.nanoTime() < deadlineNanos,
-                    () -> "stuck: " + whyNot.get().orElseThrow() + "; " + laggards());
+                    () -> "stuck: " + whyNot.get().orElseThrow() + "; " + laggards(venue.oracle.sequence() - 10).toList());
             advance();
         }
     }
 
-    private List<String> laggards() {
-        long sequence = venue.oracle.sequence() - 10;
-        return venue.machines.stream()
-                .flatMap(machine -> machine.whyNotAt(sequence).stream())
-                .toList();
+    private Stream<String> laggards(long sequence) {
+        return venue.machines.stream().flatMap(machine -> machine.whyNotAt(sequence).stream());
     }
 
     private void advance() {

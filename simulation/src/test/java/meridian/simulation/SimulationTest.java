@@ -46,10 +46,10 @@ class SimulationTest {
         List<Callable<Object>> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .mapToObj(seed -> Executors.callable(() -> {
                     Simulation.Outcome outcome = Simulation.run(seed);
-                    outcome.trace().counts().keySet().forEach(kind -> runsWith.merge(kind, 1, Integer::sum));
+                    outcome.events().forEach(kind -> runsWith.merge(kind, 1, Integer::sum));
                     if (SEEDS == 1) {
-                        outcome.trace().story().forEach(System.out::println);
-                        System.out.printf("trace %016x%n", outcome.trace().hash());
+                        outcome.story().forEach(System.out::println);
+                        System.out.printf("trace %016x%n", outcome.traceHash());
                     }
                     if (outcome.violation() != null) {
                         failures.put(seed, outcome);
@@ -83,7 +83,7 @@ class SimulationTest {
 
     private static List<Long> traceHashes() {
         return LongStream.rangeClosed(1, 30)
-                .mapToObj(seed -> Simulation.run(seed).trace().hash())
+                .mapToObj(seed -> Simulation.run(seed).traceHash())
                 .toList();
     }
 }

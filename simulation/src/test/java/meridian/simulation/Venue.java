@@ -46,6 +46,7 @@ final class Venue implements AutoCloseable {
 
     /** A megabyte is a kilobyte here. */
     private ClusterConfig drawCluster() {
+        int feeds = scheduler.oneIn(3) ? 2 : 0;
         return new ClusterLayout(directory)
                 .basePort(1_000)
                 .operatorCredential(Messages.CREDENTIAL)
@@ -53,12 +54,14 @@ final class Venue implements AutoCloseable {
                 .nodes(NodeRole.RELAY, scheduler.oneIn(20) ? 5 : 2)
                 .nodes(NodeRole.MATCHING, scheduler.between(3, 4))
                 .nodes(NodeRole.GATEWAY, scheduler.between(2, 3))
+                .nodes(NodeRole.MARKETDATA, feeds)
+                .nodes(NodeRole.DROPCOPY, feeds)
                 .nodes(NodeRole.SNAPSHOTTER, 2)
                 .set(Setting.INITIAL_RULES, scheduler.between(1, 2))
                 .set(Setting.SEGMENT_MB, scheduler.between(2, 16))
-                .set(Setting.RECENT_OUTPUT_MB, 8 << scheduler.between(1, 4))
+                .set(Setting.RECENT_OUTPUT_MB, 8 << scheduler.between(0, 3))
                 .set(Setting.OUTPUT_ARCHIVE_MB, 512)
-                .set(Setting.SNAPSHOT_EVERY_MESSAGES, scheduler.between(100, 400))
+                .set(Setting.SNAPSHOT_EVERY_MESSAGES, scheduler.between(50, 300))
                 .set(Setting.RETAIN_MESSAGES, scheduler.oneIn(4) ? Long.MAX_VALUE : scheduler.between(0, 200))
                 .set(Setting.GATEWAY_TIMEOUT_MS, 2_000)
                 .build();

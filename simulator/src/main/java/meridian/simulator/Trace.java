@@ -2,15 +2,15 @@ package meridian.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import meridian.platform.Clock;
 
 /** What happened in a run: a hash of every frame and event with its time, and the events in words. */
 public final class Trace {
     private final Clock clock;
     private final List<String> story = new ArrayList<>();
-    private final Map<String, Integer> counts = new TreeMap<>();
+    private final Set<String> events = new TreeSet<>();
     private long hash;
 
     public Trace(Clock clock) {
@@ -24,13 +24,13 @@ public final class Trace {
     /** The detail stays out of the hash, since it may name a temporary file. */
     public void note(String who, String kind, String detail) {
         mix(31L * who.hashCode() + kind.hashCode());
-        count(kind);
+        saw(kind);
         story.add(clock.nanoTime() / 1_000_000 + " ms  " + who + "  " + kind + "  " + detail);
     }
 
     /** For what is too frequent to tell. */
-    public void count(String kind) {
-        counts.merge(kind, 1, Integer::sum);
+    public void saw(String kind) {
+        events.add(kind);
     }
 
     public long hash() {
@@ -41,8 +41,8 @@ public final class Trace {
         return story;
     }
 
-    /** Of events, by kind. */
-    public Map<String, Integer> counts() {
-        return counts;
+    /** The kinds that there have been. */
+    public Set<String> events() {
+        return events;
     }
 }

@@ -1,5 +1,7 @@
 package meridian.replica.archive;
 
+import meridian.protocol.Envelope;
+import org.agrona.DirectBuffer;
 import java.nio.ByteOrder;
 import meridian.platform.net.Link;
 import org.agrona.ExpandableArrayBuffer;
@@ -26,6 +28,18 @@ final class Answer {
     Answer(byte kind, long number) {
         frame.putByte(0, kind);
         frame.putLong(1, number, ORDER);
+    }
+
+    static boolean isWellFormed(DirectBuffer frame, int offset, int length) {
+        int at = HEADER_BYTES;
+        while (at + Character.BYTES <= length) {
+            int messageBytes = frame.getChar(offset + at, ORDER);
+            if (messageBytes < Envelope.HEADER_BYTES) {
+                return false;
+            }
+            at += Character.BYTES + messageBytes;
+        }
+        return at == length;
     }
 
     byte kind() {

@@ -160,6 +160,10 @@ public final class ArchiveClient implements AutoCloseable {
 
         @Override
         protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
+            if (!Answer.isWellFormed(frame, offset, length) || (frame.getByte(offset) != Answer.HEARTBEAT && inFlight.isEmpty())) {
+                close();
+                return;
+            }
             answering = true;
             answeringNanos = nowNanos;
             byte kind = frame.getByte(offset);

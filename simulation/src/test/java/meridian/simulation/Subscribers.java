@@ -1,0 +1,98 @@
+package meridian.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import meridian.client.dropcopy.DropCopyClient;
+import meridian.client.dropcopy.DropCopyListener;
+import meridian.client.marketdata.MarketDataClient;
+import meridian.client.marketdata.MarketDataListener;
+import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.RefusalReason;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A market data subscriber and a clearing firm, which must get every message of theirs once, in order and exactly. */
+final class Subscribers implements MarketDataListener, DropCopyListener {
+    private static final int SEQUENCED_AT = Envelope.HEADER_BYTES + ClearingFillDecoder.timeEncodingOffset();
+
+    private final Oracle oracle;
+    private final MarketDataClient marketData;
+    private final DropCopyClient dropCopy;
+    private final long[] feedMessages = new long[Listings.BOOKS + 1];
+    private long lastReport;
+
+    Subscribers(Oracle oracle, Network network, Clock clock, ClusterConfig cluster) {
+        this.oracle = oracle;
+        marketData = new MarketDataClient(
+                network, clock, Clients.addresses(cluster, NodeRole.MARKETDATA), Listings.OPERATOR, Messages.PASSWORD, this);
+        dropCopy = new DropCopyClient(
+                network, clock, Clients.addresses(cluster, NodeRole.DROPCOPY), Listings.CLEARING, Messages.PASSWORD, 1, this);
+        IntStream.rangeClosed(1, Listings.BOOKS).forEach(book -> marketData.subscribe(book, BookView.Orders, 1));
+    }
+
+    void doWork(long nowNanos) {
+        marketData.doWork(nowNanos);
+        dropCopy.doWork(nowNanos);
+    }
+
+    Optional<String> whatTheyAwait() {
+        for (int book = 1; book <= Listings.BOOKS; book++) {
+            if (feedMessages[book] < oracle.output(Channel.FEED, book).size()) {
+                return Optional.of("feed " + book + " has stopped at " + feedMessages[book]);
+            }
+        }
+        return nextReport() == 0 ? Optional.empty() : Optional.of("drop copy has stopped at " + lastReport);
+    }
+
+    /** The number of the first fill that has not been reported, or 0. Other numbers go to FIX's own messages. */
+    private long nextReport() {
+        List<byte[]> stream = oracle.output(Channel.CLEARING, Listings.CLEARING);
+        for (int index = (int) lastReport; index < stream.size(); index++) {
+            if (Envelope.templateId(new UnsafeBuffer(stream.get(index)), 0) == ClearingFillDecoder.TEMPLATE_ID) {
+                return index + 1;
+            }
+        }
+        return 0;
+    }
+
+    @Override
+    public void onMessage(int book, DirectBuffer message, int offset, int length) {
+        oracle.checkOutput(Channel.FEED, book, ++feedMessages[book], Messages.copy(message, offset, length));
+    }
+
+    /** A replica may be behind the listing, or behind the one that served before it. */
+    @Override
+    public void onRefused(int book, RefusalReason reason, long oldestNumber) {
+        oracle.demand(reason == RefusalReason.UnknownInstrument, () -> "feed " + book + " was refused: " + reason);
+        marketData.subscribe(book, BookView.Orders, feedMessages[book] + 1);
+    }
+
+    /** The client would hide a gap by going to another replica. */
+    @Override
+    public void onDisconnected(InetSocketAddress replica, String reason) {
+        oracle.demand(!reason.contains("did not continue"), () -> reason);
+    }
+
+    @Override
+    public void onFill(long number, DirectBuffer fill, int offset, int length) {
+        oracle.demand(number == nextReport(), () -> "report " + number + " came in place of " + nextReport());
+        lastReport = number;
+        UnsafeBuffer expected = new UnsafeBuffer(oracle.output(Channel.CLEARING, Listings.CLEARING).get((int) number - 1).clone());
+        expected.putLong(SEQUENCED_AT, MILLISECONDS.toNanos(NANOSECONDS.toMillis(expected.getLong(SEQUENCED_AT))));
+        byte[] reported = Messages.copy(fill, offset, length);
+        oracle.demand(Arrays.equals(reported, expected.byteArray()), () -> "report " + number + " is not " + Messages.text(reported));
+    }
+}
