@@ -176,7 +176,10 @@ public final class Replica implements Duty {
     private int follow(long nowNanos) {
         Certifier certifier = follower.certifier();
         boolean witness = attester != null && certifier.isWitness(node.config().id());
-        int work = serving != null && recent.halfFullOfHeldOutput() ? 0 : follower.apply();
+        // Stopping gives the witnesses time. If they are ahead, their next word lies further on, and only going on
+        // helps.
+        boolean holdsBack = serving != null && recent.halfFullOfHeldOutput() && !certifier.witnessesAreAhead();
+        int work = holdsBack ? 0 : follower.apply();
         if (attester != null && progress.reachedHead()) {
             attester.poll(nowNanos, witness);
         }
@@ -213,7 +216,7 @@ public final class Replica implements Duty {
             }
             return 0;
         }
-        // Waiting is no use when the witnesses are beyond what we have room to hold, or are no longer the witnesses.
+        // Waiting is no use when the witnesses have fallen silent, or are no longer the witnesses.
         boolean stuck = (recent.halfFullOfHeldOutput() || certifier.changePending())
                 && progress.stalledNanos(nowNanos) > STALL_NANOS;
         if (stuck || recent.lostThrough() > serving.certified()) {

@@ -122,7 +122,10 @@ final class Client implements SessionListener {
         Long sinceNanos = madeNanos.remove(Envelope.outcomeId(message, offset));
         if (sinceNanos != null && template != RejectedDecoder.TEMPLATE_ID) {
             long waitMillis = NANOSECONDS.toMillis(clock.nanoTime() - sinceNanos);
-            oracle.demand(waitMillis <= LONGEST_WAIT_MILLIS, () -> "session " + sessionId + " waited " + waitMillis + " ms for " + MessageText.describe(message, offset, length));
+            oracle.demand(
+                    waitMillis <= LONGEST_WAIT_MILLIS,
+                    () -> "session " + sessionId + " waited " + waitMillis + " ms for "
+                            + MessageText.describe(message, offset, length));
         }
         if (template == OrderAcceptedDecoder.TEMPLATE_ID) {
             orderRefs.addLong(Envelope.outcomeId(message, offset));

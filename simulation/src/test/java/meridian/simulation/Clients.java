@@ -42,7 +42,9 @@ final class Clients implements Duty {
         this.process = process;
         SimulatedNetwork network = process.newNetwork();
         List<InetSocketAddress> gateways = addresses(cluster, NodeRole.GATEWAY);
-        subscribers = cluster.nodes(NodeRole.MARKETDATA).isEmpty() ? Optional.empty() : Optional.of(new Subscribers(oracle, network, process, cluster));
+        subscribers = cluster.nodes(NodeRole.MARKETDATA).isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Subscribers(oracle, network, process, cluster));
         newClient = sessionId -> {
             everybody.add(new Client(oracle, trace, network, process, gateways, sessionId));
             return everybody.get(everybody.size() - 1);
@@ -89,7 +91,8 @@ final class Clients implements Duty {
         return areTrading()
                 ? everybody.stream()
                         .flatMap(client -> client.whatItAwaits().stream())
-                        .findFirst().or(() -> subscribers.flatMap(Subscribers::whatTheyAwait))
+                        .findFirst()
+                        .or(() -> subscribers.flatMap(Subscribers::whatTheyAwait))
                 : Optional.of("the venue has not opened");
     }
 
@@ -106,7 +109,8 @@ final class Clients implements Duty {
             opened = true;
             new Listings(scheduler, operator::send).openVenue(traderCount);
         } else if (opened && traders.isEmpty() && operator.session().unanswered() == 0) {
-            IntStream.rangeClosed(1, traderCount).forEach(number -> traders.add(newClient.apply(Listings.OPERATOR + number)));
+            IntStream.rangeClosed(1, traderCount)
+                    .forEach(number -> traders.add(newClient.apply(Listings.OPERATOR + number)));
         } else if (trading && areTrading() && nowNanos >= nextOrderNanos) {
             nextOrderNanos = nowNanos + scheduler.upTo(2 * meanGapNanos);
             trade(scheduler.oneOf(traders));

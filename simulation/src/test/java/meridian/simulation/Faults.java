@@ -46,7 +46,8 @@ final class Faults {
     }
 
     /** Even one of these may leave no majority, or is the client's own trouble, and so excuses a long wait. */
-    private static final Set<Kind> SEVERE = EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS);
+    private static final Set<Kind> SEVERE =
+            EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS);
 
     private final Venue venue;
     private final Scheduler scheduler;
@@ -58,7 +59,9 @@ final class Faults {
     Faults(Venue venue, boolean mild) {
         this.venue = venue;
         scheduler = venue.scheduler;
-        List<Kind> allowed = Stream.of(Kind.values()).filter(kind -> !mild || !SEVERE.contains(kind)).toList();
+        List<Kind> allowed = Stream.of(Kind.values())
+                .filter(kind -> !mild || !SEVERE.contains(kind))
+                .toList();
         Kind certain = scheduler.oneOf(allowed);
         kinds = allowed.stream()
                 .filter(kind -> kind == certain || scheduler.oneIn(2))

@@ -27,10 +27,17 @@ record Listings(Scheduler scheduler, Consumer<DirectBuffer> operator) {
     private static final byte[] CREDENTIAL = HexFormat.of().parseHex(Messages.CREDENTIAL);
 
     void openVenue(int traderCount) {
-        operator.accept(Messages.of(new ListAssetEncoder(), asset -> asset.assetId(CASH).symbol("USD")));
-        operator.accept(Messages.of(new ListAssetEncoder(), asset -> asset.assetId(GOLD).symbol("GOLD")));
+        operator.accept(
+                Messages.of(new ListAssetEncoder(), asset -> asset.assetId(CASH).symbol("USD")));
+        operator.accept(
+                Messages.of(new ListAssetEncoder(), asset -> asset.assetId(GOLD).symbol("GOLD")));
         IntStream.rangeClosed(1, BOOKS).forEach(this::list);
-        operator.accept(Messages.of(new OpenSessionEncoder(), session -> session.sessionId(CLEARING).kind(SessionKind.Clearing).burst(1).putCredential(CREDENTIAL, 0, Credential.LENGTH)));
+        operator.accept(Messages.of(
+                new OpenSessionEncoder(),
+                session -> session.sessionId(CLEARING)
+                        .kind(SessionKind.Clearing)
+                        .burst(1)
+                        .putCredential(CREDENTIAL, 0, Credential.LENGTH)));
         IntStream.rangeClosed(1, traderCount).forEach(number -> admit(OPERATOR + number));
     }
 
@@ -38,7 +45,8 @@ record Listings(Scheduler scheduler, Consumer<DirectBuffer> operator) {
         operator.accept(Messages.of(
                 new ListInstrumentEncoder(),
                 listing -> listing.instrumentId((short) instrumentId)
-                        .kind(InstrumentKind.Spot).symbol("GOLD" + instrumentId)
+                        .kind(InstrumentKind.Spot)
+                        .symbol("GOLD" + instrumentId)
                         .baseAssetId(GOLD)
                         .quoteAssetId(CASH)
                         .tickSize(1)
@@ -54,7 +62,8 @@ record Listings(Scheduler scheduler, Consumer<DirectBuffer> operator) {
     /** A trader's account has the number of its session. */
     private void admit(int id) {
         operator.accept(Messages.of(
-                new OpenAccountEncoder(), account -> account.accountId(id).clearingSessionId(CLEARING).maxOpenOrders(100)));
+                new OpenAccountEncoder(),
+                account -> account.accountId(id).clearingSessionId(CLEARING).maxOpenOrders(100)));
         for (short asset : new short[] {CASH, GOLD}) {
             operator.accept(Messages.of(
                     new DepositEncoder(),

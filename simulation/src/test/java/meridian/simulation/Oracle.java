@@ -85,7 +85,11 @@ final class Oracle implements RecordHandler {
         if (kind == RecordKind.REQUEST) {
             byte[] request = Messages.copy(payload, offset, length);
             demand(
-                    Arrays.equals(request, unsequenced.getOrDefault(writerId, new ArrayDeque<>()).poll()),
+                    Arrays.equals(
+                            request,
+                            unsequenced
+                                    .getOrDefault(writerId, new ArrayDeque<>())
+                                    .poll()),
                     () -> "record " + sequence + " is not session " + writerId + "'s next request: "
                             + Messages.text(request));
         }
@@ -100,7 +104,8 @@ final class Oracle implements RecordHandler {
 
     void checkOutput(Channel channel, int key, long number, byte[] message) {
         List<byte[]> expected = output(channel, key);
-        demand(number <= expected.size() && Arrays.equals(message, expected.get((int) number - 1)),
+        demand(
+                number <= expected.size() && Arrays.equals(message, expected.get((int) number - 1)),
                 () -> "number " + number + " of " + channel + " " + key + " is not " + Messages.text(message));
     }
 

@@ -30,7 +30,10 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 class PeerFuzzTest {
     private static final int CHOICE_BYTES = 12;
 
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1", disabledReason = "its agent slows every other test")
+    @EnabledIfEnvironmentVariable(
+            named = "JAZZER_FUZZ",
+            matches = "1",
+            disabledReason = "its agent slows every other test")
     @FuzzTest(maxDuration = "60s")
     void spoiledFrames(FuzzedDataProvider data) {
         run(data.consumeRemainingAsBytes());
@@ -61,7 +64,8 @@ class PeerFuzzTest {
             venue.oracle.lookAway();
             venue.machines.forEach(Machine::start);
             venue.scheduler.runFor(SECONDS.toNanos(2));
-            spoiler.aimAt(Conversation.values()[Math.floorMod(choices.get(), Conversation.values().length)], venue.cluster);
+            spoiler.aimAt(
+                    Conversation.values()[Math.floorMod(choices.get(), Conversation.values().length)], venue.cluster);
             provokeRareQuestions(venue);
             venue.scheduler.runFor(SECONDS.toNanos(2));
         }
@@ -111,7 +115,9 @@ class PeerFuzzTest {
         }
 
         void aimAt(Conversation conversation, ClusterConfig cluster) {
-            servers = cluster.nodes(conversation.server).stream().map(conversation.address).toList();
+            servers = cluster.nodes(conversation.server).stream()
+                    .map(conversation.address)
+                    .toList();
             longestGap = 2 << (choices.get() & 3) * 2;
         }
 

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -20,9 +22,20 @@ class PlantedBugsTest {
     private static final long SEEDS = 300;
 
     private enum Bug {
-        OUTPUT_BEFORE_CERTIFICATION("replica", "replica/Serving", "recent.release(newlyCertified", "recent.release(Long.MAX_VALUE", "is not"),
-        ONE_WITNESS_IS_ENOUGH("replica", "replica/certify/Certifier", "votes >= majority()", "votes >= 1", "wrong chain"),
-        DUPLICATE_ID_ACCEPTED("sequencer", "sequencer/numbering/Numbering", "!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1", "row == Table.ABSENT", "next request"),
+        OUTPUT_BEFORE_CERTIFICATION(
+                "replica",
+                "replica/Serving",
+                "recent.release(newlyCertified",
+                "recent.release(Long.MAX_VALUE",
+                "is not"),
+        ONE_WITNESS_IS_ENOUGH(
+                "replica", "replica/certify/Certifier", "votes >= majority()", "votes >= 1", "wrong chain"),
+        REQUESTS_NOT_DEDUPLICATED(
+                "sequencer",
+                "sequencer/numbering/Numbering",
+                "!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1",
+                "row == Table.ABSENT",
+                "next request"),
         NO_RESEND_TO_A_NEW_LEADER("stream", "stream/ingress/SequencerClient", "outbox.rewind();", "", "stuck"),
         ONE_SEQUENCER_IS_ENOUGH("stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", "");
 
@@ -41,18 +54,31 @@ class PlantedBugsTest {
 
     @ParameterizedTest
     @EnumSource
+    @Execution(ExecutionMode.CONCURRENT)
     void isCaught(Bug bug, @TempDir Path classes) throws Exception {
         String code = Files.readString(bug.source);
         assertThat(code).as("the place for the bug").containsOnlyOnce(bug.right);
         Path planted = Files.writeString(classes.resolve(bug.source.getFileName()), code.replace(bug.right, bug.wrong));
         String classPath = System.getProperty("java.class.path");
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-cp", classPath, "-d", classes.toString(), planted.toString())).isZero();
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(
+                                null,
+                                null,
+                                null,
+                                "-proc:none",
+                                "-cp",
+                                classPath,
+                                "-d",
+                                classes.toString(),
+                                planted.toString()))
+                .isZero();
 
         List<URL> places = new ArrayList<>();
         for (String place : (classes + File.pathSeparator + classPath).split(File.pathSeparator)) {
             places.add(Path.of(place).toUri().toURL());
         }
-        try (URLClassLoader loader = new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+        try (URLClassLoader loader =
+                new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
             Optional<?> violation = (Optional<?>) loader.loadClass(Simulation.class.getName())
                     .getMethod("firstViolation", long.class)
                     .invoke(null, SEEDS);

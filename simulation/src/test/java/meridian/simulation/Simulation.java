@@ -117,7 +117,8 @@ public final class Simulation {
         while (whyNot.get().isPresent()) {
             Violation.unless(
                     scheduler.nanoTime() < deadlineNanos,
-                    () -> "stuck: " + whyNot.get().orElseThrow() + "; " + laggards(venue.oracle.sequence() - 10).toList());
+                    () -> "stuck: " + whyNot.get().orElseThrow() + "; "
+                            + laggards(venue.oracle.sequence() - 10).toList());
             advance();
         }
     }

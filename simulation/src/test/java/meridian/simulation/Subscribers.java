@@ -37,9 +37,20 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     Subscribers(Oracle oracle, Network network, Clock clock, ClusterConfig cluster) {
         this.oracle = oracle;
         marketData = new MarketDataClient(
-                network, clock, Clients.addresses(cluster, NodeRole.MARKETDATA), Listings.OPERATOR, Messages.PASSWORD, this);
+                network,
+                clock,
+                Clients.addresses(cluster, NodeRole.MARKETDATA),
+                Listings.OPERATOR,
+                Messages.PASSWORD,
+                this);
         dropCopy = new DropCopyClient(
-                network, clock, Clients.addresses(cluster, NodeRole.DROPCOPY), Listings.CLEARING, Messages.PASSWORD, 1, this);
+                network,
+                clock,
+                Clients.addresses(cluster, NodeRole.DROPCOPY),
+                Listings.CLEARING,
+                Messages.PASSWORD,
+                1,
+                this);
         IntStream.rangeClosed(1, Listings.BOOKS).forEach(book -> marketData.subscribe(book, BookView.Orders, 1));
     }
 
@@ -90,9 +101,13 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     public void onFill(long number, DirectBuffer fill, int offset, int length) {
         oracle.demand(number == nextReport(), () -> "report " + number + " came in place of " + nextReport());
         lastReport = number;
-        UnsafeBuffer expected = new UnsafeBuffer(oracle.output(Channel.CLEARING, Listings.CLEARING).get((int) number - 1).clone());
+        UnsafeBuffer expected = new UnsafeBuffer(oracle.output(Channel.CLEARING, Listings.CLEARING)
+                .get((int) number - 1)
+                .clone());
         expected.putLong(SEQUENCED_AT, MILLISECONDS.toNanos(NANOSECONDS.toMillis(expected.getLong(SEQUENCED_AT))));
         byte[] reported = Messages.copy(fill, offset, length);
-        oracle.demand(Arrays.equals(reported, expected.byteArray()), () -> "report " + number + " is not " + Messages.text(reported));
+        oracle.demand(
+                Arrays.equals(reported, expected.byteArray()),
+                () -> "report " + number + " is not " + Messages.text(reported));
     }
 }

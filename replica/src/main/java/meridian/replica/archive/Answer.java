@@ -1,9 +1,9 @@
 package meridian.replica.archive;
 
-import meridian.protocol.Envelope;
-import org.agrona.DirectBuffer;
 import java.nio.ByteOrder;
 import meridian.platform.net.Link;
+import meridian.protocol.Envelope;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /** A frame from the server: its kind (1), a number (8), and for {@link #MESSAGES} each one's length (2) and bytes. */

@@ -160,7 +160,8 @@ public final class ArchiveClient implements AutoCloseable {
 
         @Override
         protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
-            if (!Answer.isWellFormed(frame, offset, length) || (frame.getByte(offset) != Answer.HEARTBEAT && inFlight.isEmpty())) {
+            if (!Answer.isWellFormed(frame, offset, length)
+                    || (frame.getByte(offset) != Answer.HEARTBEAT && inFlight.isEmpty())) {
                 close();
                 return;
             }

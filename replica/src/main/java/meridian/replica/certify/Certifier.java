@@ -62,6 +62,15 @@ public final class Certifier implements StreamTail.AttestationHandler {
         return certified;
     }
 
+    /** Whether a majority has attested numbers that this replica has yet to reach. */
+    public boolean witnessesAreAhead() {
+        int ahead = 0;
+        for (int witness : witnesses) {
+            ahead += testimony(witness).hasPending() ? 1 : 0;
+        }
+        return ahead >= majority();
+    }
+
     public boolean changePending() {
         return !changes.isEmpty();
     }

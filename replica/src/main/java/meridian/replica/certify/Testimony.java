@@ -34,6 +34,10 @@ final class Testimony {
         pendingChains[slot(pendingTail++)] = chain;
     }
 
+    boolean hasPending() {
+        return pendingHead < pendingTail;
+    }
+
     void compareReached(ChainHistory own) {
         while (pendingHead < pendingTail && pendingSequences[slot(pendingHead)] <= own.newest()) {
             compare(pendingSequences[slot(pendingHead)], pendingChains[slot(pendingHead)], own);

@@ -35,11 +35,14 @@ class CertifierTest {
     void anAttestationFromAheadCountsOnlyOnceItCanBeCompared() {
         applyThrough(5);
         agrees(1, 10);
+        assertThat(certifier.witnessesAreAhead()).isFalse();
         agrees(2, 10);
         assertThat(certifier.advance()).isZero();
+        assertThat(certifier.witnessesAreAhead()).isTrue();
 
         applyThrough(10);
         assertThat(certifier.advance()).isEqualTo(10);
+        assertThat(certifier.witnessesAreAhead()).isFalse();
     }
 
     @Test
