@@ -67,14 +67,10 @@ record Sizing(Workload workload, int cores) {
 
     Launch launch() {
         Launch launch = Launch.supervised().withFlags(compilerFlags().toArray(String[]::new));
-        if (workload.highestRate() > LIGHT_RATE) {
-            // A page's first touch can take a millisecond in a virtual machine.
-            launch = launch.withFlags("-XX:+AlwaysPreTouch");
-        }
         long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
         if (extraGb > 0) {
             launch = launch.withFlags(
-                    "-Xms" + (1 + extraGb) + "g",
+                    "-Xms" + (4 + extraGb) + "g",
                     "-Xmx" + (4 + extraGb) + "g",
                     "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
         }
