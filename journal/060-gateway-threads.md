@@ -30,4 +30,4 @@ after a lull goes at once (the interval is a guess, not tuned); and no timers, b
 **Wrong guess.** We budgeted 0.45 of a core for the sockets. It was 20 µs a request, three fifths of it in the kernel.
 
 **Open.** A cold process is several times slower. Sent its full load at once on that busy machine, the desk was saturated for
-about four seconds, 240 clients took it for frozen, and 591 outcomes were later than 2 s. It needs warming before it listens.
+about four seconds, 240 clients took it for frozen, and 591 outcomes were later than 2 s. It needs warming before it listens: see 064.

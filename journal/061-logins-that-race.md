@@ -27,7 +27,7 @@ With the first rule removed, or the second loosened, those tests fail.
 
 **What lag does to the answers.** A gateway cannot tell "no such session" or "no such response" from its own lag. So a failed
 password is checked again after its half-second penalty, and a resume point is judged only against the connection's own
-`LoggedIn`. The price is that a login which asks for the future does end the session's earlier connection.
+`LoggedIn`. The price is that a login which asks for the future did end the session's earlier connection, until 066.
 
 **Throttling.** Locking a session after failures would let anybody lock a trader out. Allowing one try a second for each address
 and session, as the read-only roles do, still starves an owner who shares an address with the guesser. The gateway instead

@@ -28,7 +28,7 @@ worst wait was 72 s, and draining took 51 s. From the counts and the code we bla
 
 The deadline was 1.8 s, which left 200 ms for an accepted order's outcome to arrive. It is now 1.5 s.
 
-The first two and the window have tests. That run has not yet been repeated with these changes.
+The first two and the window have tests. They were not enough, and 065 replaces the first and the third.
 
 **Limit.** A deadline bounds when an order is sequenced, not when its outcome arrives. A gateway starved of processor time for
 over half a second can still deliver an acceptance later than 2 s, and a cancel waits behind its own session's orders.

@@ -17,7 +17,9 @@ that other work kept at a load average of 20 to 85. The latencies mean little; t
 | Chaos seed 4, with that corrected | 99 outcomes after 2.0 to 2.8 s | A gateway froze 2 s after everything had been paused. By the code, a client that has met several silences waits up to 3.5 s for the next, for 8 s |
 
 **The harness's mistake.** It held a pause to have landed only if the node failed to answer straight after the signal. On a
-busy machine a process goes on until it is next scheduled. It now waits up to 5 s for the silence, and takes back a fault that
+busy machine a process goes on until it is next scheduled. It now waits up to 5 s for the kernel to show it stopped, and then
+demands the silence; waiting for the silence itself, as it did at first, would pass any busy process that missed one answer in
+a hundred. It also takes back a fault that
 did not land, whose leftovers had been reported as 31,000 lost requests.
 
 **When is there no quorum?** The checker excuses a wait only then, so a generous answer hides bugs. Asking the venue would let

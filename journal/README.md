@@ -46,6 +46,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [061](061-logins-that-race.md) A stale login must not evict a newer one
 - [062](062-cut-off-or-outage.md) Telling a broken gateway from a broken venue
 - [063](063-overload-at-the-gateway.md) Overload must not become a storm of logins
+- [064](064-warming-up.md) A replica rehearses before it serves
+- [065](065-move-only-to-somewhere-better.md) Nobody moves unless somewhere else is better
+- [066](066-what-a-login-costs.md) What a login costs, and what it may break
 
 ## Risk and the feeds
 

@@ -52,7 +52,10 @@ final class Disablings {
     FaultOutcome run(Fault fault, long phasesEndNanos) throws InterruptedException, ExecutionException {
         Episode episode = begin(fault);
         boolean forGood = fault.forS() == null;
-        recovery.holdUntil(forGood ? phasesEndNanos : episode.beganNanos + Math.round(fault.forS() * 1e9));
+        // A pause that was slow to land must still last its time.
+        long landedNanos =
+                fault.action() == Fault.Action.PAUSE ? RunClock.now() - Injuries.SILENCE.toNanos() : episode.beganNanos;
+        recovery.holdUntil(forGood ? phasesEndNanos : landedNanos + Math.round(fault.forS() * 1e9));
         // Without a service nothing could be drained or checked, so even a fault for good ends with the phases.
         if (forGood && !health.lacksAService()) {
             return new FaultOutcome(

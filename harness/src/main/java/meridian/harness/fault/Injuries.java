@@ -13,7 +13,7 @@ import meridian.platform.admin.AdminClient;
 
 /** The ways to take a node out of service and to bring it back. Each throws unless it is seen to have worked. */
 final class Injuries {
-    private static final Duration SILENCE = Duration.ofMillis(50);
+    static final Duration SILENCE = Duration.ofMillis(50);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
     private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
@@ -58,14 +58,19 @@ final class Injuries {
         running(node).kill();
     }
 
+    /**
+     * A signal takes effect only once the process is next given a core, so that is waited for. Waiting for a missed
+     * answer instead would prove nothing: sooner or later a busy process misses one.
+     */
     private void pause(NodeConfig node) {
-        running(node).pause();
-        // A signal takes effect only once the process is next given a core.
-        AdminClient admin = new AdminClient(testbed.cluster().config().keys());
-        Await.until(
-                node.name() + " to stop",
-                STOP_PATIENCE,
-                () -> Await.unless(admin.status(node, SILENCE).isEmpty(), "it still answers"));
+        LocalProcess process = running(node);
+        process.pause();
+        Await.until(node.name() + " to stop", STOP_PATIENCE, () -> Await.unless(!process.isKnownToRun(), "it runs"));
+        if (new AdminClient(testbed.cluster().config().keys())
+                .status(node, SILENCE)
+                .isPresent()) {
+            throw new OperatorException(node.name() + " still answers");
+        }
     }
 
     private void isolate(NodeConfig node, boolean on) {

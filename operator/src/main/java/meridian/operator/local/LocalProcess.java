@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import meridian.operator.Main;
 import meridian.operator.OperatorException;
@@ -120,6 +121,17 @@ public final class LocalProcess {
     /** SIGSTOP. */
     public void pause() {
         signal("STOP");
+    }
+
+    /** Whether the kernel shows it as alive and not paused. False on a system without {@code /proc}. */
+    public boolean isKnownToRun() {
+        try {
+            String stat = Files.readString(
+                    Path.of("/proc", Long.toString(handle().orElseThrow().pid()), "stat"));
+            return !stat.startsWith(") T", stat.lastIndexOf(')'));
+        } catch (IOException | NoSuchElementException goneOrNotLinux) {
+            return false;
+        }
     }
 
     public void resume() {
