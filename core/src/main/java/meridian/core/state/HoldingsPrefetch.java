@@ -53,7 +53,6 @@ final class HoldingsPrefetch {
         Directory firstOwned = state.openOrders.firstOwned;
         state.accounts.touch(accounts, accountCount, FIRST_LINE);
         firstOwned.touchSets(owned, accountCount);
-        state.positions.directory().touchSets(positions, positionCount);
         firstOwned.peek(owned, accountCount, owned);
         state.positions.directory().peek(positions, positionCount, positions);
         state.balances.directory().peek(balances, balanceCount, balances);

@@ -15,12 +15,13 @@ public final class OpenOrders {
     private final Accounts accounts;
     private final Instruments instruments;
     final Chains byReference;
-    final Directory firstOwned = new Directory();
+    final Directory firstOwned;
     private int icebergs;
 
     OpenOrders(State state) {
         this.orders = state.orders;
         this.byReference = new Chains(orders);
+        this.firstOwned = state.positions.directory().twin();
         this.accounts = state.accounts;
         this.instruments = state.instruments;
     }

@@ -33,7 +33,6 @@ public abstract class AccountTable extends PooledTable {
         return directory.nextId(account, id);
     }
 
-    /** For reading ahead. */
     public final Directory directory() {
         return directory;
     }

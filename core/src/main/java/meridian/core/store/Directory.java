@@ -6,23 +6,40 @@ import static meridian.core.store.Table.NONE;
 /**
  * Maps an account and an asset or instrument ID to a row. Entries are grouped by that ID, so the busy instruments' share
  * stays in the cache. A bit set for each account lists its entries, and is a second opinion on any that seem absent.
+ *
+ * <p>Two directories that are consulted together can be {@link #twin}s, whose entries and bits lie side by side.
  */
 public final class Directory {
+    private static final int LANES = 2;
     private static final int IDS = 1 << Layout.SHORT_ID_BITS;
     private static final int ACCOUNTS = 1 << Layout.ID_BITS;
-    private static final int PAGE_BITS = RowPages.PAGE_BITS - Layout.SHORT_ID_BITS;
+    private static final int PAGE_BITS = RowPages.PAGE_BITS - Layout.SHORT_ID_BITS - 1;
     private static final int PAGE_ACCOUNTS = 1 << PAGE_BITS;
     private static final int SET_PAGE_BITS = 8;
     private static final int SET_PAGE_ACCOUNTS = 1 << SET_PAGE_BITS;
     private static final int SET_WORDS = IDS / Long.SIZE;
 
-    /** There is no ID 0, so each page has places to spare. */
-    private final RowPages rows = new RowPages(PAGE_ACCOUNTS);
-
-    private final long[][] sets = new long[ACCOUNTS / SET_PAGE_ACCOUNTS][];
-
+    private final RowPages rows;
+    private final long[][] sets;
+    private final int lane;
     /** Keeps the compiler from dropping loads that only fill the cache. */
     private long touched;
+
+    public Directory() {
+        // There is no ID 0, so each page has places to spare.
+        this(new RowPages(LANES * PAGE_ACCOUNTS), new long[ACCOUNTS / SET_PAGE_ACCOUNTS][], 0);
+    }
+
+    private Directory(RowPages rows, long[][] sets, int lane) {
+        this.rows = rows;
+        this.sets = sets;
+        this.lane = lane;
+    }
+
+    /** An empty directory in the same cache lines. There is room for one. */
+    public Directory twin() {
+        return new Directory(rows, sets, 1);
+    }
 
     /** An account and an ID in one number. */
     public static int entry(int account, int id) {
@@ -68,7 +85,7 @@ public final class Directory {
 
     public void put(int account, int id, int row) {
         if ((peek(account, id) == NONE) != (row == NONE)) {
-            setPage(account)[setStart(account) + id / Long.SIZE] ^= 1L << id;
+            setPage(account)[setPlace(account, id / Long.SIZE)] ^= 1L << id;
         }
         rows.set(place(account, id), row);
     }
@@ -86,23 +103,25 @@ public final class Directory {
         return 0;
     }
 
-    private static int place(int account, int id) {
-        return (account >>> PAGE_BITS << RowPages.PAGE_BITS) + (id - 1) * PAGE_ACCOUNTS + (account & PAGE_ACCOUNTS - 1);
+    private int place(int account, int id) {
+        int withinPage = (id - 1) * PAGE_ACCOUNTS + (account & PAGE_ACCOUNTS - 1);
+        return (account >>> PAGE_BITS << RowPages.PAGE_BITS) + LANES * withinPage + lane;
     }
 
     private long[] setPage(int account) {
         if (sets[account >>> SET_PAGE_BITS] == null) {
-            sets[account >>> SET_PAGE_BITS] = new long[SET_PAGE_ACCOUNTS * SET_WORDS];
+            sets[account >>> SET_PAGE_BITS] = new long[LANES * SET_PAGE_ACCOUNTS * SET_WORDS];
         }
         return sets[account >>> SET_PAGE_BITS];
     }
 
     private long setWord(int account, int word) {
         long[] page = sets[account >>> SET_PAGE_BITS];
-        return page == null ? 0 : page[setStart(account) + word];
+        return page == null ? 0 : page[setPlace(account, word)];
     }
 
-    private static int setStart(int account) {
-        return (account & (SET_PAGE_ACCOUNTS - 1)) * SET_WORDS;
+    /** Grouped by ranges of IDs, so that ranges which are not in use take no room in the cache. */
+    private int setPlace(int account, int word) {
+        return LANES * (word * SET_PAGE_ACCOUNTS + (account & SET_PAGE_ACCOUNTS - 1)) + lane;
     }
 }

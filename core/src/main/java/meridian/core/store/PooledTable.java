@@ -22,9 +22,9 @@ public abstract class PooledTable extends Table {
         return row;
     }
 
-    /** @param weight what the logical fields still {@link #weigh} together */
+    /** Frees a checked row, whose logical fields still {@link #weigh} this much together. */
     protected final void recycle(int row, long weight) {
-        erase(check(row), weight);
+        erase(row, weight);
         setWord(address(row), NEXT_FREE, firstFree);
         firstFree = row;
     }
