@@ -3,8 +3,6 @@ package meridian.core.store;
 import static meridian.core.store.Table.NONE;
 
 import java.util.Arrays;
-import java.util.Objects;
-import org.agrona.UnsafeApi;
 
 /** A large array of row numbers, all {@code NONE} at first, in pages of 4 MB that are laid out like {@link Slabs}. */
 final class RowPages {
@@ -15,11 +13,9 @@ final class RowPages {
     private static final int PADDING = 12;
 
     private static final int FIRST_PLACES = 64;
-    private static final long FIRST_PLACE_OFFSET = UnsafeApi.arrayBaseOffset(int[].class) + PADDING * Integer.BYTES;
 
     private final int spare;
     private int[][] pages = {};
-    private int[] sizes = {};
 
     /** @param spare the last places of each page, which the caller never uses, and which make room for the header */
     RowPages(int spare) {
@@ -29,34 +25,28 @@ final class RowPages {
     /** Takes any index at all. */
     int get(int index) {
         int page = index >>> PAGE_BITS;
-        int place = index & PAGE_PLACES - 1;
-        return page < sizes.length && place < sizes[page] ? UnsafeApi.getInt(page(page), offset(place)) : NONE;
+        return page < pages.length && place(index) < pages[page].length ? pages[page][place(index)] : NONE;
     }
 
     void set(int index, int row) {
         int page = index >>> PAGE_BITS;
-        int place = index & PAGE_PLACES - 1;
-        if (page >= sizes.length || place >= sizes[page]) {
-            grow(page, place);
+        if (page >= pages.length || place(index) >= pages[page].length) {
+            grow(page, place(index) - PADDING);
         }
-        UnsafeApi.putInt(page(page), offset(place), row);
+        pages[page][place(index)] = row;
     }
 
     private void grow(int page, int place) {
-        if (page >= sizes.length) {
+        int before = pages.length;
+        if (page >= before) {
             pages = Arrays.copyOf(pages, page + 1);
-            sizes = Arrays.copyOf(sizes, page + 1);
+            Arrays.fill(pages, before, page + 1, new int[0]);
         }
-        int size = Math.max(FIRST_PLACES, 2 * Integer.highestOneBit(place + spare)) - spare;
-        pages[page] = pages[page] == null ? new int[PADDING + size] : Arrays.copyOf(pages[page], PADDING + size);
-        sizes[page] = size;
+        int places = Math.max(FIRST_PLACES, 2 * Integer.highestOneBit(place + spare)) - spare;
+        pages[page] = Arrays.copyOf(pages[page], PADDING + places);
     }
 
-    private int[] page(int page) {
-        return Objects.requireNonNull(pages[page]);
-    }
-
-    private static long offset(int place) {
-        return FIRST_PLACE_OFFSET + (long) Integer.BYTES * place;
+    private static int place(int index) {
+        return PADDING + (index & PAGE_PLACES - 1);
     }
 }

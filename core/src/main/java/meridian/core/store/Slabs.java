@@ -29,9 +29,6 @@ abstract class Slabs {
     private static final long FIRST_WORD_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
     private long[][] slabs = {{}};
-    /** The slabs' lengths. Their own headers all lie at the start of a huge page, and so evict each other from the cache. */
-    private int[] lengths = {0};
-
     private int highestRow;
     /** Keeps the compiler from dropping loads that only fill the cache. */
     private long touched;
@@ -139,7 +136,7 @@ abstract class Slabs {
 
     private boolean holds(int address) {
         int index = address >>> SLAB_BITS;
-        return index < lengths.length && start(address) < lengths[index];
+        return index < slabs.length && start(address) < slabs[index].length;
     }
 
     /** A slab doubles until it is whole, so that a small table stays small. */
@@ -148,7 +145,6 @@ abstract class Slabs {
         while (index >= slabs.length) {
             slabs = Arrays.copyOf(slabs, slabs.length + 1);
             slabs[slabs.length - 1] = new long[0];
-            lengths = Arrays.copyOf(lengths, slabs.length);
         }
         int length = slabs[index].length;
         if (start(address(row)) >= length) {
@@ -160,7 +156,6 @@ abstract class Slabs {
                 slab[start + SEAL] = ((index << SLAB_BITS) + start - PADDING_WORDS) / width();
             }
             slabs[index] = slab;
-            lengths[index] = slab.length;
         }
         highestRow = Math.max(highestRow, row);
     }
