@@ -18,6 +18,9 @@ so the first cancel, match or login throws the compiled code away.
 blocks and attestations into a relay's shared memory. The real client library trades, subscribes, floods, resends and logs in
 again over loopback. Meanwhile the real replica loads, catches up and attests; only its role waits.
 
+A load process rehearses too, with its real traders, on a scratch gateway of its own. A rehearsal on the venue under test would
+have been simpler, and would have hidden the very cliff that the benchmark should show. Its effect has not been measured.
+
 **Measured** once: a gateway on four cores at the lowest priority, on a machine with a load average of 37. The figures are each
 thread's processor time, and include its idle polling.
 

@@ -60,7 +60,7 @@ public final class Bench {
                     shares,
                     sizing.sharesPerLoadProcess(shares),
                     options.loadPort,
-                    sizing.compilerFlags(),
+                    sizing.compilerFlags(), sizing.needsWarmUp(),
                     workspace.evidence(),
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);

@@ -83,7 +83,7 @@ record Sizing(Workload workload, int cores) {
         return light && cores <= FEW_CORES ? List.of("-XX:TieredStopAtLevel=1") : List.of();
     }
 
-    private boolean needsWarmUp() {
+    boolean needsWarmUp() {
         return workload.highestRate() > LIGHT_RATE && cores > FEW_CORES;
     }
 

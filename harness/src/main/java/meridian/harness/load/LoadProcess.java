@@ -1,5 +1,7 @@
 package meridian.harness.load;
 
+import java.util.concurrent.ExecutionException;
+import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -35,6 +37,9 @@ public final class LoadProcess implements Subcommand {
     @Option(names = "--threads", defaultValue = "1", description = "How many of the shares to take. Default: 1.")
     private int threads;
 
+    @Option(names = "--warm-up", description = "First rehearse for a few seconds on a scratch venue. For high rates.")
+    private boolean warmUp;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new LoadProcess()).execute(arguments));
     }
@@ -42,6 +47,9 @@ public final class LoadProcess implements Subcommand {
     @Override
     public Integer call() throws Exception {
         ExecutorService pool = Executors.newCachedThreadPool(body -> NettyNetwork.newPollingThread("load", body));
+        if (warmUp) {
+            rehearse(pool);
+        }
         CompletionService<Void> shares = new ExecutorCompletionService<>(pool);
         for (int thread = 0; thread < threads; thread++) {
             shares.submit(this::takeShare);
@@ -51,6 +59,15 @@ public final class LoadProcess implements Subcommand {
         }
         pool.shutdown();
         return 0;
+    }
+
+    private static void rehearse(ExecutorService pool) throws InterruptedException {
+        try {
+            pool.submit(Rehearsal::perform).get();
+        } catch (ExecutionException e) {
+            LoggerFactory.getLogger(LoadProcess.class).warn("could not warm up", e.getCause());
+        }
+        System.gc(); // Or the scratch venue would be collected in the middle of the run.
     }
 
     private Void takeShare() throws IOException {

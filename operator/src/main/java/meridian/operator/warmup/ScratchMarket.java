@@ -20,6 +20,7 @@ final class ScratchMarket {
     static final int CLEARING_FIRM = 2;
     static final int FIRST_TRADER = 3;
     static final int TRADERS = 1_024;
+    static final int MOST_OPENING_REQUESTS = 3 * TRADERS;
     static final int INSTRUMENTS = 32;
     static final long MID = 10_000;
     static final long TICK = 5;
@@ -44,7 +45,7 @@ final class ScratchMarket {
         return password;
     }
 
-    void open(Sequence sequence) {
+    void found(Sequence sequence) {
         GenesisEncoder genesis = message.begin(new GenesisEncoder())
                 .rules((short) Core.newestRules())
                 .putCredential(credential, 0, Credential.LENGTH);
@@ -52,6 +53,9 @@ final class ScratchMarket {
             genesis.witnesses(index, (short) WITNESSES[index]);
         }
         sequence.append(RecordKind.SERVICE, WITNESSES[0], message);
+    }
+
+    void open(Sequence sequence) {
         for (int id = 1; id <= ASSETS; id++) {
             message.begin(new ListAssetEncoder()).assetId((short) id).symbol("ASSET" + id);
             operate(sequence);

@@ -1,5 +1,8 @@
 package meridian.operator.warmup;
 
+import org.agrona.CloseHelper;
+import java.io.IOException;
+import meridian.platform.NodeRole;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -55,21 +58,22 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     private long venueNanos;
     private long tickedNanos;
     private long tradedNanos;
+    private boolean open;
     private volatile boolean trading;
 
     /** The market's first {@link ScratchClients#SESSIONS} traders are left to those. */
-    ScratchVenue(Node node, Network network, ScratchMarket market, ScratchRelay relay) {
+    ScratchVenue(Node node, Network network, ScratchMarket market) throws IOException {
         this.node = node;
         this.market = market;
-        this.relay = relay;
         tickedNanos = tradedNanos = node.clock().nanoTime();
         venueNanos = node.clock().epochNanos();
         epochOffsetNanos = venueNanos - tickedNanos;
         for (int trader = 0; trader < ScratchMarket.TRADERS; trader++) {
             traders.add(new ScratchTrader(ScratchMarket.FIRST_TRADER + trader));
         }
-        market.open(this);
+        market.found(this);
         network.listen(node.config().serviceAddress(), Wire.PEER, this);
+        relay = new ScratchRelay(node.cluster().nodes(NodeRole.RELAY).get(0).directory());
     }
 
     /** For any thread. */
@@ -79,12 +83,18 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
 
     @Override
     public int doWork(long nowNanos) {
+        if (trading && !open) {
+            open = true;
+            market.open(this);
+        }
         if (nowNanos - tickedNanos >= TICK_NANOS) {
             tickedNanos = nowNanos;
             append(RecordKind.TICK, 0, message.buffer(), 0, 0);
-            market.moveIndexes(this);
+if (open) {
+ market.moveIndexes(this);
+}
         }
-        long due = trading ? Math.min(MOST_PER_BLOCK, (nowNanos - tradedNanos) / NANOS_PER_REQUEST) : 0;
+        long due = open ? Math.min(MOST_PER_BLOCK, (nowNanos - tradedNanos) / NANOS_PER_REQUEST) : 0;
         tradedNanos = nowNanos;
         for (int request = 0; request < due; request++) {
             trade(random.nextInt(ScratchClients.SESSIONS, ScratchMarket.TRADERS));
@@ -99,6 +109,11 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     @Override
     public long idleNanos() {
         return IDLE_NANOS;
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.close(relay);
     }
 
     private void trade(int trader) {

@@ -53,7 +53,9 @@ class WarmUpTest {
         });
         ScratchMarket.Sequence sequence = (kind, writerId, message) ->
                 core.onRecord(core.sequence() + 1, 2, kind, writerId, message.buffer(), 0, message.length());
-        new ScratchMarket().open(sequence);
+        ScratchMarket market = new ScratchMarket();
+market.found(sequence);
+market.open(sequence);
         assertThat(rejections).isEmpty();
 
         Message request = new Message();

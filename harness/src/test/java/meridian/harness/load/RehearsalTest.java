@@ -1,0 +1,18 @@
+package meridian.harness.load;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+class RehearsalTest {
+    @Test
+    void itTradesOnTheScratchVenue() throws IOException {
+        assumeTrue(System.getProperty("os.name").equals("Linux"));
+
+        Measurements measurements = Rehearsal.perform();
+
+        assertThat(measurements.count("sent.cancel")).isPositive();
+        assertThat(measurements.count("levels_crossed")).isPositive();
+    }
+}

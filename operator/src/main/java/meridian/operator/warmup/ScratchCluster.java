@@ -1,0 +1,122 @@
+package meridian.operator.warmup;
+
+import java.util.ArrayList;
+import meridian.platform.ClusterConfig;
+import meridian.operator.local.Directories;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import meridian.platform.node.LiveNode;
+import java.util.Map;
+import meridian.platform.net.Network;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import java.nio.file.Path;
+import meridian.replica.Replica;
+import meridian.replica.RoleFactory;
+import meridian.platform.Setting;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * One real replica and a {@link ScratchVenue}, inside this process. They are nodes of their own, with their own directory,
+ * metrics and loopback address, so they share nothing with the rest of it but their classes.
+ */
+public final class ScratchCluster implements AutoCloseable {
+    private static final int OTHER_REPLICA_ID = 4;
+    private static final int VENUE_ID = 5;
+
+    private final Path directory = Files.createTempDirectory("meridian-warm-up");
+    private final ScratchMarket market = new ScratchMarket();
+    private final List<LiveNode> nodes = new ArrayList<>();
+    private final LiveNode upstream;
+    private final LiveNode replica;
+    private final ScratchVenue venue;
+
+    /** The venue has nothing but its first operator. */
+    public ScratchCluster(NodeRole role, RoleFactory roles) throws IOException {
+        try {
+            ClusterConfig cluster = layOut(role, directory);
+            upstream = embed(cluster, "scratch-venue");
+            replica = embed(cluster, "scratch-replica");
+            Replica.start(replica, roles);
+            Network network = upstream.newNetwork();
+            venue = new ScratchVenue(upstream, network, market);
+            upstream.run("venue", network, venue);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private LiveNode embed(ClusterConfig cluster, String name) {
+        LiveNode node = LiveNode.embedded(cluster, name);
+        nodes.add(0, node);
+        return node;
+    }
+
+    public InetSocketAddress serviceAddress() {
+        return replica.config().serviceAddress();
+    }
+
+    public String operatorPassword() {
+        return market.password();
+    }
+
+    boolean isReady() {
+        for (LiveNode node : nodes) {
+            if (node.haltReason().isDone()) {
+                throw new IllegalStateException(node.haltReason().join());
+            }
+        }
+        return replica.admin().reasonsNotReady().isEmpty();
+    }
+
+    /** Opens the {@link ScratchMarket}, and sets its traders going. */
+    void startTrading() {
+        venue.startTrading();
+    }
+
+    ScratchClients startClients() {
+        Network network = upstream.newNetwork();
+        ScratchClients clients = new ScratchClients(replica.config(), network, upstream.clock(), market.password());
+        upstream.run("clients", network, clients);
+        return clients;
+    }
+
+    long requestsApplied() {
+        return (Long) replica.admin().status().get("requests_applied");
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(LiveNode::close);
+        Directories.delete(directory);
+    }
+
+    /** A snapshotter rehearses as a matching replica, since its own part is writing to the disk. */
+    private static ClusterConfig layOut(NodeRole role, Path directory) throws IOException {
+        String host = spareLoopbackAddress();
+        int port;
+        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+            port = probe.getLocalPort();
+        }
+        NodeRole rehearsed = role == NodeRole.SNAPSHOTTER ? NodeRole.MATCHING : role;
+        int id = role == NodeRole.MATCHING ? ScratchMarket.WITNESSES[0] : OTHER_REPLICA_ID;
+        int venuePort = port - NodeConfig.PORTS;
+        List<NodeConfig> nodes = List.of(
+                new NodeConfig(id, "scratch-replica", rehearsed, host, port, directory.resolve("replica")),
+                new NodeConfig(VENUE_ID, "scratch-venue", NodeRole.SEQUENCER, host, venuePort, directory),
+                new NodeConfig(VENUE_ID + 1, "scratch-relay", NodeRole.RELAY, host, venuePort, directory));
+        return new ClusterConfig(
+                "scratch", "", nodes, Map.of(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.min()));
+    }
+
+    /** On Linux all of 127/8 is loopback, so the ports of a random address are nobody else's. */
+    private static String spareLoopbackAddress() {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        return "127." + random.nextInt(128, 255) + "." + random.nextInt(256) + "." + random.nextInt(1, 255);
+    }
+}
