@@ -22,6 +22,10 @@ it replaces, so if the core shows the session logged *out*, sequencing it can ev
 session is logged in, the gateway waits up to 350 ms for the response to appear and then says only `try_again`. `gone` is
 true however far behind a gateway is, so history is asked first; but only for 100 ms, or a slow archive would keep everybody out.
 
+**A wrong "wrong password".** A gateway more than the half-second penalty behind refused a newly opened session for good.
+It now says `try_again` while any other gateway is known to be 350 ms ahead. For as long as it lags, it still accepts a password
+that has just been changed.
+
 **Strangers.** A connection is closed if 8,192 newer ones arrive before it has logged in. Refusing the newest would have let
 idle sockets lock everybody out.
 

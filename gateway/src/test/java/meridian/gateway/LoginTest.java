@@ -132,6 +132,19 @@ class LoginTest {
     }
 
     @Test
+    void norIsItToldSoByAGatewayThatLagsForLongerThanThePenalty() {
+        for (int tenth = 1; tenth <= 13; tenth++) {
+            venue.gateway(1).lagNanos = MILLISECONDS.toNanos(50L * tenth);
+            venue.runMillis(100);
+        }
+        venue.openSession(99);
+        BareClient client = loggedIn(venue, 1, 99, 0);
+        venue.runMillis(600);
+
+        assertThat(client.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
+    }
+
+    @Test
     void aLoginAtALaggingGatewayLosesItsRaceAndIsRetried() {
         venue.gateway(2).cutFromStream = true;
         BareClient older = loggedIn(venue, 1, ALICE, 0);

@@ -80,7 +80,7 @@ public final class FrontDesk implements Duty {
         intake.poll(nowNanos); // First, so that requests just read do not wait for this cycle's writes.
         int work = 0;
         if (sessions != null) {
-            work += sessions.poll() + sessions.logins().poll(nowNanos, health.works());
+            work += sessions.poll() + sessions.logins().poll(nowNanos, health);
         }
         if (nowNanos - steppedNanos >= Connections.STEP_NANOS) {
             steppedNanos = nowNanos;

@@ -33,6 +33,7 @@ final class Health {
     private final Intake intake;
 
     private boolean works;
+    private boolean upToDate;
     private boolean cutOff;
     private long nowNanos;
     private long awakeSinceNanos;
@@ -56,6 +57,7 @@ final class Health {
         }
         nowNanos = reviewNanos;
         works = progress != null && nowNanos - progress.localNanos() < STALLED_NANOS && intake.flowing(nowNanos);
+        upToDate = works && !peers.anyIsBeyond(progress.venueNanos() + STALLED_NANOS);
         if (works) {
             workedNanos = nowNanos;
         }
@@ -91,6 +93,11 @@ final class Health {
 
     boolean works() {
         return works;
+    }
+
+    /** It works, and no other gateway is known to have seen much more. */
+    boolean upToDate() {
+        return upToDate;
     }
 
     boolean cutOff() {

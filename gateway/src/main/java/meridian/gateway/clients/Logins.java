@@ -75,13 +75,13 @@ final class Logins {
     }
 
     /** While the venue is not working, logins wait here and not in the way into the sequence, which has no bound. */
-    int poll(long nowNanos, boolean venueWorks) {
+    int poll(long nowNanos, Health health) {
         while (!early.isEmpty() && nowNanos - early.element().untilNanos() >= 0) {
             waiting.add(early.remove().attempt());
         }
         int work = 0;
         for (; work < CHECKS_PER_CYCLE && !waiting.isEmpty(); work++) {
-            if (!venueWorks && !isStale(waiting.element(), nowNanos)) {
+            if (!health.works() && !isStale(waiting.element(), nowNanos)) {
                 break;
             }
             check(waiting.remove(), false, nowNanos);
@@ -89,10 +89,11 @@ final class Logins {
         for (; !penalized.isEmpty() && nowNanos - penalized.element().untilNanos() >= 0; work++) {
             LoginAttempt attempt = penalized.remove().attempt();
             penalizedByHost.compute(attempt.client().getHostString(), (host, count) -> count == 1 ? null : count - 1);
-            if (venueWorks) {
+            // A client takes this verdict as final, so it must not come from a core that is older than the penalty.
+            if (health.upToDate()) {
                 check(attempt, true, nowNanos);
             } else {
-                tryAgain(attempt, "the venue is unavailable");
+                tryAgain(attempt, "this gateway is behind, or the venue is unavailable");
             }
         }
         return work;

@@ -73,6 +73,15 @@ final class PeerGateways {
         return count;
     }
 
+    boolean anyIsBeyond(long venueNanos) {
+        for (Peer peer : peers) {
+            if (peer.venueNanos > venueNanos) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean mostAreOutOfReach(long nowNanos) {
         int inTouch = 1;
         for (Peer peer : peers) {

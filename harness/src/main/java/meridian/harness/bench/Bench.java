@@ -60,7 +60,8 @@ public final class Bench {
                     shares,
                     sizing.sharesPerLoadProcess(shares),
                     options.loadPort,
-                    sizing.compilerFlags(), sizing.needsWarmUp(),
+                    sizing.compilerFlags(),
+                    sizing.needsWarmUp(),
                     workspace.evidence(),
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);

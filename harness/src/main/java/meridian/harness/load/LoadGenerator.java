@@ -49,7 +49,13 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** @param remotePort where processes started by hand on other machines report; 0 to start them here */
     public LoadGenerator(
-            int shares, int sharesPerProcess, int remotePort, List<String> jvmFlags, boolean warmUp, Path evidence, Path logs)
+            int shares,
+            int sharesPerProcess,
+            int remotePort,
+            List<String> jvmFlags,
+            boolean warmUp,
+            Path evidence,
+            Path logs)
             throws IOException {
         this.shares = shares;
         this.remotePort = remotePort;
@@ -62,7 +68,8 @@ public final class LoadGenerator implements AutoCloseable {
             List<String> arguments = List.of(
                     door.getInetAddress().getHostAddress(),
                     Integer.toString(door.getLocalPort()),
-                    "--threads=" + Math.min(left, sharesPerProcess), "--warm-up=" + warmUp);
+                    "--threads=" + Math.min(left, sharesPerProcess),
+                    "--warm-up=" + warmUp);
             processes.add(Jvm.process(Distribution.current(), flags, LoadProcess.class, arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(

@@ -1,27 +1,27 @@
 package meridian.harness.load;
 
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Map;
-import meridian.harness.workload.Mix;
-import meridian.platform.net.NettyNetwork;
-import meridian.platform.NodeRole;
-import meridian.harness.traffic.Opening;
-import meridian.client.OperatorClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import meridian.reference.record.Recorder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import meridian.client.OperatorClient;
+import meridian.client.SessionConfig;
+import meridian.harness.traffic.Market;
+import meridian.harness.traffic.Opening;
+import meridian.harness.traffic.Passwords;
+import meridian.harness.traffic.Share;
+import meridian.harness.workload.Mix;
+import meridian.harness.workload.Phase;
+import meridian.harness.workload.Workload;
 import meridian.operator.Roles;
 import meridian.operator.warmup.ScratchCluster;
-import meridian.client.SessionConfig;
-import meridian.harness.traffic.Share;
-import meridian.harness.workload.Workload;
-import java.util.List;
-import meridian.harness.traffic.Market;
-import meridian.harness.traffic.Passwords;
-import meridian.harness.workload.Phase;
+import meridian.platform.NodeRole;
+import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
+import meridian.reference.record.Recorder;
 
 /**
  * Has a load process's own code compiled, on a scratch venue inside it. Its slowness at the first second would be charged

@@ -1,24 +1,24 @@
 package meridian.operator.warmup;
 
-import java.util.ArrayList;
-import meridian.platform.ClusterConfig;
-import meridian.operator.local.Directories;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import meridian.platform.node.LiveNode;
 import java.util.Map;
-import meridian.platform.net.Network;
+import java.util.concurrent.ThreadLocalRandom;
+import meridian.operator.local.Directories;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import java.nio.file.Path;
+import meridian.platform.Setting;
+import meridian.platform.net.Network;
+import meridian.platform.node.LiveNode;
 import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
-import meridian.platform.Setting;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * One real replica and a {@link ScratchVenue}, inside this process. They are nodes of their own, with their own directory,

@@ -1,10 +1,8 @@
 package meridian.operator.warmup;
 
-import org.agrona.CloseHelper;
-import java.io.IOException;
-import meridian.platform.NodeRole;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +13,7 @@ import meridian.core.Core;
 import meridian.core.view.SessionView;
 import meridian.platform.Duty;
 import meridian.platform.Node;
+import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
@@ -29,6 +28,7 @@ import meridian.stream.block.BlockBuilder;
 import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.IngressFrames;
 import meridian.stream.relay.ScratchRelay;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 
 /**
@@ -90,9 +90,9 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
         if (nowNanos - tickedNanos >= TICK_NANOS) {
             tickedNanos = nowNanos;
             append(RecordKind.TICK, 0, message.buffer(), 0, 0);
-if (open) {
- market.moveIndexes(this);
-}
+            if (open) {
+                market.moveIndexes(this);
+            }
         }
         long due = open ? Math.min(MOST_PER_BLOCK, (nowNanos - tradedNanos) / NANOS_PER_REQUEST) : 0;
         tradedNanos = nowNanos;

@@ -1,29 +1,15 @@
 package meridian.operator.warmup;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import meridian.operator.cluster.Await;
-import meridian.operator.local.Directories;
-import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
-import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
-import meridian.platform.net.Network;
-import meridian.platform.node.LiveNode;
-import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
-import meridian.stream.relay.ScratchRelay;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

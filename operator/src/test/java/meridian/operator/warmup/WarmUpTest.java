@@ -54,8 +54,8 @@ class WarmUpTest {
         ScratchMarket.Sequence sequence = (kind, writerId, message) ->
                 core.onRecord(core.sequence() + 1, 2, kind, writerId, message.buffer(), 0, message.length());
         ScratchMarket market = new ScratchMarket();
-market.found(sequence);
-market.open(sequence);
+        market.found(sequence);
+        market.open(sequence);
         assertThat(rejections).isEmpty();
 
         Message request = new Message();
