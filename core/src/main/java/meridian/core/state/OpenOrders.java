@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Chains;
@@ -45,7 +46,11 @@ public final class OpenOrders {
         int instrument = orders.instrument(order);
         orders.setEnrolled(order);
         byReference.add(order, hash(orders.session(order), orders.orderRef(order)));
-        orders.link(Orders.OWNED, order, firstOwned.get(account, instrument));
+        int first = firstOwned.get(account, instrument);
+        invariant(
+                first == NONE || orders.isAllocated(first) && orders.previous(Orders.OWNED, first) == NONE,
+                "a directory leads to the head of a list");
+        orders.link(Orders.OWNED, order, first);
         firstOwned.put(account, instrument, order);
         accounts.addOpenOrders(account, 1);
         if (orders.display(order) != 0) {

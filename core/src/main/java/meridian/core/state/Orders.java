@@ -235,6 +235,7 @@ public final class Orders extends PooledTable {
 
     @Override
     protected void derive(int order) {
+        invariant(state.accounts.exists(account(order)), "an order has an account");
         state.books.enqueue(state.instruments.listed(instrument(order)), order);
         state.openOrders.add(order);
     }

@@ -64,6 +64,7 @@ abstract class Slabs {
     }
 
     final long[] slab(int address) {
+        assert holds(address) : "tests see to it that no row is used unchecked";
         // Unless the compiler knows that it is no null, it fences every unchecked access.
         return Objects.requireNonNull(slabs[address >>> SLAB_BITS]);
     }
