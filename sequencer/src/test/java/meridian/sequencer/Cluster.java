@@ -18,6 +18,9 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Network;
+import meridian.stream.net.Feed;
+import meridian.stream.net.Source;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.stream.log.SegmentReader;
@@ -88,6 +91,19 @@ final class Cluster implements AutoCloseable {
                 .filter(node -> !node.name().equals(name))
                 .toList();
         return LiveNode.embedded(new ClusterConfig(config.name(), "", others, config.settings()), "gateway-2");
+    }
+
+    /** How many sequencers vote, by what this one tells relays; 0 if it claims no vote. */
+    int votersClaimedBy(String name) {
+        try (Network network = gateway.newNetwork();
+                Source source = new Source(gateway.clock(), network, config.node(name).orElseThrow().peerAddress())) {
+            await("its status", () -> {
+                source.follow(Feed.STATUS, 1, gateway.clock().nanoTime());
+                network.poll(0);
+                return source.isAlive(gateway.clock().nanoTime());
+            });
+            return source.members();
+        }
     }
 
     Path directory(String name) {

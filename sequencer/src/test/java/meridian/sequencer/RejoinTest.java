@@ -214,10 +214,12 @@ class RejoinTest {
     private static void changeMembersToTheRunning(Cluster cluster, String... newcomers) throws Exception {
         for (String newcomer : newcomers) {
             cluster.await("it to wait", () -> cluster.whyNotReady(newcomer).contains("not a member"));
+            assertThat(cluster.votersClaimedBy(newcomer)).isZero();
         }
         cluster.post(cluster.leader(), "/admin/members", Map.of("set", String.join(",", cluster.names())));
         cluster.awaitAllReady();
         assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(cluster.names());
+        assertThat(cluster.votersClaimedBy(cluster.leader())).isEqualTo(cluster.names().size());
     }
 
     /** Among the files in use. */

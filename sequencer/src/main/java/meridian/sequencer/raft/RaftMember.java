@@ -169,10 +169,11 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         return lane;
     }
 
+    /** An empty or old disk may name more voters than there are, and relays would wait for a majority of those. */
     @Override
     public int members() {
         RatisServer open = server;
-        return open == null ? 0 : open.votersIfAmongThem();
+        return open == null || !guard.isTrusted() ? 0 : open.votersIfAmongThem();
     }
 
     public Membership membership() {
