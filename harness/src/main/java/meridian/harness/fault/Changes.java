@@ -54,7 +54,8 @@ final class Changes {
         } finally {
             testbed.enable(before.node());
         }
-        if (monitor.note(testbed.awaitLeader(PATIENCE)).node().equals(before.node())) {
+        // Another fault may fell its successor, and have it elected again.
+        if (monitor.note(testbed.awaitLeader(PATIENCE)).number("term") == before.number("term")) {
             throw new OperatorException(before.name() + " still leads");
         }
         return over(fault, List.of(before.node()), beganNanos);
