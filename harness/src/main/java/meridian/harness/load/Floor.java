@@ -3,6 +3,7 @@ package meridian.harness.load;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.harness.traffic.OrderFlow;
+import meridian.harness.traffic.Trader;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
@@ -16,6 +17,7 @@ final class Floor {
     private final OrderFlow flow;
     private final Recorder recorder;
     private final Stopwatch stopwatch;
+    private final int sessions;
     private final Measurements measurements = new Measurements();
     private final Queue<TraderSession> awaitingTurn = new ArrayDeque<>();
     private final RejectedDecoder rejection = new RejectedDecoder();
@@ -28,7 +30,8 @@ final class Floor {
     private long lastOutcomeNanos;
     private int failures;
 
-    Floor(OrderFlow flow, Recorder recorder, Stopwatch stopwatch, boolean records) {
+    Floor(OrderFlow flow, Recorder recorder, Stopwatch stopwatch, int sessions, boolean records) {
+this.sessions = sessions;
         this.flow = flow;
         this.recorder = recorder;
         this.stopwatch = stopwatch;
@@ -82,7 +85,7 @@ final class Floor {
         }
     }
 
-    void onOutcome(long dueNanos, long readingSinceNanos, DirectBuffer outcome, int offset) {
+    void onOutcome(Trader trader, long dueNanos, long readingSinceNanos, DirectBuffer outcome, int offset) {
         outstanding--;
         lastOutcomeNanos = RunClock.now();
         if (dueNanos == TraderSession.UNSCHEDULED) {
@@ -96,7 +99,11 @@ final class Floor {
             rejections[reason]++;
             shed = reason == RejectReason.DeadlinePassed.value() || reason == RejectReason.RateLimit.value();
         }
-        stopwatch.onOutcome(dueNanos, lastOutcomeNanos - startNanos, startNanos + dueNanos >= readingSinceNanos, shed);
+        boolean timed = startNanos + dueNanos >= readingSinceNanos;
+        stopwatch.onOutcome(dueNanos, lastOutcomeNanos - startNanos, timed, shed);
+        if (timed && trader.isInQuietHalfOf(sessions)) {
+            stopwatch.onQuietSessionsOutcome(dueNanos, lastOutcomeNanos - startNanos);
+        }
     }
 
     void onFailure(int sessionId, String reason, int unanswered) {

@@ -24,6 +24,7 @@ public record Measurements(
     public static final String SESSIONS_CONNECTED = "sessions_connected";
     public static final String UNANSWERED = "unanswered";
     public static final String RESTING_ORDERS = "resting_orders";
+    public static final String QUIET_HALF_LATENCY = "quiet_half_latency";
     public static final String SEND_LATENESS = "send_lateness";
     public static final String MARKETDATA_LAG = "marketdata_lag";
     public static final String DROPCOPY_LAG = "dropcopy_lag";

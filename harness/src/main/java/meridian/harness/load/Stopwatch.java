@@ -13,6 +13,7 @@ final class Stopwatch {
     private final Timeline timeline;
     private final Histogram[][] latencies;
     private final Histogram sendLateness = Measurements.newHistogram();
+    private final Histogram quietHalf = Measurements.newHistogram();
     private final long[] worstWaitsNanos;
     private final long[] answered;
     private final long[] shed;
@@ -54,6 +55,13 @@ final class Stopwatch {
         }
     }
 
+    /** Under overload, the sessions that send least show whether the others are held back. */
+    void onQuietSessionsOutcome(long dueNanos, long nowNanos) {
+        if (timeline.phase(timeline.phaseAt(dueNanos)).measured()) {
+            Measurements.record(quietHalf, nowNanos - dueNanos);
+        }
+    }
+
     void addTo(Measurements measurements) {
         for (int phase = 0; phase < latencies.length; phase++) {
             measurements.add(Measurements.answeredIn(phase), answered[phase]);
@@ -62,6 +70,7 @@ final class Stopwatch {
                 measurements.add(Measurements.latencyIn(phase, second), latencies[phase][second]);
             }
         }
+        measurements.add(Measurements.QUIET_HALF_LATENCY, quietHalf);
         measurements.add(Measurements.SEND_LATENESS, sendLateness);
         Arrays.stream(worstWaitsNanos)
                 .forEach(nanos -> measurements.worstWaitsMicros().add(nanos / 1_000));

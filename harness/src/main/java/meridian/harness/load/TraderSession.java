@@ -138,7 +138,7 @@ final class TraderSession implements SessionListener {
         nextResponse = number + 1;
         floor.flow().onResponse(trader, message, offset);
         if (Envelope.outcomeId(message, offset) != 0) {
-            floor.onOutcome(dueTimes.pollLong(), readingSinceNanos, message, offset);
+            floor.onOutcome(trader, dueTimes.pollLong(), readingSinceNanos, message, offset);
         }
     }
 

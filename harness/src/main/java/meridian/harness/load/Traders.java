@@ -63,7 +63,7 @@ final class Traders implements Load {
         gateways = assignment.addresses(NodeRole.GATEWAY, 0);
         flow = new OrderFlow(workload, share);
         Stopwatch stopwatch = new Stopwatch(new Timeline(workload.phases()));
-        floor = new Floor(flow, recorder, stopwatch, workload.historyMessages() == 0);
+        floor = new Floor(flow, recorder, stopwatch, workload.sessions(), workload.historyMessages() == 0);
         phases = new Phases(workload, share, floor, stopwatch, sessions);
     }
 

@@ -24,6 +24,7 @@ public record Report(
         long rateAchieved,
         int elections,
         Latency latencyUs,
+        Lag quietHalfLatencyUs,
         Lag marketdataLagUs,
         Lag dropcopyLagUs,
         Lag sendLatenessUs,

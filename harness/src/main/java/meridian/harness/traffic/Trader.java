@@ -16,4 +16,9 @@ public final class Trader {
     public Trader(int number) {
         this.number = number;
     }
+
+    /** The lower its number, the more a trader sends. */
+    public boolean isInQuietHalfOf(int traders) {
+        return number >= traders / 2;
+    }
 }
