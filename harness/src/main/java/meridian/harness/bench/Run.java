@@ -101,6 +101,9 @@ final class Run {
                 faults.schedule(startNanos, startNanos + timeline.endNanos());
                 load.perform(Step.RUN, startNanos, PATIENCE.plusNanos(10 * timeline.endNanos()));
                 List<FaultOutcome> outcomes = faults.outcomes();
+                if (declaredOutages.file() != null) {
+                    faults.awaitEveryReplica();
+                }
 
                 long drainedThrough = drain();
                 List<HashReport> hashes = finalHashes();

@@ -39,6 +39,7 @@ public final class Faults implements AutoCloseable {
     private final Corruptions corruptions;
     private final Disablings disablings;
     private final Changes changes;
+    private final Recovery recovery;
     private final Map<Integer, Disablings.Episode> downFromStart = new ConcurrentHashMap<>();
     private final List<Future<FaultOutcome>> outcomes = new ArrayList<>();
 
@@ -54,7 +55,7 @@ public final class Faults implements AutoCloseable {
         health = new Health(testbed.cluster().config(), witnesses);
         oldDisks = new OldDisks(testbed);
         Victims victims = new Victims(testbed, monitor, health, workload.seed());
-        Recovery recovery = new Recovery(testbed, monitor);
+        recovery = new Recovery(testbed, monitor);
         corruptions = new Corruptions(testbed, monitor, victims, recovery, workload.seed());
         disablings = new Disablings(testbed, victims, health, new Injuries(testbed, oldDisks), recovery, threads);
         changes = new Changes(testbed, monitor, operator, progress);
@@ -119,6 +120,12 @@ public final class Faults implements AutoCloseable {
             all.add(outcome.get());
         }
         return all;
+    }
+
+    /** For faults from outside, whose victims are not known. */
+    public void awaitEveryReplica() {
+        long head = testbed.head();
+        testbed.enabledReplicas().forEach(replica -> recovery.await(replica, head));
     }
 
     public List<Outage> outages() {
