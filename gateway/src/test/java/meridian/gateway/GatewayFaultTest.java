@@ -86,6 +86,22 @@ class GatewayFaultTest {
     }
 
     @Test
+    void theFirstGatewayToReturnTakesNoMoreClientsThanItHasFilesFor() {
+        SteppedVenue small = new SteppedVenue(5);
+        small.gateway(2).kill();
+        small.gateway(3).kill();
+        List<LibraryClient> crowd = IntStream.range(FIRST_OF_CROWD, FIRST_OF_CROWD + 8)
+                .mapToObj(id -> new LibraryClient(small, id))
+                .toList();
+        assertThat(small.gateway(1).gauge("sessions")).isEqualTo(5);
+
+        small.restart(2);
+        small.runMillis(1_000);
+
+        assertThat(crowd).allMatch(client -> client.logins == 1);
+    }
+
+    @Test
     void aSlowReplayIsWaitedFor() {
         loggedIn(venue, 1, ALICE, 0);
         venue.gateway(2).replaysWait = true;

@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.Credential;
 import meridian.protocol.Envelope;
@@ -44,10 +45,7 @@ final class SteppedVenue implements Clock {
     private static final long START_EPOCH_NANOS = 1_800_000_000_000_000_000L;
 
     final PlainSequence sequence = new PlainSequence(this);
-    final ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
-            .nodes(NodeRole.GATEWAY, 3)
-            .basePort(1_000)
-            .build();
+    final ClusterConfig cluster;
     boolean quorum = true;
 
     private final Fabric fabric = new Fabric(this);
@@ -58,6 +56,15 @@ final class SteppedVenue implements Clock {
     private int incarnations;
 
     SteppedVenue() {
+        this(Setting.GATEWAY_CONNECTIONS.defaultValue());
+    }
+
+    SteppedVenue(long connectionsPerGateway) {
+        cluster = new ClusterLayout(Path.of("unused"))
+                .nodes(NodeRole.GATEWAY, 3)
+                .set(Setting.GATEWAY_CONNECTIONS, connectionsPerGateway)
+                .basePort(1_000)
+                .build();
         openForTrading();
         cluster.nodes().forEach(node -> gateways.add(new SteppedGateway(this, node, ++incarnations)));
         runMillis(20);

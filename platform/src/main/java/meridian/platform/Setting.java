@@ -22,6 +22,8 @@ public enum Setting {
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 
     // Gateway
+    GATEWAY_CONNECTIONS(
+            18_000, 1, 10_000_000, "More clients go to other gateways; keep it 2,000 under the open-file limit"),
     GATEWAY_TIMEOUT_MS(3_000, 2_000, 600_000, "A silent gateway's sessions are ended after this long");
 
     private final long defaultValue;

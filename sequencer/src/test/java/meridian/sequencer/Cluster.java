@@ -19,12 +19,12 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
-import meridian.stream.net.Feed;
-import meridian.stream.net.Source;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
+import meridian.stream.net.Feed;
+import meridian.stream.net.Source;
 import org.apache.ratis.util.FileUtils;
 
 /** Real sequencers with real sockets and disks in this JVM, and two traders. Segments are small, so logs compact. */
@@ -96,7 +96,10 @@ final class Cluster implements AutoCloseable {
     /** How many sequencers vote, by what this one tells relays; 0 if it claims no vote. */
     int votersClaimedBy(String name) {
         try (Network network = gateway.newNetwork();
-                Source source = new Source(gateway.clock(), network, config.node(name).orElseThrow().peerAddress())) {
+                Source source = new Source(
+                        gateway.clock(),
+                        network,
+                        config.node(name).orElseThrow().peerAddress())) {
             await("its status", () -> {
                 source.follow(Feed.STATUS, 1, gateway.clock().nanoTime());
                 network.poll(0);

@@ -219,7 +219,8 @@ class RejoinTest {
         cluster.post(cluster.leader(), "/admin/members", Map.of("set", String.join(",", cluster.names())));
         cluster.awaitAllReady();
         assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(cluster.names());
-        assertThat(cluster.votersClaimedBy(cluster.leader())).isEqualTo(cluster.names().size());
+        assertThat(cluster.votersClaimedBy(cluster.leader()))
+                .isEqualTo(cluster.names().size());
     }
 
     /** Among the files in use. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import meridian.gateway.venue.VenueFeed;
 import meridian.platform.Duty;
 import meridian.platform.Node;
+import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.soup.Notice;
@@ -37,6 +38,7 @@ public final class FrontDesk implements Duty {
     private final Connections connections;
     private final Intake intake;
     private final Health health;
+    private final long maxConnections;
     private final Consumer<Connection> visitor = this::visit;
 
     private volatile VenueFeed newestFeed;
@@ -60,6 +62,7 @@ public final class FrontDesk implements Duty {
         connections = new Connections(status, this::hasRoomForMore, nowNanos);
         intake = new Intake(ingress, nowNanos);
         health = new Health(new PeerGateways(node, network), intake, nowNanos);
+        maxConnections = node.cluster().get(Setting.GATEWAY_CONNECTIONS);
         steppedNanos = nowNanos;
         unlistenedNanos = nowNanos - RELISTEN_NANOS;
         node.admin().action("drain", this::drain);
@@ -110,7 +113,7 @@ public final class FrontDesk implements Duty {
         actOnHealth(nowNanos);
 
         Drain draining = drain;
-        if (progress == null || cutOff || shedding != null || draining != null) {
+        if (progress == null || cutOff || shedding != null || draining != null || isFull()) {
             stopListening();
         } else if (listener == null && nowNanos - unlistenedNanos >= RELISTEN_NANOS) {
             packets = new ClientPackets(connections, sessions);
@@ -121,6 +124,11 @@ public final class FrontDesk implements Duty {
         if (draining != null && connections.size() == 0 && intake.allCommitted()) {
             draining.finished().complete(null);
         }
+    }
+
+    /** Without files to spare, a gateway could reach neither a new leader nor its operators. */
+    private boolean isFull() {
+        return connections.size() >= maxConnections;
     }
 
     private void actOnHealth(long nowNanos) {
@@ -198,7 +206,7 @@ public final class FrontDesk implements Duty {
         if (cutOff || shedding != null) {
             return "cut off, or far behind the other gateways";
         }
-        return listener != null && health.works() ? null : "waiting for the sequence";
+        return (listener != null || isFull()) && health.works() ? null : "waiting for the sequence";
     }
 
     /** {@code drain?seconds=2} returns when every client has gone; {@code drain?on=false} lets them come back. */

@@ -47,7 +47,7 @@ record Observations(
                 figures.measuredRate(),
                 monitor.elections(),
                 figures.measuredLatency(),
-figures.lag(Measurements.QUIET_HALF_LATENCY),
+                figures.lag(Measurements.QUIET_HALF_LATENCY),
                 figures.lag(Measurements.MARKETDATA_LAG),
                 figures.lag(Measurements.DROPCOPY_LAG),
                 figures.lag(Measurements.SEND_LATENESS),

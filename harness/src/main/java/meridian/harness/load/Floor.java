@@ -31,7 +31,7 @@ final class Floor {
     private int failures;
 
     Floor(OrderFlow flow, Recorder recorder, Stopwatch stopwatch, int sessions, boolean records) {
-this.sessions = sessions;
+        this.sessions = sessions;
         this.flow = flow;
         this.recorder = recorder;
         this.stopwatch = stopwatch;
