@@ -15,7 +15,7 @@ import meridian.core.Core;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.replica.certify.ChainHistory;
-import meridian.replica.peer.Peers;
+import meridian.replica.peer.PeerClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,10 +25,10 @@ final class Inquest {
     private static final int EVIDENCE_KEPT = 3;
 
     private final Node node;
-    private final Peers peers;
+    private final PeerClient peers;
     private final ChainHistory chains;
 
-    Inquest(Node node, Peers peers, ChainHistory chains) {
+    Inquest(Node node, PeerClient peers, ChainHistory chains) {
         this.node = node;
         this.peers = peers;
         this.chains = chains;

@@ -20,7 +20,7 @@ import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.output.RecentOutput;
 import meridian.replica.peer.PeerServer;
-import meridian.replica.peer.Peers;
+import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotLoader;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
@@ -55,7 +55,7 @@ public final class Replica implements Duty {
     private final Ingress ingress;
     private final RoleFactory roles;
     private final Mailbox mailbox;
-    private final Peers peers;
+    private final PeerClient peers;
     private final Announcer announcer;
     private final ReplicaStatus status;
     private final ChainHistory chains = new ChainHistory(CHAINS_KEPT);
@@ -98,7 +98,7 @@ public final class Replica implements Duty {
         this.ingress = ingress;
         this.roles = roles;
         mailbox = new Mailbox(network);
-        peers = new Peers(network, node.clock());
+        peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
         status = new ReplicaStatus(node);
         recent = new RecentOutput(roles.channels(), (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));

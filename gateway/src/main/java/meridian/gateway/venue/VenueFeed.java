@@ -50,12 +50,12 @@ public final class VenueFeed {
 
     private final Network replicaNetwork;
     private final Network deskNetwork;
-    private final Queue<Batch> filled = new OneToOneConcurrentArrayQueue<>(BATCHES);
-    private final Queue<Batch> emptied = new OneToOneConcurrentArrayQueue<>(BATCHES);
+    private final Queue<DeskBatch> filled = new OneToOneConcurrentArrayQueue<>(BATCHES);
+    private final Queue<DeskBatch> emptied = new OneToOneConcurrentArrayQueue<>(BATCHES);
     /** Holds at most a few questions for each connection. */
     private final Queue<Consumer<VenueRole>> questions = new ConcurrentLinkedQueue<>();
 
-    private Batch filling = new Batch();
+    private DeskBatch filling = new DeskBatch();
     private volatile Progress progress;
     private volatile boolean closed;
 
@@ -63,7 +63,7 @@ public final class VenueFeed {
         this.replicaNetwork = replicaNetwork;
         this.deskNetwork = deskNetwork;
         for (int i = 1; i < BATCHES; i++) {
-            emptied.add(new Batch());
+            emptied.add(new DeskBatch());
         }
     }
 
@@ -88,7 +88,7 @@ public final class VenueFeed {
 
     public int poll(Responses responses) {
         int batches = 0;
-        for (Batch batch; batches < BATCHES && (batch = filled.poll()) != null; batches++) {
+        for (DeskBatch batch; batches < BATCHES && (batch = filled.poll()) != null; batches++) {
             batch.drainTo(responses);
             emptied.add(batch);
         }
@@ -108,7 +108,7 @@ public final class VenueFeed {
         return questions.poll();
     }
 
-    Batch filling() {
+    DeskBatch filling() {
         return filling;
     }
 

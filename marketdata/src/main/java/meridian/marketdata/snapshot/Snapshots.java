@@ -80,7 +80,7 @@ public final class Snapshots {
         final CompletableFuture<Snapshot> result = new CompletableFuture<>();
         long finishedAtNanos;
         private BookCopy copy;
-        private SnapshotWriter writer;
+        private SnapshotEncoder writer;
 
         Job(int instrumentId, BookView view) {
             this.instrumentId = instrumentId;
@@ -102,7 +102,7 @@ public final class Snapshots {
                 if (!copy.exact()) {
                     return work;
                 }
-                writer = new SnapshotWriter(replica, instrumentId, view, copy);
+                writer = new SnapshotEncoder(replica, instrumentId, view, copy);
             }
             Snapshot snapshot = writer.step();
             if (snapshot != null) {

@@ -26,7 +26,7 @@ import meridian.platform.net.Tls;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
-import meridian.replica.peer.Peers;
+import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.stream.net.StreamReader;
 
@@ -39,12 +39,12 @@ public final class Past implements AutoCloseable {
 
     private final Cluster cluster;
     private final Network network;
-    private final Peers peers;
+    private final PeerClient peers;
 
     public Past(Cluster cluster) {
         this.cluster = cluster;
         network = new NettyNetwork(nodeIdentity(cluster.config()));
-        peers = new Peers(network, Clock.SYSTEM);
+        peers = new PeerClient(network, Clock.SYSTEM);
     }
 
     /** History shows every account's orders, so it is for those who hold a node's key. */

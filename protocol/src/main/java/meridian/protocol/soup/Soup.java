@@ -15,7 +15,6 @@ public final class Soup {
     public static final byte LOGIN_REJECTED = 'J';
     public static final byte SEQUENCED_DATA = 'S';
     public static final byte SERVER_HEARTBEAT = 'H';
-    public static final byte END_OF_SESSION = 'Z';
 
     public static final byte LOGIN_REQUEST = 'L';
     public static final byte UNSEQUENCED_DATA = 'U';
@@ -26,8 +25,6 @@ public final class Soup {
     public static final byte NOT_AUTHORIZED = 'A';
 
     public static final byte SESSION_NOT_AVAILABLE = 'S';
-
-    public static final int MAX_PACKET_BYTES = 0xFFFF;
 
     /** Either side sends a heartbeat after this long without sending anything. */
     public static final long HEARTBEAT_NANOS = 1_000_000_000L;

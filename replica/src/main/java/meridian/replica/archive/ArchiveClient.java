@@ -55,7 +55,7 @@ public final class ArchiveClient implements AutoCloseable {
             reader.onEnd();
             return;
         }
-        Question question = new Question(StreamId.of(channel, key), from, limit, producedBy);
+        ArchiveQuestion question = new ArchiveQuestion(StreamId.of(channel, key), from, limit, producedBy);
         waiting.add(new Read(channel, key, question, reader, oldestInMemory));
     }
 
@@ -110,14 +110,14 @@ public final class ArchiveClient implements AutoCloseable {
     private static final class Read {
         final Channel channel;
         final int key;
-        final Question question;
+        final ArchiveQuestion question;
         final History.Reader reader;
         long oldest;
         int first;
         int asked;
         boolean uncertain;
 
-        Read(Channel channel, int key, Question question, History.Reader reader, long oldest) {
+        Read(Channel channel, int key, ArchiveQuestion question, History.Reader reader, long oldest) {
             this.channel = channel;
             this.key = key;
             this.question = question;
@@ -160,26 +160,26 @@ public final class ArchiveClient implements AutoCloseable {
 
         @Override
         protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
-            if (!Answer.isWellFormed(frame, offset, length)
-                    || (frame.getByte(offset) != Answer.HEARTBEAT && inFlight.isEmpty())) {
+            if (!ArchiveAnswer.isWellFormed(frame, offset, length)
+                    || (frame.getByte(offset) != ArchiveAnswer.HEARTBEAT && inFlight.isEmpty())) {
                 close();
                 return;
             }
             answering = true;
             answeringNanos = nowNanos;
             byte kind = frame.getByte(offset);
-            if (kind == Answer.HEARTBEAT) {
+            if (kind == ArchiveAnswer.HEARTBEAT) {
                 return;
             }
             owingSinceNanos = nowNanos;
             Read read = inFlight.remove();
-            if (kind == Answer.MESSAGES) {
+            if (kind == ArchiveAnswer.MESSAGES) {
                 preferred = (read.first + read.asked - 1) % snapshotters.length;
-                deliver(read, frame, offset + Answer.HEADER_BYTES, offset + length);
+                deliver(read, frame, offset + ArchiveAnswer.HEADER_BYTES, offset + length);
                 return;
             }
-            if (kind == Answer.GONE) {
-                read.oldest = Math.min(read.oldest, frame.getLong(offset + 1, Answer.ORDER));
+            if (kind == ArchiveAnswer.GONE) {
+                read.oldest = Math.min(read.oldest, frame.getLong(offset + 1, ArchiveAnswer.ORDER));
             } else {
                 read.uncertain = true;
             }
@@ -189,7 +189,7 @@ public final class ArchiveClient implements AutoCloseable {
         private void deliver(Read read, DirectBuffer frame, int start, int end) {
             long number = read.question.fromNumber();
             for (int at = start; at < end; ) {
-                int length = frame.getChar(at, Answer.ORDER);
+                int length = frame.getChar(at, ArchiveAnswer.ORDER);
                 read.reader.onOutput(read.channel, read.key, number++, frame, at + Character.BYTES, length);
                 at += Character.BYTES + length;
             }

@@ -16,21 +16,21 @@ final class ArchiveSearch {
 
     private final Path directory;
     private final List<Chunk> chunks;
-    private final Question question;
+    private final ArchiveQuestion question;
     private final BiConsumer<Chunk, String> onDamage;
-    private final Answer messages;
+    private final ArchiveAnswer messages;
     private int found;
     private long stoppedAtNumber = NONE;
 
-    ArchiveSearch(ChunkStore store, Question question, BiConsumer<Chunk, String> onDamage) {
+    ArchiveSearch(ChunkStore store, ArchiveQuestion question, BiConsumer<Chunk, String> onDamage) {
         this.directory = store.directory();
         this.chunks = store.chunks();
         this.question = question;
         this.onDamage = onDamage;
-        this.messages = new Answer(Answer.MESSAGES, question.fromNumber());
+        this.messages = new ArchiveAnswer(ArchiveAnswer.MESSAGES, question.fromNumber());
     }
 
-    Answer answer() throws IOException {
+    ArchiveAnswer answer() throws IOException {
         int next = startingChunk();
         while (next < chunks.size() && visit(next, question.fromNumber() + found, this::collect)) {
             next++;
@@ -40,7 +40,7 @@ final class ArchiveSearch {
         }
         boolean settled = stoppedAtNumber != NONE
                 || !chunks.isEmpty() && chunks.get(chunks.size() - 1).throughSequence() >= question.producedBy();
-        return new Answer(settled ? Answer.GONE : Answer.LATER, stoppedAtNumber);
+        return new ArchiveAnswer(settled ? ArchiveAnswer.GONE : ArchiveAnswer.LATER, stoppedAtNumber);
     }
 
     private boolean collect(long number, byte[] bytes, int offset, int length) {

@@ -28,7 +28,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     private final Runnable askForCut;
     private final AutoCloseable listener;
     private final List<Client> clients = new ArrayList<>();
-    private final Answer heartbeat = new Answer(Answer.HEARTBEAT, 0);
+    private final ArchiveAnswer heartbeat = new ArchiveAnswer(ArchiveAnswer.HEARTBEAT, 0);
     private final Set<Chunk> reported = new HashSet<>();
     private long heartbeatNanos;
     private volatile long reads;
@@ -66,16 +66,16 @@ final class ArchiveServer implements Duty, LinkHandler {
         return HEARTBEAT_NANOS;
     }
 
-    private Answer search(Question question) {
+    private ArchiveAnswer search(ArchiveQuestion question) {
         try {
-            Answer answer = new ArchiveSearch(store, question, this::report).answer();
-            if (answer.kind() == Answer.LATER) {
+            ArchiveAnswer answer = new ArchiveSearch(store, question, this::report).answer();
+            if (answer.kind() == ArchiveAnswer.LATER) {
                 askForCut.run();
             }
             return answer;
         } catch (IOException e) {
             node.admin().event("archive_unreadable", store.throughSequence(), e.toString());
-            return new Answer(Answer.LATER, 0);
+            return new ArchiveAnswer(ArchiveAnswer.LATER, 0);
         }
     }
 
@@ -97,10 +97,10 @@ final class ArchiveServer implements Duty, LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Client client = (Client) link.attachment();
-        if (length < Question.BYTES || client.questions.size() >= ArchiveClient.MAX_IN_FLIGHT) {
+        if (length < ArchiveQuestion.BYTES || client.questions.size() >= ArchiveClient.MAX_IN_FLIGHT) {
             link.close();
         } else {
-            client.questions.add(Question.decode(frame, offset));
+            client.questions.add(ArchiveQuestion.decode(frame, offset));
         }
     }
 
@@ -117,9 +117,9 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     private final class Client {
         private final Link link;
-        private final Queue<Question> questions = new ArrayDeque<>();
+        private final Queue<ArchiveQuestion> questions = new ArrayDeque<>();
         private boolean searching;
-        private volatile Answer answer;
+        private volatile ArchiveAnswer answer;
 
         Client(Link link) {
             this.link = link;
@@ -134,7 +134,7 @@ final class ArchiveServer implements Duty, LinkHandler {
                 work++;
             }
             if (!searching && !questions.isEmpty()) {
-                Question question = questions.remove();
+                ArchiveQuestion question = questions.remove();
                 searching = true;
                 reads++;
                 node.background().execute(() -> {

@@ -34,17 +34,17 @@ public final class PeerServer implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-        if (length != Question.LENGTH || Byte.toUnsignedInt(frame.getByte(offset)) >= Question.values().length) {
+        if (length != PeerQuestion.LENGTH || Byte.toUnsignedInt(frame.getByte(offset)) >= PeerQuestion.values().length) {
             link.close();
             return;
         }
         long first = frame.getLong(offset + 1);
         long second = frame.getLong(offset + 1 + Long.BYTES);
-        CompletableFuture<byte[]> answer = switch (Question.values()[frame.getByte(offset)]) {
-            case SNAPSHOTS -> CompletableFuture.supplyAsync(() -> Question.pack(snapshots.list()), background);
+        CompletableFuture<byte[]> answer = switch (PeerQuestion.values()[frame.getByte(offset)]) {
+            case SNAPSHOTS -> CompletableFuture.supplyAsync(() -> PeerQuestion.pack(snapshots.list()), background);
             case SNAPSHOT_PART ->
                 CompletableFuture.supplyAsync(() -> snapshots.part(first, second, PART_BYTES), background);
-            case CHAINS -> CompletableFuture.supplyAsync(() -> Question.pack(chains(first, second)), replicaThread);
+            case CHAINS -> CompletableFuture.supplyAsync(() -> PeerQuestion.pack(chains(first, second)), replicaThread);
         };
         answer.whenCompleteAsync((body, failure) -> reply(link, body), replicaThread);
     }
@@ -61,9 +61,9 @@ public final class PeerServer implements LinkHandler {
 
     private static void reply(Link link, byte[] body) {
         byte[] frame = body == null
-                ? new byte[] {Question.REFUSED}
+                ? new byte[] {PeerQuestion.REFUSED}
                 : ByteBuffer.allocate(1 + body.length)
-                        .put(Question.ANSWERED)
+                        .put(PeerQuestion.ANSWERED)
                         .put(body)
                         .array();
         link.send(new UnsafeBuffer(frame), 0, frame.length);

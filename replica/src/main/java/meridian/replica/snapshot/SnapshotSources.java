@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.replica.peer.Peers;
+import meridian.replica.peer.PeerClient;
 
 /** Finds out which snapshotters hold which snapshots, and fetches them. Futures complete on the replica's thread. */
 public final class SnapshotSources {
@@ -20,10 +20,10 @@ public final class SnapshotSources {
 
     private final Node node;
     private final SnapshotStore store;
-    private final Peers peers;
+    private final PeerClient peers;
     private final Executor replicaThread;
 
-    public SnapshotSources(Node node, SnapshotStore store, Peers peers, Executor replicaThread) {
+    public SnapshotSources(Node node, SnapshotStore store, PeerClient peers, Executor replicaThread) {
         this.node = node;
         this.store = store;
         this.peers = peers;

@@ -6,7 +6,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /** What one or more of the replica's cycles have for the desk: responses and answers, in the order they arose. */
-final class Batch {
+final class DeskBatch {
     private static final int KIND = 0;
     private static final int LENGTH = 2;
     private static final int SESSION_ID = 4;

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Asks other replicas for snapshots and hashes. Answers, and failures, arrive on the replica's thread. */
-public final class Peers implements LinkHandler {
+public final class PeerClient implements LinkHandler {
     private static final long LIST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -26,23 +26,23 @@ public final class Peers implements LinkHandler {
     private final Clock clock;
     private final List<Call> calls = new ArrayList<>();
 
-    public Peers(Network network, Clock clock) {
+    public PeerClient(Network network, Clock clock) {
         this.network = network;
         this.clock = clock;
     }
 
     /** A peer that cannot be reached holds none. */
     public CompletableFuture<long[]> snapshots(NodeConfig peer) {
-        return ask(peer, Question.SNAPSHOTS, 0, 0, LIST_TIMEOUT_NANOS)
-                .handle((answer, failure) -> failure == null ? Question.unpack(answer) : new long[0]);
+        return ask(peer, PeerQuestion.SNAPSHOTS, 0, 0, LIST_TIMEOUT_NANOS)
+                .handle((answer, failure) -> failure == null ? PeerQuestion.unpack(answer) : new long[0]);
     }
 
     public CompletableFuture<byte[]> snapshotPart(NodeConfig peer, long sequence, long offset) {
-        return ask(peer, Question.SNAPSHOT_PART, sequence, offset, BULK_TIMEOUT_NANOS);
+        return ask(peer, PeerQuestion.SNAPSHOT_PART, sequence, offset, BULK_TIMEOUT_NANOS);
     }
 
     public CompletableFuture<long[]> chains(NodeConfig peer, long first, long last) {
-        return ask(peer, Question.CHAINS, first, last, BULK_TIMEOUT_NANOS).thenApply(Question::unpack);
+        return ask(peer, PeerQuestion.CHAINS, first, last, BULK_TIMEOUT_NANOS).thenApply(PeerQuestion::unpack);
     }
 
     public void expire(long nowNanos) {
@@ -55,8 +55,8 @@ public final class Peers implements LinkHandler {
     }
 
     // These calls are rare, and a link for each saves matching answers to questions.
-    private CompletableFuture<byte[]> ask(NodeConfig peer, Question kind, long first, long second, long timeoutNanos) {
-        UnsafeBuffer question = new UnsafeBuffer(new byte[Question.LENGTH]);
+    private CompletableFuture<byte[]> ask(NodeConfig peer, PeerQuestion kind, long first, long second, long timeoutNanos) {
+        UnsafeBuffer question = new UnsafeBuffer(new byte[PeerQuestion.LENGTH]);
         question.putByte(0, (byte) kind.ordinal());
         question.putLong(1, first);
         question.putLong(1 + Long.BYTES, second);
@@ -69,14 +69,14 @@ public final class Peers implements LinkHandler {
 
     @Override
     public void onOpen(Link link) {
-        link.send(((Call) link.attachment()).question(), 0, Question.LENGTH);
+        link.send(((Call) link.attachment()).question(), 0, PeerQuestion.LENGTH);
         link.flush();
     }
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         CompletableFuture<byte[]> answer = end((Call) link.attachment());
-        if (length == 0 || frame.getByte(offset) != Question.ANSWERED) {
+        if (length == 0 || frame.getByte(offset) != PeerQuestion.ANSWERED) {
             answer.completeExceptionally(new IOException("the peer does not have it"));
             return;
         }

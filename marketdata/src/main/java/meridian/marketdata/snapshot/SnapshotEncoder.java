@@ -11,7 +11,7 @@ import meridian.replica.ReplicaContext;
 import meridian.replica.serve.Answer;
 
 /** Encodes an exact copy of a book, which no longer changes, a piece at a time. */
-final class SnapshotWriter {
+final class SnapshotEncoder {
     private static final int ENTRIES_PER_STEP = 2048;
     private static final int FRAMED_ENTRY_BYTES =
             Short.BYTES + Envelope.HEADER_BYTES + SnapshotEntryEncoder.BLOCK_LENGTH;
@@ -26,7 +26,7 @@ final class SnapshotWriter {
     private final SnapshotEntryEncoder entry = new SnapshotEntryEncoder();
     private int entries;
 
-    SnapshotWriter(ReplicaContext replica, int instrumentId, BookView view, BookCopy copy) {
+    SnapshotEncoder(ReplicaContext replica, int instrumentId, BookView view, BookCopy copy) {
         this.instrumentId = (short) instrumentId;
         this.view = view;
         point = copy.point();

@@ -3,7 +3,7 @@ package meridian.replica.peer;
 import java.nio.ByteBuffer;
 
 /** What replicas ask of each other. A question is its kind and two numbers; an answer is a status byte and a body. */
-enum Question {
+enum PeerQuestion {
     /** No arguments. The numbers of the certified snapshots held. */
     SNAPSHOTS,
     /** A snapshot's number and an offset. The next part of its file; empty at the end. */

@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /** A frame from the server: its kind (1), a number (8), and for {@link #MESSAGES} each one's length (2) and bytes. */
-final class Answer {
+final class ArchiveAnswer {
     static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
     static final int HEADER_BYTES = 9;
 
@@ -25,7 +25,7 @@ final class Answer {
     private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
     private int length = HEADER_BYTES;
 
-    Answer(byte kind, long number) {
+    ArchiveAnswer(byte kind, long number) {
         frame.putByte(0, kind);
         frame.putLong(1, number, ORDER);
     }
