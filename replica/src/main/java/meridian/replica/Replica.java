@@ -45,9 +45,6 @@ public final class Replica implements Duty {
     private static final long ORDER_PATH_IDLE_NANOS = 50_000;
     private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
 
-    /** What this witness said at a number on which no majority agreed. */
-    private record Dispute(long firstUncertified, long sequence, long chain) {}
-
     private final Node node;
     private final long startNanos;
     private final Network network;
@@ -61,7 +58,7 @@ public final class Replica implements Duty {
     private final ChainHistory chains = new ChainHistory(CHAINS_KEPT);
     private final RecentOutput recent;
     private final SnapshotLoader loader;
-    private final Inquest inquest;
+    private final Fencing fencing;
     private final Snapshotting snapshotting; // Snapshotters only.
 
     private Follower follower; // None while loading or fenced.
@@ -69,13 +66,11 @@ public final class Replica implements Duty {
     private Attester attester; // Matching replicas only.
     private Serving serving; // Only while live.
     private DamagedStateException damageFoundByRole;
-    private Dispute undecided; // Until the replay reaches it.
     private Future<?> warmUp = CompletableFuture.completedFuture(null);
     private boolean wantsCore = true;
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
     private long nextStatusNanos;
-    private long lastFailureAt = -1;
     private boolean urgent;
 
     public static void start(Node node, RoleFactory roles) {
@@ -102,7 +97,7 @@ public final class Replica implements Duty {
         announcer = new Announcer(node, ingress);
         status = new ReplicaStatus(node);
         recent = new RecentOutput(roles.channels(), (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));
-        inquest = new Inquest(node, peers, chains);
+        fencing = new Fencing(node, peers, chains, announcer, status, mailbox);
         SnapshotStore store = new SnapshotStore(node.config().directory().resolve("snapshots"));
         store.deleteDrafts();
         SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
@@ -176,8 +171,8 @@ public final class Replica implements Duty {
     private int follow(long nowNanos) {
         Certifier certifier = follower.certifier();
         boolean witness = attester != null && certifier.isWitness(node.config().id());
-        // Stopping gives the witnesses time. If they are ahead, their next word lies further on, and only going on
-        // helps.
+        // Stopping gives the witnesses time. If they are ahead, their next word lies further on,
+        // and only going on helps.
         boolean holdsBack = serving != null && recent.halfFullOfHeldOutput() && !certifier.witnessesAreAhead();
         int work = holdsBack ? 0 : follower.apply();
         if (attester != null && progress.reachedHead()) {
@@ -233,15 +228,12 @@ public final class Replica implements Duty {
         if (snapshotting != null && snapshotting.saving()) {
             return;
         }
-        if (undecided != null && follower.applied() >= undecided.sequence()) {
-            settle(undecided);
-            undecided = null;
-        }
+        fencing.settleDispute(follower.applied());
         List<Integer> accusers = follower.certifier().majorityAgainst();
         if (!accusers.isEmpty()) {
             fence("witnesses " + accusers + " agree on another hash", accusers);
         } else if (witness && follower.certifier().disputed() && progress.stalledNanos(nowNanos) > STALL_NANOS) {
-            undecided = new Dispute(follower.certifier().certified() + 1, chains.newest(), chains.at(chains.newest()));
+            fencing.noteDispute(follower.certifier().certified() + 1);
             rebuild("the witnesses differ and none has a majority; replaying settles it");
         } else if (tail.oldest() > follower.applied() + 1) {
             rebuild("the stream now starts at " + tail.oldest() + "; a snapshot is needed");
@@ -250,18 +242,6 @@ public final class Replica implements Duty {
                 && !follower.core().control().started()) {
             announcer.proposeGenesis(nowNanos);
         }
-    }
-
-    /** The wrong core is gone already, but operators must still hear that this machine's memory failed. */
-    private void settle(Dispute dispute) {
-        if (chains.has(dispute.sequence()) && chains.at(dispute.sequence()) != dispute.chain()) {
-            announcer.fence(dispute.firstUncertified());
-            status.fenced(dispute.firstUncertified(), "its own replay disagreed with it", epochMillis());
-        }
-    }
-
-    private long epochMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(node.clock().epochNanos());
     }
 
     private void load(long nowNanos) {
@@ -290,32 +270,7 @@ public final class Replica implements Duty {
     }
 
     private void fence(String reason, List<Integer> accusers) {
-        Follower fenced = giveUpCore();
-        status.enter(ReplicaState.FENCED);
-        long detectedMillis = epochMillis();
-        inquest.firstDivergence(fenced.certifier().certified(), accusers)
-                .thenApply(first -> {
-                    announcer.fence(first);
-                    status.fenced(first, reason, detectedMillis);
-                    return first;
-                })
-                .thenApplyAsync(
-                        first -> {
-                            inquest.keepEvidence(fenced.core(), first, reason);
-                            return first;
-                        },
-                        node.background())
-                .thenAcceptAsync(this::rebuildAfterFence, mailbox);
-    }
-
-    private void rebuildAfterFence(long firstDivergence) {
-        if (firstDivergence == lastFailureAt) {
-            node.halt("diverged at " + firstDivergence
-                    + " again after a rebuild: the fault is in this binary, not in memory");
-            return;
-        }
-        lastFailureAt = firstDivergence;
-        wantsCore = true;
+        fencing.fence(giveUpCore(), reason, accusers, () -> wantsCore = true);
     }
 
     private void rebuild(String reason) {

@@ -58,7 +58,10 @@ public final class Messages {
 
     private Messages() {}
 
-    /** For people: the fields of a trading message, or the bytes of any other. */
+    /**
+     * For people: the fields of a trading message, or the bytes of any other. {@link meridian.protocol.MessageText} pads
+     * a short message with zeros, which would hide the very damage that is being reported.
+     */
     public static String describe(DirectBuffer message) {
         for (Supplier<MessageDecoderFlyweight> supplier : DECODERS) {
             MessageDecoderFlyweight decoder = supplier.get();

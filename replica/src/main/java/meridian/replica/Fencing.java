@@ -1,0 +1,88 @@
+package meridian.replica;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.replica.certify.ChainHistory;
+import meridian.replica.peer.PeerClient;
+
+/** Owns up to a core that was wrong, in the sequence and to operators, and decides whether another is worth a try. */
+final class Fencing {
+    /** What this witness said at a number on which no majority agreed. */
+    private record Dispute(long firstUncertified, long sequence, long chain) {}
+
+    private final Node node;
+    private final ChainHistory chains;
+    private final Announcer announcer;
+    private final ReplicaStatus status;
+    private final Mailbox mailbox;
+    private final Inquest inquest;
+
+    private Dispute undecided; // Until the replay reaches it.
+    private long lastFailureAt = -1;
+
+    Fencing(
+            Node node,
+            PeerClient peers,
+            ChainHistory chains,
+            Announcer announcer,
+            ReplicaStatus status,
+            Mailbox mailbox) {
+        this.node = node;
+        this.chains = chains;
+        this.announcer = announcer;
+        this.status = status;
+        this.mailbox = mailbox;
+        inquest = new Inquest(node, peers, chains);
+    }
+
+    /** Runs {@code rebuild} on the replica's thread once the evidence is saved, unless it halts the node instead. */
+    void fence(Follower fenced, String reason, List<Integer> accusers, Runnable rebuild) {
+        status.enter(ReplicaState.FENCED);
+        long detectedMillis = epochMillis();
+        inquest.firstDivergence(fenced.certifier().certified(), accusers)
+                .thenApply(first -> {
+                    announcer.fence(first);
+                    status.fenced(first, reason, detectedMillis);
+                    return first;
+                })
+                .thenApplyAsync(
+                        first -> {
+                            inquest.keepEvidence(fenced.core(), first, reason);
+                            return first;
+                        },
+                        node.background())
+                .thenAcceptAsync(first -> rebuildOrHalt(first, rebuild), mailbox);
+    }
+
+    /** Remembers our newest hash, to be held against the replay's. */
+    void noteDispute(long firstUncertified) {
+        undecided = new Dispute(firstUncertified, chains.newest(), chains.at(chains.newest()));
+    }
+
+    /** A wrong core is gone by now, but operators must still hear that this machine's memory failed. */
+    void settleDispute(long applied) {
+        if (undecided == null || applied < undecided.sequence()) {
+            return;
+        }
+        if (chains.has(undecided.sequence()) && chains.at(undecided.sequence()) != undecided.chain()) {
+            announcer.fence(undecided.firstUncertified());
+            status.fenced(undecided.firstUncertified(), "its own replay disagreed with it", epochMillis());
+        }
+        undecided = null;
+    }
+
+    private void rebuildOrHalt(long firstDivergence, Runnable rebuild) {
+        if (firstDivergence == lastFailureAt) {
+            node.halt("diverged at " + firstDivergence
+                    + " again after a rebuild: the fault is in this binary, not in memory");
+            return;
+        }
+        lastFailureAt = firstDivergence;
+        rebuild.run();
+    }
+
+    private long epochMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(node.clock().epochNanos());
+    }
+}
