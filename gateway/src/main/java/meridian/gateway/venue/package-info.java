@@ -1,0 +1,2 @@
+/** The gateway's part on the replica's thread, and what it hands to the socket thread. */
+package meridian.gateway.venue;
