@@ -32,8 +32,10 @@ machine (load average 19 to 52), so trust the ratios in CPU more than any time.
 The cluster's p99 was 408 ms with ZGC, which also broke the 2 s promise during warm-up, and 71 ms with G1; but the machine
 was busier during the first, so that says little. With a 128 MB young generation no replica paused in the measured phase.
 While the million resting orders were placed, though, each paused two or three times for up to 413 ms, copying new chunks of
-the core's tables. We cut the young generation to 16 MB, which should cut those pauses eightfold; that is reasoned, and not
-yet measured. Chunks large enough to bypass the young generation would remove them.
+the core's tables. We cut the young generation to 16 MB and expected pauses an eighth as long. Measured later, the worst was
+still 212 ms (`journal/006`).
 
-**Choice.** G1 with huge pages for replicas and relays. ZGC for sequencers, by reasoning: Ratis makes garbage, and every
-order waits for the leader. To compare again: `MERIDIAN_JVM_FLAGS="-XX:-UseG1GC -XX:+UseZGC -XX:MaxNewSize=4g"`.
+**Choice.** At first, G1 with huge pages for replicas and relays. After `journal/006` they run Serial instead, with huge pages,
+a 12 MB young generation and the core's growth allocated old (`jvm/replica.options`). Sequencers keep ZGC, by reasoning: Ratis
+makes garbage, and every order waits for the leader. To compare with ZGC again:
+`MERIDIAN_JVM_FLAGS="-XX:-UseSerialGC -XX:+UseZGC -Xms1g -Xmn3g -XX:MaxTenuringThreshold=14"`.

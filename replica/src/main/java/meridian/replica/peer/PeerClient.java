@@ -55,7 +55,8 @@ public final class PeerClient implements LinkHandler {
     }
 
     // These calls are rare, and a link for each saves matching answers to questions.
-    private CompletableFuture<byte[]> ask(NodeConfig peer, PeerQuestion kind, long first, long second, long timeoutNanos) {
+    private CompletableFuture<byte[]> ask(
+            NodeConfig peer, PeerQuestion kind, long first, long second, long timeoutNanos) {
         UnsafeBuffer question = new UnsafeBuffer(new byte[PeerQuestion.LENGTH]);
         question.putByte(0, (byte) kind.ordinal());
         question.putLong(1, first);

@@ -34,7 +34,8 @@ public final class PeerServer implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-        if (length != PeerQuestion.LENGTH || Byte.toUnsignedInt(frame.getByte(offset)) >= PeerQuestion.values().length) {
+        if (length != PeerQuestion.LENGTH
+                || Byte.toUnsignedInt(frame.getByte(offset)) >= PeerQuestion.values().length) {
             link.close();
             return;
         }
