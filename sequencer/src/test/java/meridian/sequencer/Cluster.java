@@ -2,6 +2,7 @@ package meridian.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,6 +112,10 @@ final class Cluster implements AutoCloseable {
 
     Path directory(String name) {
         return config.node(name).orElseThrow().directory();
+    }
+
+    InetSocketAddress raftAddress(String name) {
+        return config.node(name).orElseThrow().extraAddress();
     }
 
     void wipe(String name) throws IOException {

@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import meridian.simulator.Scheduler;
 import org.agrona.IoUtil;
@@ -29,6 +31,28 @@ final class Disks {
 
     static void wipe(Path directory) {
         IoUtil.delete(directory.toFile(), false);
+    }
+
+    /** Returns what puts the files back. */
+    static Runnable backUp(Path directory) {
+        Map<Path, byte[]> copies = new HashMap<>();
+        try (Stream<Path> all = Files.walk(directory)) {
+            for (Path file : all.filter(Disks::isData).toList()) {
+                copies.put(file, Files.readAllBytes(file));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return () -> copies.forEach(Disks::write);
+    }
+
+    private static void write(Path file, byte[] bytes) {
+        try {
+            Files.createDirectories(file.getParent());
+            Files.write(file, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Flips a bit in one file, or cuts its end off. Returns which. */

@@ -29,6 +29,7 @@ final class Faults {
         KILL_ROLE,
         WIPE,
         DAMAGE_FILE,
+        OLD_DISK,
         PAUSE,
         ISOLATE,
         PARTITION,
@@ -119,6 +120,7 @@ final class Faults {
                         .stream()
                         .map(this::kill));
             case WIPE, DAMAGE_FILE -> killAndSpoilDisk(victim, kind == Kind.WIPE);
+            case OLD_DISK -> laterRestoreBackup(victim);
             case PAUSE -> process.pause();
             case ISOLATE -> victim.host().isolate();
             case PARTITION -> partition(victim.host());
@@ -154,8 +156,7 @@ final class Faults {
     private Runnable killAndSpoilDisk(Machine victim, boolean wipe) {
         Runnable restart = kill(victim);
         NodeConfig config = victim.config();
-        boolean keepsOnlyCopies = victim.is(NodeRole.SEQUENCER) || victim.is(NodeRole.SNAPSHOTTER);
-        if (keepsOnlyCopies && !isFirst("harm to a " + config.role())) {
+        if (!mayLoseData(victim)) {
             return restart;
         }
         venue.trace.note(config.name(), "disk", wipe ? "wiped" : Disks.damage(config.directory(), scheduler));
@@ -163,6 +164,23 @@ final class Faults {
             victim.wipe();
         }
         return restart;
+    }
+
+    private Runnable laterRestoreBackup(Machine victim) {
+        Runnable restore = Disks.backUp(victim.config().directory());
+        return () -> {
+            if (victim.process().isAlive() && mayLoseData(victim)) {
+                kill(victim);
+                victim.wipe();
+                restore.run();
+                victim.start();
+            }
+        };
+    }
+
+    private boolean mayLoseData(Machine victim) {
+        boolean keepsOnlyCopies = victim.is(NodeRole.SEQUENCER) || victim.is(NodeRole.SNAPSHOTTER);
+        return !keepsOnlyCopies || isFirst("harm to a " + victim.config().role());
     }
 
     /** From some of the others, and perhaps in one direction only. */
@@ -192,7 +210,7 @@ final class Faults {
     /** A replica that goes wrong twice at one number blames its binary and halts, so each goes wrong once. */
     private void corrupt(Machine victim) {
         if (victim.is(NodeRole.SEQUENCER)) {
-            if (isFirst("harm to a " + NodeRole.SEQUENCER)) {
+            if (mayLoseData(victim)) {
                 victim.corrupt("corrupt", Map.of());
             }
         } else if (!victim.wasCorrupted()) {

@@ -114,8 +114,9 @@ public final class Peers implements LinkHandler {
             if (handler != null) { // Otherwise it is from a newer binary, which must be able to do without.
                 handler.onRequest(link, request);
             }
-        } catch (IOException | IndexOutOfBoundsException e) {
-            LOG.debug("closing the link from {}", link.remoteAddress(), e);
+        } catch (IOException | RuntimeException e) {
+            // Ratis refuses a senseless request with any of several unchecked exceptions.
+            LOG.warn("closing the link from {}: {}", link.remoteAddress(), e.toString());
             link.close();
         }
     }
