@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -13,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -21,6 +22,7 @@ import meridian.simulator.Fabric;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * No frame between nodes may stop one. Bytes from nowhere would seldom pass the first check, so the input says which
@@ -34,9 +36,14 @@ class PeerFuzzTest {
             named = "JAZZER_FUZZ",
             matches = "1",
             disabledReason = "its agent slows every other test")
+    @MethodSource("firstInputs")
     @FuzzTest(maxDuration = "60s")
-    void spoiledFrames(FuzzedDataProvider data) {
-        run(data.consumeRemainingAsBytes());
+    void spoiledFrames(byte[] choices) {
+        run(choices);
+    }
+
+    static Stream<byte[]> firstInputs() {
+        return LongStream.rangeClosed(1, 30).mapToObj(PeerFuzzTest::randomChoices);
     }
 
     @Test
@@ -55,10 +62,10 @@ class PeerFuzzTest {
     }
 
     static void run(byte[] bytes) {
-        ByteBuffer choices = ByteBuffer.wrap(bytes);
-        if (choices.remaining() < 3) {
+        if (bytes == null || bytes.length < 3) {
             return;
         }
+        ByteBuffer choices = ByteBuffer.wrap(bytes);
         Spoiler spoiler = new Spoiler(choices);
         try (Venue venue = new Venue(choices.get() & 7, spoiler)) {
             venue.oracle.lookAway();
