@@ -63,3 +63,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [080](080-the-load-is-the-client-library.md) The load runs on the client library, in an open loop
 - [081](081-holding-the-books-blind.md) Traffic that keeps its shape without watching the book
 - [082](082-what-the-first-runs-found.md) What the first whole-cluster runs found
+
+## Simulation and the console
+
+- [100](100-a-simulation-in-miniature.md) The simulation runs the real classes in miniature
+- [101](101-what-the-simulation-found.md) What the simulation and the fuzzers found

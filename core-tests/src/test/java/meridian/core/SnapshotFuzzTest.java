@@ -24,7 +24,10 @@ class SnapshotFuzzTest {
     private static final Core ORIGINAL = new Core(Cores.DEAF);
     private static final byte[] SNAPSHOT = snapshot();
 
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1", disabledReason = "its agent slows every other test")
+    @EnabledIfEnvironmentVariable(
+            named = "JAZZER_FUZZ",
+            matches = "1",
+            disabledReason = "its agent slows every other test")
     @FuzzTest(maxDuration = "60s")
     void spoiledSnapshots(FuzzedDataProvider data) {
         run(data.consumeRemainingAsBytes());

@@ -41,8 +41,10 @@ class GarbledFramesTest {
         byte[] body = new byte[2 * random.nextInt(12)];
         for (int at = 0; at < body.length; at += 2) {
             boolean nested = random.nextInt(3) == 0;
-            body[at] = (byte) (random.nextInt(30) == 0 ? random.nextInt(256) : random.nextInt(1, 7) << 3 | (nested ? 2 : 0));
-            body[at + 1] = (byte) (nested ? Math.min(2 * random.nextInt(4), body.length - at - 2) : random.nextInt(128));
+            body[at] = (byte)
+                    (random.nextInt(30) == 0 ? random.nextInt(256) : random.nextInt(1, 7) << 3 | (nested ? 2 : 0));
+            body[at + 1] =
+                    (byte) (nested ? Math.min(2 * random.nextInt(4), body.length - at - 2) : random.nextInt(128));
         }
         return body;
     }
