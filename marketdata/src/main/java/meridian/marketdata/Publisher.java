@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.core.Core;
+import meridian.marketdata.display.Display;
 import meridian.marketdata.snapshot.Snapshots;
 import meridian.platform.net.Wire;
 import meridian.protocol.Channel;
@@ -20,10 +21,12 @@ final class Publisher implements Role {
             .limit(Core.MAX_INSTRUMENT_ID + 1)
             .toList();
     private final Snapshots snapshots;
+    private final Display display;
     private final ClientServer server;
 
     Publisher(ReplicaContext replica) {
         snapshots = new Snapshots(replica);
+        display = new Display(replica);
         server = new ClientServer(
                 replica, Wire.SOUP, MAX_CLIENTS, (port, link) -> new Subscriber(port, link, this, snapshots));
     }
@@ -31,6 +34,7 @@ final class Publisher implements Role {
     @Override
     public void onOutput(Channel channel, int instrumentId, long number, DirectBuffer message, int offset, int length) {
         snapshots.onFeed(instrumentId, message, offset);
+        display.onFeed(instrumentId, message, offset);
         List<Subscription> subscriptions = byInstrument.get(instrumentId);
         for (int index = 0; index < subscriptions.size(); index++) {
             subscriptions.get(index).offer(number, message, offset, length);
@@ -39,7 +43,7 @@ final class Publisher implements Role {
 
     @Override
     public int poll(long nowNanos) {
-        return snapshots.poll(nowNanos) + server.poll(nowNanos);
+        return snapshots.poll(nowNanos) + server.poll(nowNanos) + display.poll(nowNanos);
     }
 
     @Override

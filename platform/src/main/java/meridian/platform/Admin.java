@@ -22,13 +22,20 @@ public interface Admin {
     /** The node is ready when no condition gives a reason why not. */
     void readiness(String name, Supplier<Optional<String>> whyNot);
 
+    /** {@code GET /view/NAME?key=value}, for anybody. It must change nothing, and cost little however often it is asked. */
+    void view(String name, Action view);
+
     /** {@code POST /admin/NAME?key=value}, for authenticated operators. */
     void action(String name, Action action);
 
     /** {@code POST /fault/NAME?key=value}. Absent unless the node was started with fault injection. */
     void fault(String name, Action action);
 
-    /** Puts a line on the operators' timeline and in the log: an election, a fence, a snapshot, a switch. */
+    /**
+     * Puts a line on the operators' timeline and in the log: an election, a fence, a snapshot, a switch.
+     *
+     * @param sequence 0 stands for the number that the node has reached
+     */
     void event(String kind, long sequence, String detail);
 
     @FunctionalInterface

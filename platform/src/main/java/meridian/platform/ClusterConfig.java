@@ -40,4 +40,9 @@ public record ClusterConfig(
     public long get(Setting setting) {
         return settings.getOrDefault(setting, setting.defaultValue());
     }
+
+    /** Without a path or a final slash. */
+    public String adminUrl(NodeConfig node) {
+        return (keys.isPresent() ? "https://" : "http://") + node.host() + ":" + node.port();
+    }
 }

@@ -60,7 +60,7 @@ public final class FrontDesk implements Duty {
         long nowNanos = node.clock().nanoTime();
         status = new GatewayStatus(node.admin());
         connections = new Connections(status, this::hasRoomForMore, nowNanos);
-        intake = new Intake(ingress, nowNanos);
+        intake = new Intake(ingress, new OutcomeTimer(node.admin(), node.clock()), nowNanos);
         health = new Health(new PeerGateways(node, network), intake, nowNanos);
         maxConnections = node.cluster().get(Setting.GATEWAY_CONNECTIONS);
         steppedNanos = nowNanos;
@@ -120,6 +120,7 @@ public final class FrontDesk implements Duty {
             listener = network.listen(node.config().serviceAddress(), Wire.SOUP, packets);
         }
         connections.step(visitor);
+        intake.timer().publishEachSecond(nowNanos);
         status.publish(sessions == null ? 0 : sessions.size(), connections.size(), intake, whyNotReady());
         if (draining != null && connections.size() == 0 && intake.allCommitted()) {
             draining.finished().complete(null);

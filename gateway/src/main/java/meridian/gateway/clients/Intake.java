@@ -29,6 +29,7 @@ final class Intake {
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
 
     private final Ingress ingress;
+    private final OutcomeTimer timer;
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final LoginEncoder login = new LoginEncoder();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -47,9 +48,14 @@ final class Intake {
     private long polledNanos;
     private long movedNanos;
 
-    Intake(Ingress ingress, long nowNanos) {
+    Intake(Ingress ingress, OutcomeTimer timer, long nowNanos) {
+        this.timer = timer;
         this.ingress = ingress;
         sentNanos = polledNanos = movedNanos = sampledNanos = nowNanos;
+    }
+
+    OutcomeTimer timer() {
+        return timer;
     }
 
     long venueNanos() {

@@ -30,6 +30,10 @@ final class LiveSession {
     private long nextClientOrderId;
     private int inFlight;
     private double activity;
+    /** One request at a time is timed, which needs no queue. 0 if none is. */
+    private long timedId;
+
+    private long timedSinceNanos;
     private int waste;
     private boolean leaving;
     private long toldTimeNanos;
@@ -76,6 +80,10 @@ final class LiveSession {
             return;
         }
         intake.request(id, epoch, request, offset, length);
+        if (timedId == 0) {
+            timedId = clientOrderId;
+            timedSinceNanos = intake.timer().start();
+        }
         nextClientOrderId++;
         addActivity(1);
         setInFlight(inFlight + 1);
@@ -114,7 +122,12 @@ final class LiveSession {
     void onResponse(long number, DirectBuffer message, int offset, int length) {
         cursor.onLive(number, message, offset, length);
         int templateId = Envelope.templateId(message, offset);
-        if (Envelope.outcomeId(message, offset) != 0) {
+        long outcomeId = Envelope.outcomeId(message, offset);
+        if (outcomeId != 0) {
+            if (outcomeId == timedId) {
+                timedId = 0;
+                intake.timer().stop(timedSinceNanos);
+            }
             intake.onOutcome();
             setInFlight(inFlight - 1);
             if (templateId == RejectedDecoder.TEMPLATE_ID

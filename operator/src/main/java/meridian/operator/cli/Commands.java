@@ -20,6 +20,7 @@ import meridian.operator.cli.trading.AccountCommand;
 import meridian.operator.cli.trading.BookCommand;
 import meridian.operator.cli.trading.CancelCommand;
 import meridian.operator.cli.trading.OrderCommand;
+import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
 import meridian.operator.cli.venue.IndexFeedCommand;
 import meridian.operator.cli.venue.ListingCommands;
@@ -33,7 +34,13 @@ public final class Commands {
     private static final List<Group> GROUPS = List.of(
             new Group("Try it", List.of(DemoCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class)),
             new Group(
-                    "Trade", List.of(OrderCommand.class, CancelCommand.class, BookCommand.class, AccountCommand.class)),
+                    "Trade",
+                    List.of(
+                            OrderCommand.class,
+                            CancelCommand.class,
+                            BookCommand.class,
+                            AccountCommand.class,
+                            SimulateCommand.class)),
             new Group(
                     "Run the venue",
                     List.of(

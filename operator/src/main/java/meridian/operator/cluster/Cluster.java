@@ -58,13 +58,21 @@ public final class Cluster {
     }
 
     public NodeStatus status(NodeConfig node) {
-        return new NodeStatus(node, admin.status(node).orElse(MissingNode.getInstance()));
+        return status(node, AdminClient.STATUS_TIMEOUT);
+    }
+
+    private NodeStatus status(NodeConfig node, Duration timeout) {
+        return new NodeStatus(node, admin.status(node, timeout).orElse(MissingNode.getInstance()));
     }
 
     /** Asks all of them at once, so that silent nodes cost one timeout between them. */
     public List<NodeStatus> statuses(Collection<NodeConfig> nodes) {
+        return statuses(nodes, AdminClient.STATUS_TIMEOUT);
+    }
+
+    public List<NodeStatus> statuses(Collection<NodeConfig> nodes, Duration timeout) {
         var answers = nodes.stream()
-                .map(node -> CompletableFuture.supplyAsync(() -> status(node), QUESTIONS))
+                .map(node -> CompletableFuture.supplyAsync(() -> status(node, timeout), QUESTIONS))
                 .toList();
         return answers.stream().map(CompletableFuture::join).toList();
     }

@@ -1,6 +1,7 @@
 package meridian.operator.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,19 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
                 .map(status ->
                         status.texts("witnesses").stream().map(Integer::valueOf).toList())
                 .orElse(List.of());
+    }
+
+    /** What it said, or as much of the same form as can be said for it. */
+    public JsonNode report() {
+        if (answered()) {
+            return json;
+        }
+        var silent = JsonNodeFactory.instance
+                .objectNode()
+                .put("name", name())
+                .put("role", node.role().label());
+        silent.put("ready", false).putArray("not_ready").add(whyNotReady().orElseThrow());
+        return silent;
     }
 
     public String name() {

@@ -37,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
     public static final String CLUSTER_FILE = "cluster.toml";
 
     private static final String INDEX_FEED = "index-feed";
+    private static final String SIMULATE = "simulate";
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Path directory;
@@ -95,13 +96,15 @@ public final class LocalCluster implements AutoCloseable {
                             List.of("node", node.name(), "--cluster", file),
                             Jvm.nodeFlags(node.role())));
         }
-        processes.put(
-                INDEX_FEED,
-                new LocalProcess(
-                        directory,
-                        INDEX_FEED,
-                        List.of(INDEX_FEED, "--cluster", file),
-                        List.of("-XX:+UseSerialGC", "-Xmx128m")));
+        for (String command : List.of(INDEX_FEED, SIMULATE)) {
+            processes.put(
+                    command,
+                    new LocalProcess(
+                            directory,
+                            command,
+                            List.of(command, "--cluster", file),
+                            List.of("-XX:+UseSerialGC", "-Xmx128m")));
+        }
         Runtime.getRuntime().addShutdownHook(orphanGuard);
     }
 
@@ -139,6 +142,11 @@ public final class LocalCluster implements AutoCloseable {
     /** The simulator that keeps the example venue's index prices fresh. */
     public LocalProcess indexFeed() {
         return processes.get(INDEX_FEED);
+    }
+
+    /** The example venue's simulated traders. */
+    public LocalProcess traders() {
+        return processes.get(SIMULATE);
     }
 
     /** The first start of a new cluster: every node but those left off. Follow it with {@link #awaitReady}. */
@@ -200,6 +208,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Stops every process: those that serve clients first, the sequencers last. */
     public void stop() {
+        traders().stop();
         indexFeed().stop();
         stopTogether(config().nodes().stream()
                 .filter(node -> node.role().isReplica())

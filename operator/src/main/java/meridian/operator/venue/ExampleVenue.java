@@ -22,6 +22,7 @@ public final class ExampleVenue {
     public static final int MARKET_MAKER = 10;
     public static final int ALICE = 11;
     public static final int BOB = 12;
+    public static final List<Integer> SIMULATED_TRADERS = List.of(8, 9);
 
     private static final Asset USD = new Asset(Catalogue.MARGIN_ASSET, "USD", 6);
     private static final Asset BTC = new Asset(2, "BTC", 8);
@@ -59,6 +60,7 @@ public final class ExampleVenue {
         openSession(PRICE_FEED, SessionKind.PriceFeed, 0);
         openSession(CLEARING, SessionKind.Clearing, 0);
         openTrader(MARKET_MAKER, "100000000", "1000", "10000");
+        SIMULATED_TRADERS.forEach(id -> openTrader(id, "100000000", "1000", "10000"));
         openTrader(ALICE, "1000000", "10", "100");
         openTrader(BOB, "1000000", "10", "100");
         long listed = Venue.outcome(operator.fundInsurance(Decimals.parse("1000000", USD.decimals())))

@@ -21,9 +21,10 @@ import meridian.platform.net.Tls;
 
 /** Talks to nodes' admin ports. Calls block, and any number of threads may share one client. */
 public final class AdminClient {
+    public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(120);
 
     private final String operator = operatorName();

@@ -1,5 +1,6 @@
 package meridian.platform.admin;
 
+import java.net.URL;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -30,6 +31,8 @@ public final class AdminRegistry implements Admin {
     private final Map<String, Supplier<?>> facts = new ConcurrentSkipListMap<>();
     private final Map<String, Supplier<Optional<String>>> conditions = new ConcurrentSkipListMap<>();
     private final Map<String, Action> actionsByPath = new ConcurrentHashMap<>();
+    private final Map<String, Action> viewsByPath = new ConcurrentHashMap<>();
+    private final Map<String, URL> filesByPath = new ConcurrentHashMap<>();
     private final Deque<Event> events = new ArrayDeque<>();
 
     public AdminRegistry(NodeConfig node, Clock clock, boolean faultInjection) {
@@ -59,6 +62,16 @@ public final class AdminRegistry implements Admin {
     }
 
     @Override
+    public void view(String name, Action view) {
+        viewsByPath.put("/view/" + name, view);
+    }
+
+    /** Serves an HTML, CSS or JavaScript file to anybody. */
+    public void file(String path, URL source) {
+        filesByPath.put(path, source);
+    }
+
+    @Override
     public void action(String name, Action action) {
         actionsByPath.put("/admin/" + name, action);
     }
@@ -72,13 +85,20 @@ public final class AdminRegistry implements Admin {
 
     @Override
     public void event(String kind, long sequence, String detail) {
-        LOG.info("{} at {}: {}: {}", node.name(), sequence, kind, detail);
+        long at = sequence == 0 ? sequence() : sequence;
+        LOG.info("{} at {}: {}: {}", node.name(), at, kind, detail);
         synchronized (events) {
             if (events.size() == EVENTS_KEPT) {
                 events.removeFirst();
             }
-            events.addLast(new Event(TimeUnit.NANOSECONDS.toMillis(clock.epochNanos()), kind, sequence, detail));
+            events.addLast(new Event(TimeUnit.NANOSECONDS.toMillis(clock.epochNanos()), kind, at, detail));
         }
+    }
+
+    /** The newest number that the node has applied or stored. */
+    public long sequence() {
+        Metric sequence = metrics.get("sequence");
+        return sequence == null ? 0 : sequence.value().getAsLong();
     }
 
     public List<String> reasonsNotReady() {
@@ -108,14 +128,18 @@ public final class AdminRegistry implements Admin {
         return actionsByPath.get(path);
     }
 
+    Action viewAt(String path) {
+        return viewsByPath.get(path);
+    }
+
+    URL fileAt(String path) {
+        return filesByPath.get(path);
+    }
+
     /** Records who asked for an action. Asking for a hash changes nothing, and would crowd out the timeline. */
     void audit(String operator, String path, Map<String, String> parameters) {
-        Metric sequence = metrics.get("sequence");
         if (!path.equals("/admin/hash")) {
-            event(
-                    "action",
-                    sequence == null ? 0 : sequence.value().getAsLong(),
-                    operator + " asked for " + path + " " + parameters);
+            event("action", 0, operator + " asked for " + path + " " + parameters);
         }
     }
 

@@ -8,20 +8,26 @@ import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.URL;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import meridian.platform.Admin;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.Tls;
@@ -44,6 +50,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private final AdminRegistry registry;
+    private final Set<String> clusterOrigins;
     private final HttpServer server;
     private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, task -> {
         Thread thread = new Thread(task, "admin");
@@ -51,9 +58,11 @@ public final class AdminServer implements AutoCloseable {
         return thread;
     });
 
-    public AdminServer(NodeConfig node, Optional<Keys> keys, AdminRegistry registry) {
+    public AdminServer(ClusterConfig cluster, NodeConfig node, AdminRegistry registry) {
+        Optional<Keys> keys = cluster.keys();
         InetSocketAddress address = node.adminAddress();
         this.registry = registry;
+        clusterOrigins = cluster.nodes().stream().map(cluster::adminUrl).collect(Collectors.toSet());
         try {
             server = keys.isPresent()
                     ? secureServer(address, Tls.forAdminServer(keys.get(), node.name()))
@@ -89,9 +98,19 @@ public final class AdminServer implements AutoCloseable {
                 reply = Reply.error(409, e.getMessage() == null ? e.toString() : e.getMessage());
             }
             exchange.getResponseHeaders().set("Content-Type", reply.contentType());
+            allowClusterPages(exchange);
             exchange.sendResponseHeaders(reply.status(), reply.body().length);
             exchange.getResponseBody().write(reply.body());
         }
+    }
+
+    /** A page from one node may read from the others, which is how the console outlives it. No other site's page may. */
+    private void allowClusterPages(HttpExchange exchange) {
+        String origin = exchange.getRequestHeaders().getFirst("Origin");
+        if (origin != null && clusterOrigins.contains(origin.replace("//localhost:", "//127.0.0.1:"))) {
+            exchange.getResponseHeaders().set("Access-Control-Allow-Origin", origin);
+        }
+        exchange.getResponseHeaders().set("Cache-Control", "no-store");
     }
 
     private Reply route(HttpExchange exchange) throws Exception {
@@ -104,8 +123,26 @@ public final class AdminServer implements AutoCloseable {
                 List<String> reasons = registry.reasonsNotReady();
                 yield Reply.json(reasons.isEmpty() ? 200 : 503, Map.of("not_ready", reasons));
             }
-            default -> perform(exchange, path);
+            default -> registered(exchange, path);
         };
+    }
+
+    private Reply registered(HttpExchange exchange, String path) throws Exception {
+        URL file = registry.fileAt(path);
+        if (file != null) {
+            return Reply.file(file);
+        }
+        Admin.Action view = registry.viewAt(path);
+        if (view == null) {
+            return perform(exchange, path);
+        }
+        try {
+            return Reply.json(
+                    200, view.perform(parameters(exchange.getRequestURI().getRawQuery())));
+        } catch (IllegalArgumentException | TimeoutException e) {
+            // Not logged, or anybody could fill the disk.
+            return Reply.error(e instanceof TimeoutException ? 503 : 400, e.toString());
+        }
     }
 
     private Reply perform(HttpExchange exchange, String path) throws Exception {
@@ -165,6 +202,14 @@ public final class AdminServer implements AutoCloseable {
 
         static Reply json(int status, Object value) throws IOException {
             return new Reply(status, JSON_TYPE, JSON.writeValueAsBytes(value));
+        }
+
+        static Reply file(URL source) throws IOException {
+            String extension = source.getPath().substring(source.getPath().lastIndexOf('.') + 1);
+            String type = "text/" + (extension.equals("js") ? "javascript" : extension) + "; charset=utf-8";
+            try (InputStream content = source.openStream()) {
+                return new Reply(200, type, content.readAllBytes());
+            }
         }
 
         static Reply error(int status, String message) throws IOException {

@@ -88,7 +88,7 @@ public final class LiveNode implements Node, AutoCloseable {
         admin = new AdminRegistry(config, clock(), faultInjection);
         describeItself();
         // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
-        adminServer = new AdminServer(config, cluster.keys(), admin);
+        adminServer = new AdminServer(cluster, config, admin);
     }
 
     private void describeItself() {
@@ -177,7 +177,7 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public void halt(String reason) {
-        LOG.error("{} halts: {}", config.name(), reason);
+        LOG.error("{} at {} halts: {}", config.name(), admin.sequence(), reason);
         if (ownsProcess) {
             // No shutdown hooks: a node that cannot be trusted must not write or send anything more.
             Runtime.getRuntime().halt(HALT_STATUS);

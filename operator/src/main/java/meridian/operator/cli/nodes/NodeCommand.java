@@ -6,6 +6,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.Roles;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -44,6 +45,7 @@ public final class NodeCommand extends ClusterCommand {
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
         node.admin().fact("build", () -> build);
+        Console.serve(cluster, node.admin());
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("{} starts: build {} on Java {}", name, build, Runtime.version());

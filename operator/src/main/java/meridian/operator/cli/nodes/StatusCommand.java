@@ -32,18 +32,7 @@ public final class StatusCommand extends ClusterCommand {
 
     private static ArrayNode toJson(List<NodeStatus> statuses) {
         ArrayNode nodes = JsonNodeFactory.instance.arrayNode();
-        for (NodeStatus status : statuses) {
-            if (status.answered()) {
-                nodes.add(status.json());
-            } else {
-                var silent = nodes.addObject()
-                        .put("name", status.name())
-                        .put("role", status.node().role().label());
-                silent.put("ready", false)
-                        .putArray("not_ready")
-                        .add(status.whyNotReady().orElseThrow());
-            }
-        }
+        statuses.forEach(status -> nodes.add(status.report()));
         return nodes;
     }
 

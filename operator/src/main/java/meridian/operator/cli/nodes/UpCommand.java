@@ -10,9 +10,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
+import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.operator.local.LocalProcess;
 import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -26,7 +28,7 @@ import picocli.CommandLine.Option;
         name = "up",
         description = {
             "Start a local cluster with an example venue in it.",
-            "If the cluster exists, start whatever is not running; the other options are then ignored."
+            "If the cluster exists, start whatever is not running; options other than --traders are then ignored."
         })
 public final class UpCommand extends ClusterCommand {
     private static final int USUAL_BASE_PORT = 7400;
@@ -68,6 +70,9 @@ public final class UpCommand extends ClusterCommand {
     @Option(names = "--empty", description = "Leave out the example venue.")
     private boolean empty;
 
+    @Option(names = "--traders", description = "Also run simulated traders, until 'down'.")
+    private boolean traders;
+
     @Override
     public Integer call() {
         if (!target.file().endsWith(LocalCluster.CLUSTER_FILE)) {
@@ -75,13 +80,23 @@ public final class UpCommand extends ClusterCommand {
                     "'up' takes a directory, and writes its own cluster file; 'node' runs one of yours");
         }
         try (LocalCluster cluster = Files.exists(target.file()) ? resume() : create()) {
-            if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()
-                    && !cluster.indexFeed().isAlive()) {
-                cluster.indexFeed().start(new Launch(Distribution.current(), List.of(), false, true), List.of());
+            if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()) {
+                keepRunning(cluster.indexFeed());
+                if (traders) {
+                    keepRunning(cluster.traders());
+                }
+            } else if (traders) {
+                out().println("There is no example venue for simulated traders to trade on.");
             }
             describe(cluster);
         }
         return 0;
+    }
+
+    private static void keepRunning(LocalProcess simulator) {
+        if (!simulator.isAlive()) {
+            simulator.start(new Launch(Distribution.current(), List.of(), false, true), List.of());
+        }
     }
 
     private LocalCluster resume() {
@@ -128,6 +143,7 @@ public final class UpCommand extends ClusterCommand {
 
     private void describe(LocalCluster cluster) {
         out().println("Meridian is up.");
+        out().printf("  %-11s %s%n", "console", Console.address(cluster.config()));
         for (NodeRole role : Arrays.asList(NodeRole.GATEWAY, NodeRole.MARKETDATA, NodeRole.RISK, NodeRole.DROPCOPY)) {
             String addresses = cluster.cluster().addresses(role).stream()
                     .map(address -> address.getHostString() + ":" + address.getPort())

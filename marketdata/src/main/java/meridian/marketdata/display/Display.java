@@ -1,0 +1,134 @@
+package meridian.marketdata.display;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import meridian.core.Core;
+import meridian.core.view.InstrumentView;
+import meridian.core.view.Listing;
+import meridian.platform.Admin;
+import meridian.protocol.sbe.Side;
+import meridian.replica.ReplicaContext;
+import org.agrona.DirectBuffer;
+
+/**
+ * Books for people to look at, on the admin port: {@code /view/instruments} and {@code /view/book?instrument=ID}. Like any
+ * output, an answer waits until it is certified. Amounts are decimal strings, since JavaScript's numbers would round them.
+ */
+public final class Display {
+    private static final int LEVELS = 10;
+    private static final int MAX_WAITING = 4;
+    private static final long PATIENCE_MILLIS = 700;
+    /** However many people are looking, this is all that they take from the feeds. */
+    private static final long LOOK_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+    private final ReplicaContext replica;
+    private final Tape tape = new Tape();
+    private final Queue<Question> questions = new ArrayBlockingQueue<>(MAX_WAITING);
+
+    private Question held;
+    private Object heldAnswer;
+    private long heldSequence;
+    private long lookedNanos;
+
+    private record Question(Supplier<Object> look, CompletableFuture<Object> answer) {}
+
+    public Display(ReplicaContext replica) {
+        this.replica = replica;
+        lookedNanos = replica.node().clock().nanoTime();
+        Admin admin = replica.node().admin();
+        admin.view("instruments", parameters -> ask(this::instruments));
+        admin.view("book", parameters -> {
+            int instrumentId = Integer.parseInt(parameters.get("instrument"));
+            if (instrumentId < 1 || instrumentId > Core.MAX_INSTRUMENT_ID) {
+                throw new IllegalArgumentException("instrument IDs go from 1 to " + Core.MAX_INSTRUMENT_ID);
+            }
+            return ask(() -> book(instrumentId));
+        });
+    }
+
+    public void onFeed(int instrumentId, DirectBuffer message, int offset) {
+        tape.onFeed(instrumentId, message, offset);
+    }
+
+    public int poll(long nowNanos) {
+        if (held == null && nowNanos - lookedNanos >= LOOK_INTERVAL_NANOS) {
+            lookedNanos = nowNanos;
+            held = replica.current() ? questions.poll() : null;
+            heldAnswer = held == null ? null : held.look().get();
+            heldSequence = replica.core().sequence();
+        }
+        if (held == null || replica.certified() < heldSequence) {
+            return 0;
+        }
+        held.answer().complete(heldAnswer);
+        held = null;
+        return 1;
+    }
+
+    /** For the admin port's threads. */
+    private Object ask(Supplier<Object> look) throws InterruptedException, ExecutionException, TimeoutException {
+        Question question = new Question(look, new CompletableFuture<>());
+        if (!questions.offer(question)) {
+            throw new TimeoutException("too many are asking, or this replica is behind");
+        }
+        return question.answer().get(PATIENCE_MILLIS, MILLISECONDS);
+    }
+
+    private Object instruments() {
+        return IntStream.rangeClosed(1, Core.MAX_INSTRUMENT_ID)
+                .mapToObj(replica.core()::instrument)
+                .filter(Objects::nonNull)
+                .map(InstrumentView::listing)
+                .map(listing -> Map.of("id", listing.instrumentId(), "symbol", listing.symbol()))
+                .toList();
+    }
+
+    private Object book(int instrumentId) {
+        InstrumentView instrument = replica.core().instrument(instrumentId);
+        if (instrument == null) {
+            return Map.of("status", "Unlisted");
+        }
+        Listing listing = instrument.listing();
+        return Map.of(
+                "sequence", replica.core().sequence(),
+                "status", instrument.status(),
+                "rules", instrument.rules(),
+                "bids", levels(listing, Side.Buy),
+                "asks", levels(listing, Side.Sell),
+                "trades", trades(listing));
+    }
+
+    private List<?> levels(Listing listing, Side side) {
+        return replica.core().levels(listing.instrumentId(), side, LEVELS).stream()
+                .map(level -> Map.of(
+                        "price", decimal(level.price(), listing.priceDecimals()),
+                        "quantity", decimal(level.quantity(), listing.quantityDecimals())))
+                .toList();
+    }
+
+    private List<?> trades(Listing listing) {
+        return tape.newestFirst(listing.instrumentId()).stream()
+                .map(trade -> Map.of(
+                        "time_ms", NANOSECONDS.toMillis(trade.timeNanos()),
+                        "side", trade.bought() > 0 ? "buy" : "sell",
+                        "price", decimal(trade.price(), listing.priceDecimals()),
+                        "quantity", decimal(Math.abs(trade.bought()), listing.quantityDecimals())))
+                .toList();
+    }
+
+    private static String decimal(long units, int decimals) {
+        return BigDecimal.valueOf(units, decimals).toPlainString();
+    }
+}

@@ -1,0 +1,51 @@
+package meridian.operator.console;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.admin.AdminRegistry;
+
+/** The web console. Every node serves all of it, and an open page moves to another when its node goes silent. */
+public final class Console {
+    private static final List<String> FILES = List.of(
+            "console.css", "console.js", "sources.js", "dom.js", "nodes.js", "charts.js", "book.js", "timeline.js");
+
+    /** Whom a page asks first: those for which no order waits. */
+    private static final List<NodeRole> PREFERENCE = List.of(
+            NodeRole.MARKETDATA,
+            NodeRole.DROPCOPY,
+            NodeRole.RISK,
+            NodeRole.SNAPSHOTTER,
+            NodeRole.RELAY,
+            NodeRole.MATCHING,
+            NodeRole.GATEWAY,
+            NodeRole.SEQUENCER);
+
+    private Console() {}
+
+    public static void serve(ClusterConfig cluster, AdminRegistry admin) {
+        admin.file("/", Console.class.getResource("index.html"));
+        FILES.forEach(name -> admin.file("/" + name, Console.class.getResource(name)));
+        admin.view(
+                "sources",
+                parameters -> byPreference(cluster).stream()
+                        .map(node ->
+                                Map.of("name", node.name(), "role", node.role().label(), "url", cluster.adminUrl(node)))
+                        .toList());
+        Survey survey = new Survey(cluster);
+        admin.view("cluster", parameters -> survey.latest());
+    }
+
+    public static String address(ClusterConfig cluster) {
+        return cluster.adminUrl(byPreference(cluster).get(0)) + "/";
+    }
+
+    private static List<NodeConfig> byPreference(ClusterConfig cluster) {
+        return cluster.nodes().stream()
+                .sorted(Comparator.comparingInt(node -> PREFERENCE.indexOf(node.role())))
+                .toList();
+    }
+}

@@ -1,0 +1,74 @@
+import {byId, count, row, setText} from './dom.js';
+
+export const answered = node => 'pid' in node;
+
+export function showNodes(nodes) {
+  const head = Math.max(0, ...nodes.map(node => node.sequence ?? 0));
+  // A deposed leader may not know it yet, so the claim with the highest term counts.
+  const leader = nodes.filter(node => node.leader).sort((one, other) => other.term - one.term)[0];
+  const sessions = nodes.reduce((sum, node) => sum + (node.sessions ?? 0), 0);
+  setText('leader', leader?.name ?? 'none');
+  setText('term', leader ? `term ${leader.term}, ${leader.members.length} members` : '');
+  setText('sequence', count(head));
+  setText('sessions', `${count(sessions)} sessions logged in`);
+  showVerdict(...verdict(nodes, leader));
+  byId('nodes').replaceChildren(...nodes.map(node => nodeRow(node, head, leader)));
+}
+
+export function showVerdict(className, textContent) {
+  Object.assign(byId('verdict'), {className, textContent});
+}
+
+function verdict(nodes, leader) {
+  const ready = nodes.filter(node => node.ready);
+  if (!leader) {
+    return ['bad', 'Not trading: no sequencer leads'];
+  }
+  if (!ready.some(node => node.role === 'gateway')) {
+    const why = nodes.some(node => node.uncertified) ? 'no majority of witnesses agrees' : 'no gateway is ready';
+    return ['bad', `Not trading: ${why}`];
+  }
+  return ready.length === nodes.length
+    ? ['good', `Trading: all ${nodes.length} nodes are ready`]
+    : ['warn', `Trading: ${ready.length} of ${nodes.length} nodes are ready`];
+}
+
+function nodeRow(node, head, leader) {
+  const role = [node.role, 'muted'];
+  if (!answered(node)) {
+    return row(node.name, role, ['down', 'dot bad'], '', '', '', ['does not answer', 'bad']);
+  }
+  return row(
+    node.name,
+    role,
+    node.ready ? ['ready', 'dot good'] : ['not ready', 'dot warn'],
+    [count(head - (node.sequence ?? 0)), 'number'],
+    agreement(node),
+    [node.build ?? '', 'code muted'],
+    [notes(node, leader).join(', '), node === leader ? 'accent' : node.ready ? 'muted' : 'warn']);
+}
+
+/** A replica is live only while a majority of witnesses attests its own hash. */
+function agreement(node) {
+  if (node.state === 'fenced') {
+    return ['differs', 'bad'];
+  }
+  if (node.uncertified) {
+    return ['no majority', 'bad'];
+  }
+  if (node.state === 'live') {
+    return [`agrees at ${count(node.certified)}`, 'good'];
+  }
+  return node.state ? ['not yet checked', 'warn'] : '';
+}
+
+function notes(node, leader) {
+  return [
+    node === leader && 'leader',
+    node.witness && 'witness',
+    'sessions' in node && `${count(node.sessions)} sessions`,
+    node.rules && `rules ${node.rules} of ${node.rules_max}`,
+    node.fences?.length && `fenced ${node.fences.length}×`,
+    ...node.not_ready,
+  ].filter(Boolean);
+}

@@ -1,0 +1,57 @@
+import {byId, count, row, timeOfDay} from './dom.js';
+import {answered} from './nodes.js';
+
+const EVENTS_KEPT = 3000;
+const LINES_SHOWN = 200;
+const TOGETHER_MS = 10_000;
+const NAMES_SHOWN = 2;
+const TONES = [
+  [/fence|diverged|silent|no_majority|override|damage|failed|unre|unusable|forked|dissent/, 'bad'],
+  [/election|handover|switch|members/, 'accent'],
+  [/live|snapshot|restored|repaired|majority_back/, 'good'],
+];
+
+// A node forgets its events when it stops, so the page keeps what it has seen.
+let events = new Map();
+let answering = new Set();
+
+export function showTimeline({nodes, time_ms}) {
+  for (const node of nodes) {
+    const fellSilent = answering.has(node.name) && !answered(node);
+    for (const event of fellSilent ? [{time_ms, kind: 'silent', detail: 'stopped answering'}] : node.events ?? []) {
+      events.set([node.name, event.time_ms, event.kind, event.detail].join(), {...event, node: node.name});
+    }
+  }
+  answering = new Set(nodes.filter(answered).map(node => node.name));
+  events = new Map([...events].sort(([, one], [, other]) => other.time_ms - one.time_ms).slice(0, EVENTS_KEPT));
+  byId('timeline').replaceChildren(...lines().map(lineRow));
+}
+
+/** Every replica reports a switch: that is one line. */
+function lines() {
+  const found = [];
+  for (const event of events.values()) {
+    const same = found.find(line => line.time_ms - event.time_ms < TOGETHER_MS
+      && line.kind === event.kind
+      && line.detail === event.detail
+      && (line.sequence === event.sequence || event.kind === 'live'));
+    if (same) {
+      same.nodes.add(event.node);
+    } else if (found.push({...event, nodes: new Set([event.node])}) === LINES_SHOWN) {
+      break;
+    }
+  }
+  return found;
+}
+
+function lineRow({time_ms, kind, sequence, nodes, detail}) {
+  const names = [...nodes].sort();
+  const element = row(
+    [`${new Date(time_ms).toISOString().slice(0, 10)} ${timeOfDay(time_ms)}`, 'muted'],
+    [kind.replaceAll('_', ' '), TONES.find(([kinds]) => kinds.test(kind))?.[1]],
+    [sequence ? count(sequence) : '', 'number'],
+    names.length > NAMES_SHOWN ? `${names.length} nodes` : names.join(', '),
+    [detail, 'muted']);
+  element.title = names.join(', ');
+  return element;
+}

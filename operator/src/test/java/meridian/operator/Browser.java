@@ -1,0 +1,89 @@
+package meridian.operator;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.regex.Pattern;
+import meridian.operator.cluster.Await;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** A headless Chromium. Opening one skips the test on a machine that has none. */
+final class Browser implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** Held, or the level is forgotten. Selenium warns that it lacks the DevTools protocol, which we do not use. */
+    private static final Logger SELENIUM_LOG = Logger.getLogger("org.openqa.selenium");
+
+    private final ChromeDriver driver;
+
+    Browser() {
+        Optional<Path> chromium = onPath("chromium");
+        Optional<Path> chromedriver = onPath("chromedriver");
+        if (chromium.isEmpty() || chromedriver.isEmpty()) {
+            String advice = "The console is not tested: install chromium and chromedriver, as .ci/run does.";
+            System.err.println(advice);
+            assumeTrue(false, advice);
+        }
+        SELENIUM_LOG.setLevel(Level.SEVERE);
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(chromedriver.get().toFile())
+                        .build(),
+                new ChromeOptions()
+                        .setBinary(chromium.get().toFile())
+                        // Its sandbox refuses to run as root, as in a container; it loads only our own page.
+                        .addArguments("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--no-proxy-server")
+                        .addArguments("--window-size=1400,1100"));
+    }
+
+    void open(String url) {
+        driver.get(url);
+    }
+
+    /** An element's text as it is shown, with tabs between cells. */
+    String text(String id) {
+        return (String) driver.executeScript("return document.getElementById(arguments[0]).innerText", id);
+    }
+
+    void await(String id, String regex) {
+        Await.until("#" + id + " to show " + regex, PATIENCE, () -> {
+            String shown = text(id);
+            return Await.unless(Pattern.compile(regex).matcher(shown).find(), "it shows: " + shown);
+        });
+    }
+
+    void awaitChange(String id) {
+        await(id, "\\A(?!" + Pattern.quote(text(id)) + "\\z)");
+    }
+
+    Object run(String script) {
+        return driver.executeScript(script);
+    }
+
+    List<String> requestedUrls() {
+        List<?> urls = (List<?>) run("return performance.getEntriesByType('resource').map(entry => entry.name)");
+        return urls.stream().map(String.class::cast).toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private static Optional<Path> onPath(String program) {
+        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                .map(directory -> Path.of(directory, program))
+                .filter(Files::isExecutable)
+                .findFirst();
+    }
+}
