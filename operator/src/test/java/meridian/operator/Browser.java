@@ -1,14 +1,8 @@
 package meridian.operator;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.io.File;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -27,20 +21,15 @@ final class Browser implements AutoCloseable {
     private final ChromeDriver driver;
 
     Browser() {
-        Optional<Path> chromium = onPath("chromium");
-        Optional<Path> chromedriver = onPath("chromedriver");
-        if (chromium.isEmpty() || chromedriver.isEmpty()) {
-            String advice = "The console is not tested: install chromium and chromedriver, as .ci/run does.";
-            System.err.println(advice);
-            assumeTrue(false, advice);
-        }
+        File chromium = Tools.findOrSkip("chromium", "the console");
+        File chromedriver = Tools.findOrSkip("chromedriver", "the console");
         SELENIUM_LOG.setLevel(Level.SEVERE);
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
-                        .usingDriverExecutable(chromedriver.get().toFile())
+                        .usingDriverExecutable(chromedriver)
                         .build(),
                 new ChromeOptions()
-                        .setBinary(chromium.get().toFile())
+                        .setBinary(chromium)
                         // Its sandbox refuses to run as root, as in a container; it loads only our own page.
                         .addArguments("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--no-proxy-server")
                         .addArguments("--window-size=1400,1100"));
@@ -78,12 +67,5 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
-    }
-
-    private static Optional<Path> onPath(String program) {
-        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .map(directory -> Path.of(directory, program))
-                .filter(Files::isExecutable)
-                .findFirst();
     }
 }

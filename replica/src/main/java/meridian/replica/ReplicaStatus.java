@@ -48,6 +48,7 @@ final class ReplicaStatus {
                 () -> IntStream.of(witnesses).filter(id -> id == nodeId).count());
         admin.gauge(
                 "uncertified", "1 while output is stopped for want of agreeing witnesses", () -> uncertified ? 1 : 0);
+        admin.gauge("witnesses_named", "How many witnesses there are", () -> witnesses.length);
         admin.gauge("rules", "The rule version last activated", () -> rules);
         admin.gauge("rules_max", "The newest rule version in this binary", Core::newestRules);
         admin.gauge("last_switch", "The number of the last rule switch", () -> lastSwitch);

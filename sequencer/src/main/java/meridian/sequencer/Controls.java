@@ -33,6 +33,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 "How far this machine's clock is ahead of venue time",
                 () -> TimeUnit.NANOSECONDS.toMillis(consensus.clockErrorNanos()));
         admin.counter("rebuilds", "How often it has replayed after disagreeing with its peers", applier::rebuilds);
+        admin.gauge("voters", "How many sequencers vote", () -> memberNames().size());
         admin.fact("fences", applier::fences);
         admin.fact("members", this::memberNames);
         admin.readiness("consensus", consensus::whyNotServing);

@@ -35,12 +35,23 @@ public final class Console {
                         .map(node ->
                                 Map.of("name", node.name(), "role", node.role().label(), "url", cluster.adminUrl(node)))
                         .toList());
+        admin.view(
+                "targets",
+                parameters ->
+                        cluster.nodes().stream().map(Console::scrapeTarget).toList());
         Survey survey = new Survey(cluster);
         admin.view("cluster", parameters -> survey.latest());
     }
 
     public static String address(ClusterConfig cluster) {
         return cluster.adminUrl(byPreference(cluster).get(0)) + "/";
+    }
+
+    /** In the form of Prometheus's HTTP service discovery. */
+    private static Map<String, ?> scrapeTarget(NodeConfig node) {
+        return Map.of(
+                "targets", List.of(node.host() + ":" + node.port()),
+                "labels", Map.of("node", node.name(), "role", node.role().label()));
     }
 
     private static List<NodeConfig> byPreference(ClusterConfig cluster) {

@@ -18,4 +18,6 @@ export function row(...cells) {
 
 export const count = number => Math.round(number).toLocaleString('en-US');
 
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
+
 export const timeOfDay = epochMillis => new Date(epochMillis).toISOString().slice(11, 19);

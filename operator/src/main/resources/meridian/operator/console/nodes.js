@@ -1,4 +1,4 @@
-import {byId, count, row, setText} from './dom.js';
+import {byId, count, plural, row, setText} from './dom.js';
 
 export const answered = node => 'pid' in node;
 
@@ -8,9 +8,9 @@ export function showNodes(nodes) {
   const leader = nodes.filter(node => node.leader).sort((one, other) => other.term - one.term)[0];
   const sessions = nodes.reduce((sum, node) => sum + (node.sessions ?? 0), 0);
   setText('leader', leader?.name ?? 'none');
-  setText('term', leader ? `term ${leader.term}, ${leader.members.length} members` : '');
+  setText('term', leader ? `term ${leader.term}, ${plural(leader.members.length, 'member')}` : '');
   setText('sequence', count(head));
-  setText('sessions', `${count(sessions)} sessions logged in`);
+  setText('sessions', `${plural(sessions, 'session')} logged in`);
   showVerdict(...verdict(nodes, leader));
   byId('nodes').replaceChildren(...nodes.map(node => nodeRow(node, head, leader)));
 }
@@ -66,7 +66,7 @@ function notes(node, leader) {
   return [
     node === leader && 'leader',
     node.witness && 'witness',
-    'sessions' in node && `${count(node.sessions)} sessions`,
+    'sessions' in node && plural(node.sessions, 'session'),
     node.rules && `rules ${node.rules} of ${node.rules_max}`,
     node.fences?.length && `fenced ${node.fences.length}×`,
     ...node.not_ready,

@@ -33,6 +33,7 @@ public final class AdminRegistry implements Admin {
     private final Map<String, Action> actionsByPath = new ConcurrentHashMap<>();
     private final Map<String, Action> viewsByPath = new ConcurrentHashMap<>();
     private final Map<String, URL> filesByPath = new ConcurrentHashMap<>();
+    private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
     private final Deque<Event> events = new ArrayDeque<>();
 
     public AdminRegistry(NodeConfig node, Clock clock, boolean faultInjection) {
@@ -87,6 +88,7 @@ public final class AdminRegistry implements Admin {
     public void event(String kind, long sequence, String detail) {
         long at = sequence == 0 ? sequence() : sequence;
         LOG.info("{} at {}: {}: {}", node.name(), at, kind, detail);
+        eventCounts.merge(kind, 1L, Long::sum);
         synchronized (events) {
             if (events.size() == EVENTS_KEPT) {
                 events.removeFirst();
@@ -145,6 +147,10 @@ public final class AdminRegistry implements Admin {
 
     Collection<Metric> metrics() {
         return metrics.values();
+    }
+
+    Map<String, Long> eventCounts() {
+        return eventCounts;
     }
 
     record Metric(String name, String help, boolean onlyGrows, LongSupplier value) {}

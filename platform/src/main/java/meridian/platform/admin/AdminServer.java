@@ -117,7 +117,7 @@ public final class AdminServer implements AutoCloseable {
         String path = exchange.getRequestURI().getPath();
         return switch (path) {
             case "/status" -> Reply.json(200, registry.status());
-            case "/metrics" -> new Reply(200, PrometheusPage.CONTENT_TYPE, PrometheusPage.render(registry.metrics()));
+            case "/metrics" -> new Reply(200, PrometheusPage.CONTENT_TYPE, PrometheusPage.render(registry));
             case "/health" -> Reply.json(200, Map.of("alive", true));
             case "/ready" -> {
                 List<String> reasons = registry.reasonsNotReady();

@@ -3,12 +3,14 @@ package meridian.platform.admin;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.PrometheusNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Stream;
 import meridian.platform.admin.AdminRegistry.Metric;
 
 /** The body of {@code /metrics}. */
@@ -17,11 +19,23 @@ final class PrometheusPage {
 
     private PrometheusPage() {}
 
-    static byte[] render(Collection<Metric> metrics) throws IOException {
+    static byte[] render(AdminRegistry registry) throws IOException {
         var page = new ByteArrayOutputStream();
-        var snapshots = metrics.stream().map(PrometheusPage::snapshot).toList();
+        var snapshots = Stream.concat(
+                        registry.metrics().stream().map(PrometheusPage::snapshot),
+                        Stream.of(events(registry.eventCounts())))
+                .toList();
         PrometheusTextFormatWriter.create().write(page, new MetricSnapshots(snapshots));
         return page.toByteArray();
+    }
+
+    private static MetricSnapshot events(Map<String, Long> countsByKind) {
+        var events = CounterSnapshot.builder().name("meridian_events").help("Lines put on the timeline, by kind");
+        countsByKind.forEach((kind, count) -> events.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(Labels.of("kind", kind))
+                .value(count)
+                .build()));
+        return events.build();
     }
 
     private static MetricSnapshot snapshot(Metric metric) {

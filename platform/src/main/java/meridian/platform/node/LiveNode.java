@@ -1,5 +1,6 @@
 package meridian.platform.node;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -99,6 +100,9 @@ public final class LiveNode implements Node, AutoCloseable {
                 "up_and_ready",
                 "1 when the node is ready",
                 () -> admin.reasonsNotReady().isEmpty() ? 1 : 0);
+        File disk = config.directory().toFile();
+        admin.gauge("disk_free_bytes", "Room left on the disk of this node's directory", disk::getUsableSpace);
+        admin.gauge("disk_size_bytes", "The size of that disk", disk::getTotalSpace);
         admin.fact("pid", ProcessHandle.current()::pid);
         admin.fact("incarnation", this::incarnation);
         admin.fact("isolated", this::isolated);

@@ -1,0 +1,117 @@
+# Each story has one sample a minute. It names all that fires, so an alert that fires too eagerly fails as well.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: one sequencer dies, and later a second
+    interval: 1m
+    input_series:
+      - {series: 'up{job="meridian",node="a",role="sequencer"}', values: 1x20}
+      - {series: 'up{job="meridian",node="b",role="sequencer"}', values: 1x4 0x15}
+      - {series: 'meridian_up_and_ready{job="meridian",node="a",role="sequencer"}', values: 1x14 0x5}
+      - {series: 'meridian_up_and_ready{job="meridian",node="b",role="sequencer"}', values: 1x4 stale}
+      - {series: 'meridian_up_and_ready{job="meridian",node="c",role="sequencer"}', values: 1x14 stale}
+      - {series: 'meridian_voters{node="a"}', values: 3x20}
+      - {series: 'meridian_leader{node="a"}', values: 1x14 0x5}
+    promql_expr_test:
+      - {eval_time: 6m, expr: &firing 'count by (alertname, node) (ALERTS{alertstate="firing"})', exp_samples: []}
+      - eval_time: 11m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="NoSpareSequencer"}', value: 1}
+          - {labels: '{alertname="NodeNotReady",node="b"}', value: 1}
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="NoSpareSequencer"}', value: 1}
+          - {labels: '{alertname="NodeNotReady",node="b"}', value: 1}
+          - {labels: '{alertname="NoLeader"}', value: 1}
+          - {labels: '{alertname="RoleUnavailable"}', value: 1}
+
+  - name: four sequencers of five still have one to spare
+    interval: 1m
+    input_series:
+      - &leader {series: 'meridian_leader{node="a"}', values: 1x200}
+      - {series: 'meridian_voters{node="a"}', values: 5x10}
+      - {series: 'meridian_up_and_ready{node="a",role="sequencer"}', values: 1x10}
+      - {series: 'meridian_up_and_ready{node="b",role="sequencer"}', values: 1x10}
+      - {series: 'meridian_up_and_ready{node="c",role="sequencer"}', values: 1x10}
+      - {series: 'meridian_up_and_ready{node="d",role="sequencer"}', values: 1x10}
+    promql_expr_test:
+      - {eval_time: 10m, expr: *firing, exp_samples: []}
+
+  - name: a witness is fenced and stays away, one replica is cut off, and then all output stops
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_witnesses_named{node="a"}', values: 3x20}
+      - {series: 'meridian_witness{node="a"}', values: 1x20}
+      - {series: 'meridian_witness{node="b"}', values: 1x20}
+      - {series: 'meridian_witness{node="c"}', values: 1x20}
+      - {series: 'meridian_up_and_ready{node="a"}', values: 1x20}
+      - {series: 'meridian_up_and_ready{node="b"}', values: 1x20}
+      - {series: 'meridian_up_and_ready{node="c"}', values: 1x6 0x13}
+      - {series: 'meridian_times_fenced_total{node="c"}', values: 0x6 1x13}
+      - {series: 'meridian_uncertified{node="a"}', values: 1x20}
+      - {series: 'meridian_uncertified{node="b"}', values: 0x13 1x6}
+      - {series: 'meridian_uncertified{node="c"}', values: 0x20}
+    promql_expr_test:
+      - {eval_time: 6m, expr: *firing, exp_samples: []}
+      - eval_time: 15m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="NodeDiverged",node="c"}', value: 1}
+          - {labels: '{alertname="NoSpareWitness"}', value: 1}
+          - {labels: '{alertname="NoWitnessMajority"}', value: 1}
+
+  - name: the venue slows down
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_outcomes_timed_total{node="a"}', values: 0+1000x20}
+      - {series: 'meridian_outcomes_slow_total{node="a"}', values: 0+5x9 100+50x10}
+      - {series: 'meridian_outcomes_late_total{node="a"}', values: 0x19 3}
+      - {series: 'meridian_head{node="a"}', values: 1000+100000x20}
+      - {series: 'meridian_certified{node="a"}', values: 0+100000x9 900000x10}
+      - {series: 'meridian_term{node="a"}', values: 1x9 2+1x10}
+    promql_expr_test:
+      - {eval_time: 9m, expr: *firing, exp_samples: []}
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="OutcomesSlow",node="a"}', value: 1}
+          - {labels: '{alertname="OutcomesLate",node="a"}', value: 1}
+          - {labels: '{alertname="ReplicaBehind",node="a"}', value: 1}
+          - {labels: '{alertname="LeaderUnsteady"}', value: 1}
+
+  - name: damage is reported the first time and the second, and then forgotten
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_events_total{node="a",kind="snapshot"}', values: 1+1x60}
+      - {series: 'meridian_events_total{node="a",kind="stream_damaged"}', values: _x5 1x29 2x25}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - {eval_time: 6m, expr: *firing, exp_samples: [{labels: '{alertname="StorageTrouble",node="a"}', value: 1}]}
+      - {eval_time: 30m, expr: *firing, exp_samples: []}
+      - {eval_time: 36m, expr: *firing, exp_samples: [{labels: '{alertname="StorageTrouble",node="a"}', value: 1}]}
+
+  - name: one machine is neglected
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_snapshot{node="a"}', values: 7x130}
+      - {series: 'meridian_snapshot{node="b"}', values: 7x60 8x69}
+      - {series: 'meridian_disk_size_bytes{node="a"}', values: 200x130}
+      - {series: 'meridian_disk_free_bytes{node="a"}', values: 140-1x130}
+      - {series: 'meridian_clock_error_ms{node="a"}', values: 0-3x130}
+      - {series: 'meridian_rebuilds_total{node="a"}', values: 0x125 1x4}
+    promql_expr_test:
+      - {eval_time: 80m, expr: *firing, exp_samples: []}
+      - eval_time: 130m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SnapshotsStalled",node="a"}', value: 1}
+          - {labels: '{alertname="DiskNearlyFull",node="a"}', value: 1}
+          - {labels: '{alertname="ClockAdrift",node="a"}', value: 1}
+          - {labels: '{alertname="NodeDiverged",node="a"}', value: 1}

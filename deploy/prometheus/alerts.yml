@@ -1,0 +1,115 @@
+# Alerts for one cluster, whose targets carry the labels `node` and `role` (see prometheus.yml).
+# `page` means that trading has stopped or may soon; `ticket` can wait for the morning.
+# Runbooks are in docs/. After a change: promtool test rules alerts.test.yml
+groups:
+  - name: meridian-trading
+    rules:
+      - alert: NoLeader
+        expr: absent(meridian_leader == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No sequencer leads, so no order is taken
+          runbook: runbooks/lost-quorum.md
+      - alert: NoWitnessMajority
+        expr: count(meridian_uncertified == 1) >= count(meridian_uncertified) / 2
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Output has stopped for want of a majority of witnesses
+          runbook: runbooks/lost-quorum.md
+      - alert: RoleUnavailable
+        expr: count by (role) (up{job="meridian"}) unless count by (role) (meridian_up_and_ready == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No {{ $labels.role }} is ready
+          runbook: runbooks/replacing-a-machine.md
+      - alert: OutcomesLate
+        expr: increase(meridian_outcomes_late_total[2m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Requests waited over 2 s at {{ $labels.node }}
+          runbook: monitoring.md
+      - alert: OutcomesSlow
+        expr: rate(meridian_outcomes_slow_total[2m]) / rate(meridian_outcomes_timed_total[2m]) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: More than 1% of requests take over 50 ms at {{ $labels.node }}
+          runbook: monitoring.md
+
+  - name: meridian-slack
+    rules:
+      - alert: NoSpareSequencer
+        expr: sum(meridian_up_and_ready{role="sequencer"}) - 1 <= max(meridian_voters) / 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The loss or restart of one more sequencer would stop trading
+          runbook: runbooks/replacing-a-machine.md
+      - alert: NoSpareWitness
+        expr: sum(meridian_witness * meridian_up_and_ready) - 1 <= max(meridian_witnesses_named) / 2
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The loss or restart of one more witness would stop output
+          runbook: runbooks/replacing-a-machine.md
+      - alert: NodeNotReady
+        expr: up{job="meridian"} unless meridian_up_and_ready == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is down or not ready"
+          runbook: runbooks/replacing-a-machine.md
+      - alert: ReplicaBehind
+        expr: meridian_head - meridian_certified > 300000
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is more than a second of peak traffic behind"
+          runbook: monitoring.md
+      - alert: LeaderUnsteady
+        expr: max(meridian_term) - max(meridian_term offset 15m) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: There were more than five elections in 15 minutes
+          runbook: monitoring.md
+      - alert: ClockAdrift
+        expr: abs(meridian_clock_error_ms) > 250
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The clock of {{ $labels.node }} is more than 250 ms from venue time
+          runbook: monitoring.md
+
+  - name: meridian-data
+    rules:
+      - alert: NodeDiverged
+        expr: increase(meridian_times_fenced_total[15m]) > 0 or increase(meridian_rebuilds_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} disagreed with its peers and rebuilds itself"
+          runbook: runbooks/fenced-replica.md
+      - alert: StorageTrouble
+        # A kind of event has no series before its first, which increase() would therefore miss.
+        expr: |
+          meridian_events_total{kind=~".*(damage|damaged|failed|unreadable|unrepaired|unusable|forked)"}
+            unless meridian_events_total == meridian_events_total offset 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} reports {{ $labels.kind }}"
+          runbook: monitoring.md
+      - alert: SnapshotsStalled
+        expr: changes(meridian_snapshot[2h]) == 0 and meridian_snapshot offset 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has written no snapshot for two hours, so history piles up"
+          runbook: monitoring.md
+      - alert: DiskNearlyFull
+        expr: meridian_disk_free_bytes / meridian_disk_size_bytes < 0.1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has under a tenth of its disk left, and stops when it is full"
+          runbook: monitoring.md

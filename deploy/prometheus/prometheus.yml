@@ -1,0 +1,15 @@
+# Scrapes the cluster of deploy/cluster.toml. Any node lists all the others; name two, on different machines.
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: meridian
+    scheme: https # For a cluster without keys, use http here and below, and leave out tls_config.
+    tls_config: &trust
+      ca_file: /etc/meridian/keys/authorities/nodes.pem
+    http_sd_configs:
+      - {url: "https://10.0.0.1:7400/view/targets", tls_config: *trust}
+      - {url: "https://10.0.0.2:7400/view/targets", tls_config: *trust}
