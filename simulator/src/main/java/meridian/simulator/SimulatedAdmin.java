@@ -70,6 +70,11 @@ public final class SimulatedAdmin implements Admin {
     }
 
     @Override
+    public void view(String name, Action view) {
+        actions.put(name, view);
+    }
+
+    @Override
     public void action(String name, Action action) {
         actions.put(name, action);
     }
