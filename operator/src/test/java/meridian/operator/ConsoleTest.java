@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import meridian.operator.console.Console;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
@@ -122,10 +121,6 @@ class ConsoleTest {
     }
 
     private void meridian(String command) {
-        Shell.Result result = Shell.run(Stream.concat(
-                        Stream.of(command.split(" ")),
-                        Stream.of("--cluster", cluster.directory().toString()))
-                .toArray(String[]::new));
-        assertThat(result.status()).as(result.output()).isZero();
+        Shell.succeed(cluster.directory(), command);
     }
 }

@@ -140,7 +140,6 @@ class LiveUpgradeTest {
     }
 
     private String meridian(String command) {
-        return Shell.run((command + " --cluster " + cluster.directory()).split(" "))
-                .output();
+        return Shell.on(cluster.directory(), command).output();
     }
 }

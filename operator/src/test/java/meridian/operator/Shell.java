@@ -1,7 +1,11 @@
 package meridian.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Runs {@code meridian} commands inside the test's JVM. */
 final class Shell {
@@ -12,6 +16,18 @@ final class Shell {
         PrintWriter writer = new PrintWriter(output, true);
         int status = Main.commandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
         return new Result(status, output.toString());
+    }
+
+    /** @param command its words, separated by spaces */
+    static Result on(Path cluster, String command) {
+        return run(Stream.concat(Stream.of(command.split(" ")), Stream.of("--cluster", cluster.toString()))
+                .toArray(String[]::new));
+    }
+
+    static String succeed(Path cluster, String command) {
+        Result result = on(cluster, command);
+        assertThat(result.status()).as(result.output()).isZero();
+        return result.output();
     }
 
     record Result(int status, String output) {}

@@ -11,6 +11,7 @@ import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
 import meridian.operator.cli.nodes.KeysCommand;
 import meridian.operator.cli.nodes.NodeCommand;
+import meridian.operator.cli.nodes.ReaddressCommand;
 import meridian.operator.cli.nodes.SequencerCommands;
 import meridian.operator.cli.nodes.StatusCommand;
 import meridian.operator.cli.nodes.UpCommand;
@@ -74,6 +75,7 @@ public final class Commands {
                             NodeCommand.class,
                             CredentialCommand.class,
                             KeysCommand.class,
+                            ReaddressCommand.class,
                             UpgradeCommands.Snapshot.class,
                             WitnessCommand.class,
                             SequencerCommands.Transfer.class,

@@ -15,6 +15,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.stream.Stream;
 import meridian.platform.Keys.Identity;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -65,14 +66,24 @@ record Authority(X500Name name, PrivateKey privateKey) {
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
         if (hosts.length > 0) {
-            GeneralName[] names = new GeneralName[hosts.length];
-            for (int i = 0; i < hosts.length; i++) {
-                names[i] = new GeneralName(
-                        IPAddress.isValid(hosts[i]) ? GeneralName.iPAddress : GeneralName.dNSName, hosts[i]);
-            }
-            certificate.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+            certificate.addExtension(Extension.subjectAlternativeName, false, hostNames(hosts));
         }
         signAndSave(certificate, pair, files);
+    }
+
+    static boolean isIssuedFor(Identity files, String host) throws IOException {
+        return Files.exists(files.certificate())
+                && hostNames(host)
+                        .equals(GeneralNames.fromExtensions(
+                                ((X509CertificateHolder) readPem(files.certificate())).getExtensions(),
+                                Extension.subjectAlternativeName));
+    }
+
+    private static GeneralNames hostNames(String... hosts) {
+        return new GeneralNames(Stream.of(hosts)
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new));
     }
 
     private X509v3CertificateBuilder draft(String commonName, KeyPair pair) {

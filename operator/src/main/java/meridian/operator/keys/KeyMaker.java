@@ -12,7 +12,7 @@ import meridian.platform.NodeConfig;
 public final class KeyMaker {
     private KeyMaker() {}
 
-    /** Gives a key to each node and named operator that has none, and returns how many that was. */
+    /** Gives a key to each node that has none for its host, and each named operator that has none, and returns how many that was. */
     public static int makeMissing(ClusterConfig cluster, List<String> operators) {
         Keys keys = cluster.keys()
                 .orElseThrow(() -> new OperatorException(
@@ -21,7 +21,7 @@ public final class KeyMaker {
         try {
             Authority forNodes = Authority.loadOrCreate(keys.nodeAuthority(), cluster.name() + " nodes");
             for (NodeConfig node : cluster.nodes()) {
-                if (!Files.exists(keys.node(node.name()).certificate())) {
+                if (!Authority.isIssuedFor(keys.node(node.name()), node.host())) {
                     forNodes.issue(keys.node(node.name()), node.name(), node.host());
                     made++;
                 }

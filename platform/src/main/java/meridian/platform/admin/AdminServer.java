@@ -50,7 +50,6 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private final AdminRegistry registry;
-    private final Set<String> clusterOrigins;
     private final HttpServer server;
     private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, task -> {
         Thread thread = new Thread(task, "admin");
@@ -58,11 +57,13 @@ public final class AdminServer implements AutoCloseable {
         return thread;
     });
 
+    private volatile Set<String> clusterOrigins;
+
     public AdminServer(ClusterConfig cluster, NodeConfig node, AdminRegistry registry) {
         Optional<Keys> keys = cluster.keys();
         InetSocketAddress address = node.adminAddress();
         this.registry = registry;
-        clusterOrigins = cluster.nodes().stream().map(cluster::adminUrl).collect(Collectors.toSet());
+        allowPagesOf(cluster);
         try {
             server = keys.isPresent()
                     ? secureServer(address, Tls.forAdminServer(keys.get(), node.name()))
@@ -73,6 +74,11 @@ public final class AdminServer implements AutoCloseable {
         server.setExecutor(threads);
         server.createContext("/", this::serve);
         server.start();
+    }
+
+    /** A page from one node may read from the others, which is how the console outlives it. No other site's page may. */
+    public void allowPagesOf(ClusterConfig cluster) {
+        clusterOrigins = cluster.nodes().stream().map(cluster::adminUrl).collect(Collectors.toSet());
     }
 
     private static HttpsServer secureServer(InetSocketAddress address, SSLContext context) throws IOException {
@@ -98,14 +104,13 @@ public final class AdminServer implements AutoCloseable {
                 reply = Reply.error(409, e.getMessage() == null ? e.toString() : e.getMessage());
             }
             exchange.getResponseHeaders().set("Content-Type", reply.contentType());
-            allowClusterPages(exchange);
+            setBrowserHeaders(exchange);
             exchange.sendResponseHeaders(reply.status(), reply.body().length);
             exchange.getResponseBody().write(reply.body());
         }
     }
 
-    /** A page from one node may read from the others, which is how the console outlives it. No other site's page may. */
-    private void allowClusterPages(HttpExchange exchange) {
+    private void setBrowserHeaders(HttpExchange exchange) {
         String origin = exchange.getRequestHeaders().getFirst("Origin");
         if (origin != null && clusterOrigins.contains(origin.replace("//localhost:", "//127.0.0.1:"))) {
             exchange.getResponseHeaders().set("Access-Control-Allow-Origin", origin);

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.LangUtil;
 import org.agrona.MutableDirectBuffer;
@@ -58,6 +59,7 @@ public final class NettyNetwork implements Network {
     private final Transport transport;
     private final Tls tls;
     private final BooleanSupplier isolated;
+    private final UnaryOperator<InetSocketAddress> forwarding;
     private final ManualIoEventLoop loop;
     private final RecvByteBufAllocator readSizes =
             new AdaptiveRecvByteBufAllocator(1024, 2048, LARGEST_READ_BYTES).maxMessagesPerRead(READS_PER_POLL);
@@ -83,15 +85,19 @@ public final class NettyNetwork implements Network {
     }
 
     public NettyNetwork(Tls tls) {
-        this(tls, () -> false);
+        this(tls, () -> false, UnaryOperator.identity());
     }
 
-    /** While {@code isolated} is true no socket is touched; afterwards everything that waited goes through. */
-    public NettyNetwork(Tls tls, BooleanSupplier isolated) {
-        this(Transport.best(), tls, isolated);
+    /**
+     * @param isolated while it is true no socket is touched; afterwards everything that waited goes through
+     * @param forwarding where a connection to an address really goes
+     */
+    public NettyNetwork(Tls tls, BooleanSupplier isolated, UnaryOperator<InetSocketAddress> forwarding) {
+        this(Transport.best(), tls, isolated, forwarding);
     }
 
-    NettyNetwork(Transport transport, Tls tls, BooleanSupplier isolated) {
+    NettyNetwork(Transport transport, Tls tls, BooleanSupplier isolated, UnaryOperator<InetSocketAddress> forwarding) {
+        this.forwarding = forwarding;
         this.tls = tls;
         this.transport = transport;
         this.isolated = isolated;
@@ -132,7 +138,7 @@ public final class NettyNetwork implements Network {
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        NettyLink link = newLink(wire, handler, address, false);
+        NettyLink link = newLink(wire, handler, forwarding.apply(address), false);
         toConnect.add(link);
         return link;
     }

@@ -42,6 +42,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final boolean ownsProcess;
     private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
     private final Tls tls;
+    private final Forwarding forwarding;
     private final AdminRegistry admin;
     private final AdminServer adminServer;
     private final ExecutorService background;
@@ -71,6 +72,7 @@ public final class LiveNode implements Node, AutoCloseable {
         this.cluster = cluster;
         this.config = config;
         this.ownsProcess = ownsProcess;
+        this.forwarding = new Forwarding(cluster);
         this.tls = Tls.forNode(cluster, config.name());
         try {
             Files.createDirectories(config.directory());
@@ -117,6 +119,16 @@ public final class LiveNode implements Node, AutoCloseable {
         started = true;
     }
 
+    /** From now on, connects to other nodes at the hosts and ports that a newer cluster file gives them. */
+    public void readdress(ClusterConfig newer) {
+        NodeConfig own = newer.node(config.id()).orElse(config);
+        if (!own.host().equals(config.host()) || own.port() != config.port()) {
+            throw new IllegalArgumentException("the file moves this node itself; stop it, and start it there");
+        }
+        forwarding.follow(newer);
+        adminServer.allowPagesOf(newer);
+    }
+
     public void isolate(boolean cutOff) {
         isolated = cutOff;
     }
@@ -153,7 +165,7 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public Network newNetwork() {
-        return new NettyNetwork(tls, this::isolated);
+        return new NettyNetwork(tls, this::isolated, forwarding);
     }
 
     @Override

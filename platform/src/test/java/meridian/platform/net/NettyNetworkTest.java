@@ -38,8 +38,8 @@ class NettyNetworkTest {
 
     @BeforeEach
     void createNetworks() {
-        serverSide = new NettyNetwork(transport, Tls.NONE, () -> false);
-        clientSide = new NettyNetwork(transport, Tls.NONE, () -> clientIsolated);
+        serverSide = new NettyNetwork(transport, Tls.NONE, () -> false, address -> address);
+        clientSide = new NettyNetwork(transport, Tls.NONE, () -> clientIsolated, address -> address);
     }
 
     @AfterEach

@@ -9,7 +9,10 @@ import meridian.platform.config.ClusterFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "keys", description = "Make the TLS keys that a cluster file's nodes and operators still lack.")
+@Command(
+        name = "keys",
+        description = "Make the TLS keys that a cluster file's nodes and operators still lack.",
+        footer = {"", "A node whose host has changed gets a new one."})
 public final class KeysCommand extends ClusterCommand {
     @Option(
             names = "--operator",

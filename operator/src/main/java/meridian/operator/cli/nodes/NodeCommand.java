@@ -2,6 +2,7 @@ package meridian.operator.cli.nodes;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.Map;
 import meridian.operator.OperatorException;
 import meridian.operator.Roles;
 import meridian.operator.cli.ClusterCommand;
@@ -46,6 +47,7 @@ public final class NodeCommand extends ClusterCommand {
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
         node.admin().fact("build", () -> build);
         Console.serve(cluster, node.admin());
+        node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("{} starts: build {} on Java {}", name, build, Runtime.version());
@@ -53,6 +55,16 @@ public final class NodeCommand extends ClusterCommand {
         node.markStarted();
         node.haltReason().join(); // A halt or a signal ends the process first.
         return LiveNode.HALT_STATUS;
+    }
+
+    private Object readdress(LiveNode node, String expectedFingerprint) {
+        ClusterConfig newer = ClusterFile.read(target.file());
+        if (!ReaddressCommand.fingerprint(newer).equals(expectedFingerprint)) {
+            throw new OperatorException("its " + target.file() + " has other addresses; copy yours there");
+        }
+        node.readdress(newer);
+        Console.serve(newer, node.admin());
+        return Map.of("nodes", newer.nodes().size());
     }
 
     private void refuseUnsafeSetup(ClusterConfig cluster, NodeConfig config) {
