@@ -160,6 +160,33 @@ class RejoinTest {
     }
 
     @Test
+    void anOverrideAlsoWorksWhileTheSurvivorKeepsRunning() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(1_000);
+            String survivor = cluster.leader();
+            List<String> lost = cluster.followers();
+            lost.forEach(cluster::crash);
+            cluster.await(
+                    "the survivor to step down",
+                    () -> cluster.whyNotReady(survivor).contains("no leader"));
+            for (String member : lost) {
+                cluster.wipe(member);
+                cluster.start(member);
+            }
+            for (String member : lost) {
+                cluster.await("it to say why", () -> cluster.whyNotReady(member).contains("an operator"));
+            }
+
+            for (String member : lost) {
+                cluster.post(member, "/admin/override", Map.of("reason", "both disks burnt"));
+            }
+
+            cluster.trade(1_000);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
     void aMajorityOfDamagedLogsIsNotForgottenByRestarting() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             cluster.trade(PAST_COMPACTION);

@@ -131,6 +131,15 @@ final class Inbox {
                 Protos.frame(PeerFrame.Type.APPENDED, request.call(), reply).sendOn(link));
     }
 
+    /** A candidate that has seen a commit ignores votes from empty logs, which after an override may be all there are. */
+    private RequestVoteReplyProto withDeclaredEnd(RequestVoteReplyProto reply) {
+        return guard.declaredEnd()
+                .map(end -> reply.toBuilder()
+                        .setLastEntry(Protos.termIndex(end).toProto())
+                        .build())
+                .orElse(reply);
+    }
+
     private void onVote(Link link, PeerFrame frame) throws IOException {
         RequestVoteRequestProto request = Protos.parse(RequestVoteRequestProto.parser(), frame);
         RatisServer ratis = member.server();
@@ -140,7 +149,7 @@ final class Inbox {
             return;
         }
         inSlowLane(link, () -> {
-            RequestVoteReplyProto reply = ratis.vote(request);
+            RequestVoteReplyProto reply = withDeclaredEnd(ratis.vote(request));
             peers.post(() -> {
                 if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
                     leaderLink = link;

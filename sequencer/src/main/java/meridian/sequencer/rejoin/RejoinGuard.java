@@ -22,6 +22,7 @@ public final class RejoinGuard {
     private boolean lostData;
     private boolean surveyed;
     private boolean trusted;
+    private boolean overridden;
     private long floorTerm;
     private Position floor = Position.NONE;
     private String waitingFor = "the first answers of its peers";
@@ -35,6 +36,7 @@ public final class RejoinGuard {
     public synchronized void distrust(boolean knownToHaveLostData) {
         lostData |= knownToHaveLostData && !founding;
         surveyed = false;
+        overridden = false;
         trusted = false;
         floor = Position.NONE;
     }
@@ -102,11 +104,18 @@ public final class RejoinGuard {
         floor = mostAdvanced(reports).last();
         floorTerm = Math.max(floorTerm, highestTerm(reports));
         surveyed = true;
+        overridden = true;
         return floor;
+    }
+
+    /** Where an operator has declared history to end, until this member's log gets there. */
+    public synchronized Optional<Position> declaredEnd() {
+        return overridden && floor.index() >= 0 ? Optional.of(floor) : Optional.empty();
     }
 
     private void trust() {
         trusted = true;
+        overridden = false;
         lostData = false;
         founding = false;
         floor = Position.NONE;

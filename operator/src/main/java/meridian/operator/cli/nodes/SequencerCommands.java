@@ -27,6 +27,10 @@ public final class SequencerCommands {
         public Integer call() {
             Cluster cluster = target.cluster();
             NodeStatus leader = cluster.awaitLeader(ELECTION_PATIENCE);
+            if (leader.name().equals(successor)) {
+                out().println(successor + " leads already.");
+                return 0;
+            }
             JsonNode result =
                     cluster.action(leader.node(), "transfer", successor == null ? Map.of() : Map.of("to", successor));
             out().printf(
