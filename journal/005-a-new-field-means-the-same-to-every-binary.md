@@ -15,6 +15,9 @@ lets the old replica skip the field, so it would rest a plain order where a new 
 rejects it because `displayQuantity` is not 0. The reason and the bytes are the same, and the gateway needs no knowledge of rules at
 all. The only record that can stop a binary is an accepted `Activate` for a version that it lacks.
 
+Our `previous` distribution shares today's schema, so it does know `displayQuantity`. A field that is really new must also be
+rejected at the same point in the checks: see [adding-rules.md](../docs/adding-rules.md#a-new-wire-field).
+
 **Related choices in the same spirit**, each made to keep work per record bounded without a job scheduler in the core:
 
 - *Funding* moves one index for each instrument, and accounts settle at their next fill. Walking 60,000 accounts in steps would have

@@ -54,7 +54,7 @@ public final class Bench {
                 testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
             }
             int shares = options.loadProcesses == 0
-                    ? sizing.loadProcesses()
+                    ? sizing.loadShares()
                     : Math.min(options.loadProcesses, workload.sessions());
             LoadGenerator load = workspace.hosts(new LoadGenerator(
                     shares,

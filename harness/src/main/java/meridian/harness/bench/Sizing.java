@@ -21,9 +21,9 @@ record Sizing(Workload workload, int cores) {
     private static final int RATE_PER_GATEWAY = 50_000;
     private static final int CORES_PER_GATEWAY = 4;
     /** About half of what its thread can carry: queues in the generator would be charged to the venue. */
-    private static final int RATE_PER_LOAD_PROCESS = 25_000;
+    private static final int RATE_PER_LOAD_SHARE = 25_000;
 
-    private static final int CORES_PER_LOAD_PROCESS = 2;
+    private static final int CORES_PER_LOAD_SHARE = 2;
     private static final int WITNESSES = 3;
     /** Two each of risk, market data, drop copy and snapshotter. */
     private static final int OTHER_REPLICAS = 8;
@@ -35,8 +35,8 @@ record Sizing(Workload workload, int cores) {
     private static final int LIGHT_RATE = 10_000;
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
 
-    int loadProcesses() {
-        return Math.min(workload.sessions(), processes(RATE_PER_LOAD_PROCESS, CORES_PER_LOAD_PROCESS));
+    int loadShares() {
+        return Math.min(workload.sessions(), processes(RATE_PER_LOAD_SHARE, CORES_PER_LOAD_SHARE));
     }
 
     /** As many as its open files allow: every further JVM would compile the same code again, on the venue's cores. */

@@ -63,7 +63,7 @@ public final class LoadProcess implements Subcommand {
 
     private static void rehearse(ExecutorService pool) throws InterruptedException {
         try {
-            pool.submit(Rehearsal::perform).get();
+            pool.submit(LoadWarmUp::perform).get();
         } catch (ExecutionException e) {
             LoggerFactory.getLogger(LoadProcess.class).warn("could not warm up", e.getCause());
         }

@@ -125,12 +125,7 @@ public final class Feeder implements AutoCloseable {
     }
 
     public boolean allAlive(long nowNanos) {
-        for (Source source : sources) {
-            if (!source.isAlive(nowNanos)) {
-                return false;
-            }
-        }
-        return true;
+        return Source.allAlive(sources, nowNanos);
     }
 
     @Override

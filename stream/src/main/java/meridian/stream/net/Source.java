@@ -93,6 +93,15 @@ public final class Source extends Connection {
         return known && nowNanos - heardNanos() < ALIVE_NANOS;
     }
 
+    public static boolean allAlive(Source[] sources, long nowNanos) {
+        for (Source source : sources) {
+            if (!source.isAlive(nowNanos)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public boolean has(long sequence) {
         return known && oldestSequence <= sequence && sequence <= lastSequence;
     }

@@ -175,12 +175,7 @@ final class Quorum implements AutoCloseable {
     }
 
     boolean allAlive(long nowNanos) {
-        for (Source source : sources) {
-            if (!source.isAlive(nowNanos)) {
-                return false;
-            }
-        }
-        return true;
+        return Source.allAlive(sources, nowNanos);
     }
 
     /** The least value that a majority is at or under. */

@@ -27,7 +27,7 @@ import meridian.reference.record.Recorder;
  * Has a load process's own code compiled, on a scratch venue inside it. Its slowness at the first second would be charged
  * to the real venue; and a rehearsal on that one would hide the real venue's own.
  */
-final class Rehearsal {
+final class LoadWarmUp {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
     private static final Mix MIX = new Mix(0.44, 0.36, 0.14, 0.035, 0.01, 0.01, 0.005);
     private static final Phase PHASE =
@@ -37,7 +37,7 @@ final class Rehearsal {
     private static final List<Step> STEPS =
             List.of(Step.CONNECT, Step.OPEN_POSITIONS, Step.FILL_BOOKS, Step.WATCH, Step.RUN, Step.AWAIT_OUTCOMES);
 
-    private Rehearsal() {}
+    private LoadWarmUp() {}
 
     static Measurements perform() throws IOException {
         Passwords passwords = Passwords.random();

@@ -6,12 +6,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-class RehearsalTest {
+class LoadWarmUpTest {
     @Test
     void itTradesOnTheScratchVenue() throws IOException {
         assumeTrue(System.getProperty("os.name").equals("Linux"));
 
-        Measurements measurements = Rehearsal.perform();
+        Measurements measurements = LoadWarmUp.perform();
 
         assertThat(measurements.count("sent.cancel")).isPositive();
         assertThat(measurements.count("levels_crossed")).isPositive();
