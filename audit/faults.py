@@ -1,0 +1,131 @@
+"""The faults, in acts. Those of one act overlap; between acts every node must become ready again by itself."""
+
+import contextlib
+import time
+
+from cluster import await_that
+
+FAULT_SECONDS = 2.5  # Longer than the promised wait, so that sitting a fault out does not pass.
+
+
+class Faults:
+    def __init__(self, cluster, activate, evidence):
+        self.cluster, self.activate, self.evidence = cluster, activate, evidence
+        self.note, self.named, self.commands = cluster.recorder.note, cluster.named, []
+
+    def run(self):
+        for act in (self.copy_disks, self.kill, self.freeze, self.switch_rules, self.wipe, self.corrupt,
+                    self.stale_disks, self.roll_back, self.lose_the_sequencers, self.lose_the_witnesses,
+                    self.kill_everything):
+            print(f"  {time.strftime('%T')} {act.__name__.replace('_', ' ')}", flush=True)
+            self.note("act", name=act.__name__)
+            act()
+            self.cluster.await_ready()
+            self.ask_hashes()
+            time.sleep(1)
+        for command in self.commands:
+            command.wait()
+
+    def ask_hashes(self, *options):
+        self.commands.append(self.cluster.command(self.evidence / f"hashes-{len(self.commands):02}.txt", "hashes", *options))
+
+    def copy_disks(self):
+        time.sleep(3)
+        self.stale_sequencer = self.cluster.followers()[0]
+        for node in [self.stale_sequencer, *self.named("relay-1 snapshotter-2")]:
+            node.copy_disk()
+
+    def kill(self):
+        with frozen(self.named("marketdata-1 risk-1 snapshotter-1")):
+            with dead([self.cluster.leader(), *self.named("gateway-1 dropcopy-1 matching-2 relay-2")]):
+                time.sleep(FAULT_SECONDS)
+
+    def freeze(self):
+        with self.found_out(self.named("matching-1"), "corrupt"), isolated(self.named("relay-1 marketdata-2 risk-2")):
+            with frozen([self.cluster.leader(), *self.named("gateway-2 dropcopy-2")]):
+                time.sleep(FAULT_SECONDS)
+
+    def switch_rules(self):
+        with self.found_out(self.named("matching-2"), "switch_offset", "by=1"), frozen(self.named("relay-2")):
+            with isolated([self.cluster.leader(), *self.named("gateway-3 dropcopy-1 snapshotter-1")]):
+                self.ask_hashes("--at", self.activate(2))
+                time.sleep(FAULT_SECONDS)
+
+    def wipe(self):
+        others = self.named("relay-2 matching-3 gateway-1 marketdata-1 dropcopy-2 risk-2 snapshotter-1")
+        with dead([self.cluster.leader(), *others]) as nodes:
+            for node in nodes:
+                node.wipe()
+
+    def corrupt(self):
+        wild = self.cluster.followers()[0]
+        wild.fault("clock", "offset_s=3600")
+        others = self.named("gateway-2 marketdata-2 dropcopy-1 risk-1 snapshotter-2")
+        with isolated(self.named("matching-3")), self.found_out([self.cluster.leader(), *others], "corrupt"):
+            time.sleep(FAULT_SECONDS)
+        wild.fault("clock", "offset_s=0")
+
+    def stale_disks(self):
+        with frozen(self.named("matching-1")), dead([self.stale_sequencer, *self.named("relay-1 snapshotter-2")]) as nodes:
+            for node in nodes:
+                node.restore_old_disk()
+            time.sleep(1)
+
+    def roll_back(self):
+        with self.found_out(self.named("gateway-1 marketdata-1"), "switch_offset", "by=-1"):
+            with dead([self.cluster.leader(), *self.named("matching-1")]):
+                self.ask_hashes("--at", self.activate(1))
+
+    def lose_the_sequencers(self):
+        self.freeze_a_majority(self.cluster.followers(), "sequencers")
+
+    def lose_the_witnesses(self):
+        self.freeze_a_majority(self.named("matching-2 matching-3"), "witnesses")
+
+    def freeze_a_majority(self, nodes, name):
+        with self.outage(), frozen(nodes):
+            since = time.time_ns()
+            time.sleep(FAULT_SECONDS)
+            self.note("no_majority", of=name, since=since)
+
+    def kill_everything(self):
+        with self.outage():
+            with dead(list(self.cluster.nodes.values())):
+                self.stale_sequencer.restore_old_disk()
+                self.cluster.nodes["relay-2"].scribble("stream/*")
+                self.cluster.nodes["snapshotter-1"].scribble("snapshots/*")
+            self.cluster.await_ready()
+
+    @contextlib.contextmanager
+    def outage(self):
+        """With no majority there is no outcome, so the two seconds count from its end."""
+        since = time.time_ns()
+        yield
+        self.note("outage", since=since)
+
+    @contextlib.contextmanager
+    def found_out(self, nodes, fault, query=""):
+        since_millis = time.time() * 1000 - 1
+        for node in nodes:
+            node.fault(fault, query)
+        yield
+        await_that("a fence", lambda: [
+            node.name for node in nodes
+            if not any(fence["at_ms"] >= since_millis for fence in node.status().get("fences", []))])
+
+
+def for_a_while(do, undo):
+    @contextlib.contextmanager
+    def fault(nodes):
+        for node in nodes:
+            do(node)
+        yield nodes
+        for node in nodes:
+            undo(node)
+
+    return fault
+
+
+dead = for_a_while(lambda node: node.kill(), lambda node: node.start())
+frozen = for_a_while(lambda node: node.pause(), lambda node: node.resume())
+isolated = for_a_while(lambda node: node.fault("isolate", "on=true"), lambda node: node.fault("isolate", "on=false"))

@@ -1,0 +1,89 @@
+"""Doctored copies of a run's evidence. Every run tries them all, so a check that has gone blind fails the audit."""
+
+from dataclasses import replace
+
+import promises
+import wire
+from evidence import Timed
+
+
+def doctor(evidence, role, wanted, change):
+    """Puts `change(timed)`, a list, in place of the first message received that is wanted."""
+    for place, connection in enumerate(evidence.connections):
+        for index, timed in enumerate(connection.received if connection.role == role else ()):
+            if wanted(timed):
+                forged = replace(connection, received=splice(connection.received, index, change(timed)))
+                return replace(evidence, connections=splice(evidence.connections, place, [forged]))
+    return evidence
+
+
+def splice(items, index, replacement):
+    return items[:index] + replacement + items[index + 1:]
+
+
+def a(kind):
+    return lambda timed: type(timed.message) is kind
+
+
+def a_report(timed):
+    return timed.message["35"] == "8"
+
+
+def with_fields(**fields):
+    return lambda timed: [Timed(timed.nanos, timed.message._replace(**fields))]
+
+
+def dropped(_):
+    return []
+
+
+def answer_without_a_majority(evidence):
+    window = evidence.noted("no_majority")[0]
+    held = next(evidence.outcomes[key] for key, intent in evidence.intents.items() if intent.nanos > window["since"])
+    return doctor(evidence, "gateway", lambda timed: timed is held, lambda _: [Timed(window["nanos"] - 1, held.message)])
+
+
+def reject_a_filled_order(evidence):
+    accepted = next(evidence.outcomes[session, fill.orderRef] for (session, _), (_, fill) in evidence.responses.items()
+                    if type(fill) is wire.OrderFilled)
+    rejected = wire.Rejected(*accepted.message[:3], wire.REJECT["RateLimit"], 0)
+    return doctor(evidence, "gateway", lambda timed: timed is accepted, lambda _: [Timed(accepted.nanos, rejected)])
+
+
+def cut_two_disks_short(evidence):
+    short = {name: evidence.disks[name][:evidence.drained - 1] for name in list(evidence.disks)[:2]}
+    return replace(evidence, disks=evidence.disks | short)
+
+
+def without_notes(evidence, what):
+    return replace(evidence, notes=[note for note in evidence.notes if note["what"] != what])
+
+
+# The check, the violation that it must find, and the forgery.
+FORGERIES = (
+    (promises.on_a_majority_of_disks, "not on a majority", cut_two_disks_short),
+    (promises.silent_without_a_majority, "answered alone", answer_without_a_majority),
+    (promises.sequenced_exactly_once, "lost", lambda real: replace(real, requests=real.requests[:-1])),
+    (promises.sequenced_exactly_once, "sequenced twice", lambda real: replace(real, requests=real.requests[:1] + real.requests)),
+    (promises.one_outcome_each, "login not final",
+     lambda real: doctor(real, "gateway", a(wire.LoggedIn), with_fields(nextClientOrderId=2))),
+    (promises.hashes_agree, "hashes differ",
+     lambda real: replace(real, hashes=splice(real.hashes, 0, [real.hashes[0]._replace(value="0" * 16)]))),
+    (promises.the_wrong_are_fenced, "not fenced", lambda real: without_notes(real, "fences")),
+    (promises.responses_match_the_replay, "wrong response",
+     lambda real: doctor(real, "gateway", a(wire.OrderFilled), with_fields(fee=-1))),
+    (promises.responses_match_the_replay, "wrong response",
+     lambda real: doctor(real, "gateway", a(wire.OrderAccepted), lambda timed: [timed, timed])),
+    (promises.feeds_match_the_replay, "wrong feed", lambda real: doctor(real, "marketdata", a(wire.BookOrderAdded), dropped)),
+    (promises.drop_copy_matches_the_replay, "drop copy out of order", lambda real: doctor(real, "dropcopy", a_report, dropped)),
+    (promises.drop_copy_matches_the_replay, "wrong report",
+     lambda real: doctor(real, "dropcopy", a_report, lambda timed: [Timed(timed.nanos, timed.message | {"31": "0.01"})])),
+    (promises.all_tell_of_the_same_trades, "trades differ",
+     lambda real: doctor(real, "marketdata", a(wire.BookTrade), with_fields(price=1))),
+    (promises.answered_in_time, "late", lambda real: doctor(
+        real, "gateway", a(wire.OrderAccepted), lambda timed: [timed._replace(nanos=timed.nanos + 2 * 10**9)])),
+    (promises.the_rejected_never_execute, "executed unaccepted", reject_a_filled_order),
+    (promises.rules_switch_at_one_number, "wrong rules",
+     lambda real: doctor(real, "gateway", a(wire.OrderReplaced), with_fields(keptPlace=1))),
+    (promises.venue_time_is_sane, "wild time", lambda real: doctor(real, "gateway", a(wire.Done), with_fields(time=0))),
+)

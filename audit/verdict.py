@@ -1,0 +1,50 @@
+"""Runs every check, then every forgery, and says what came of them."""
+
+from collections import Counter, defaultdict
+
+import promises
+from evidence import read
+from forgeries import FORGERIES
+
+EXAMPLES = 3
+FAULTS = ("kill", "pause", "isolate", "wipe", "stale", "scribble", "corrupt", "switch_offset", "clock")
+
+
+def judge(directory):
+    evidence = read(directory)
+    describe(evidence)
+    found = {check: list(check(evidence)) for checks in promises.PROMISES.values() for check in checks}
+    for promise, checks in promises.PROMISES.items():
+        violations = defaultdict(list)
+        for kind, what in (violation for check in checks for violation in found[check]):
+            violations[kind].append(what)
+        print(f"{'BROKEN' if violations else 'held':<7}{promise}")
+        for kind, cases in violations.items():
+            print(f"         {len(cases):,} x {kind}", *cases[:EXAMPLES], sep="\n           ")
+    return bool(evidence.drained) and catches_forgeries(evidence, found) and not any(found.values())
+
+
+def catches_forgeries(evidence, found):
+    missed = []
+    for check, kind, forge in FORGERIES:
+        known = set(found[check])
+        if not any(violation[0] == kind and violation not in known for violation in check(forge(evidence))):
+            missed.append(kind)
+    print(f"Doctored records caught: {len(FORGERIES) - len(missed)} of {len(FORGERIES)}", *missed, sep="\n  missed: ")
+    return not missed
+
+
+def describe(evidence):
+    def received(role):
+        return f"{sum(len(connection.received) for connection in evidence.at(role)):,}"
+
+    copies = sum(len(connection.sent) for connection in evidence.at("gateway")) - len(evidence.intents)
+    faults = Counter(note["what"] for note in evidence.noted(*FAULTS) if note.get("query") not in ("on=false", "offset_s=0"))
+    print(f"{len(evidence.intents):,} requests and {copies:,} copies over {len(evidence.at('gateway')):,} connections;",
+          f"{len(evidence.records):,} records")
+    print(f"{received('gateway')} responses, {received('marketdata')} market data and {received('dropcopy')} FIX messages;",
+          f"{len(evidence.hashes)} hashes")
+    print("Faults:", ", ".join(f"{count} {fault}" for fault, count in faults.items()))
+    print(f"Longest wait with a majority: {max(promises.waits(evidence), default=[0])[0] / 1e9:.2f} s")
+    if starved := [note["seconds"] for note in evidence.noted("starved")]:
+        print(f"This program was itself held up {len(starved)} times, for up to {max(starved):.2f} s")

@@ -1,0 +1,161 @@
+"""SoupBinTCP, SBE and FIX, as docs/protocol.md, market-data.md and drop-copy.md describe them."""
+
+import hashlib
+import os
+import re
+import struct
+import time
+from collections import namedtuple
+
+SCHEMA_ID, SCHEMA_VERSION = 7, 2
+HEADER = struct.Struct("<4H")
+BY_TEMPLATE, BY_NAME = {}, {}
+
+
+def enumeration(names, first=1):
+    return {name: value for value, name in enumerate(names.split(), first)}
+
+
+FLAG = enumeration("No Yes", 0)
+REJECT = enumeration("""UnknownRequest Malformed NotPermitted FeatureNotActive InvalidField DeadlinePassed RateLimit
+    AccountBlocked UnknownInstrument InstrumentNotOpen InvalidPrice InvalidQuantity NotionalTooSmall NotionalTooLarge
+    OutsidePriceBand TooManyOpenOrders InsufficientFunds InsufficientMargin PositionLimit WouldNotReduce StaleIndex
+    WouldTake WouldNotFill UnknownOrder InvalidDisplayQuantity TooManyIcebergs UnknownAsset UnknownAccount
+    UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules""")
+CANCEL = enumeration("""Requested MassCancel Disconnected Unfilled SelfTrade MatchLimit ReduceOnly AccountBlocked
+    Liquidation Deleveraging Delisted RulesChanged""")
+ENUMERATIONS = {
+    "side": enumeration("Buy Sell"),
+    "orderType": enumeration("Limit Market"),
+    "timeInForce": enumeration("GoodTillCancel ImmediateOrCancel FillOrKill PostOnly"),
+    "selfTradeRule": enumeration("CancelResting CancelIncoming CancelBoth", 0),
+    "liquidity": enumeration("Maker Taker Liquidation Deleveraging Settlement"),
+    "status": enumeration("Open CancelOnly Halted Delisted"),
+    "reduceOnly": FLAG,
+    "keptPlace": FLAG,
+}
+
+
+def message(template, name, fields, **enumerations):
+    """Declares a message. A field is `name:struct code`, and an i64 if it has no code."""
+    names, codes = zip(*((field + ":q").split(":")[:2] for field in fields.split()))
+    kind = namedtuple(name, names)
+    kind.template, kind.block = template, struct.Struct("<" + "".join(codes))
+    known = ENUMERATIONS | enumerations
+    kind.readers = [known[field].__getitem__ if field in known else int for field in names]
+    BY_TEMPLATE[template] = BY_NAME[name] = kind
+    return kind
+
+
+NewOrder = message(1, "NewOrder", """clientOrderId deadline instrumentId:h side:B orderType:B timeInForce:B
+    selfTradeRule:B reduceOnly:B price quantity displayQuantity""")
+CancelOrder = message(2, "CancelOrder", "clientOrderId orderRef")
+ReplaceOrder = message(3, "ReplaceOrder", "clientOrderId deadline orderRef price quantity")
+ListAsset = message(20, "ListAsset", "clientOrderId assetId:h decimals:B symbol:16s")
+ListInstrument = message(21, "ListInstrument", """clientOrderId instrumentId:h kind:B symbol:16s baseAssetId:h
+    quoteAssetId:h priceDecimals:B quantityDecimals:B tickSize lotSize maxPrice maxQuantity minNotional maxNotional
+    referencePrice bandBps:h makerFeeBps:h takerFeeBps:h initialMarginBps:h maintenanceMarginBps:h liquidationFeeBps:h
+    fundingIntervalSeconds:i indexTimeoutMillis:i""")
+OpenAccount = message(22, "OpenAccount", "clientOrderId accountId:i clearingSessionId:i maxOpenOrders:i")
+OpenSession = message(23, "OpenSession", """clientOrderId sessionId:i kind:B accountId:i cancelOnDisconnect:B
+    ordersPerSecond:i burst:i credential:48s""")
+Deposit = message(25, "Deposit", "clientOrderId accountId:i assetId:h amount")
+Activate = message(30, "Activate", "clientOrderId rules:B books:128s")
+TRADING = (NewOrder, CancelOrder, ReplaceOrder)
+
+RESPONSE = "sequence time clientOrderId "
+LoggedIn = message(100, "LoggedIn", RESPONSE + "nextClientOrderId accountId:i epoch:i token")
+LoggedOut = message(101, "LoggedOut", RESPONSE + "epoch:i")
+Rejected = message(102, "Rejected", RESPONSE + "reason:B detail", reason=REJECT)
+OrderAccepted = message(103, "OrderAccepted", RESPONSE + "instrumentId:h side:B price quantity")
+OrderFilled = message(104, "OrderFilled", RESPONSE + """orderRef executionId instrumentId:h side:B liquidity:B price
+    quantity openQuantity fee""")
+OrderCancelled = message(105, "OrderCancelled", RESPONSE + "orderRef quantity reason:B", reason=CANCEL)
+OrderReplaced = message(106, "OrderReplaced", RESPONSE + "orderRef price quantity openQuantity keptPlace:B")
+Done = message(108, "Done", RESPONSE)
+
+FEED = "sequence time instrumentId:h number "
+BOOK = FEED + "orderId side:B price quantity levelQuantity "
+InstrumentUpdate = message(150, "InstrumentUpdate", FEED + "status:B rules:B indexPrice markPrice fundingIndex")
+BookOrderAdded = message(151, "BookOrderAdded", BOOK)
+BookOrderReduced = message(152, "BookOrderReduced", BOOK)
+BookTrade = message(153, "BookTrade", BOOK + "executionId")
+Subscribe = message(200, "Subscribe", "instrumentId:h view:B fromNumber")
+Subscribed = message(210, "Subscribed", "instrumentId:h view:B fromNumber")
+SubscriptionRefused = message(211, "SubscriptionRefused", "instrumentId:h reason:B oldestNumber")
+FEED_MESSAGES = (InstrumentUpdate, BookOrderAdded, BookOrderReduced, BookTrade)
+
+# These two never travel as SBE. They are here to read `meridian replay`.
+ClearingFill = message(180, "ClearingFill", """sequence time executionId accountId sessionId orderId orderRef
+    instrumentId side liquidity price quantity openQuantity filledQuantity filledValue fee""")
+ClearingNumberReserved = message(181, "ClearingNumberReserved", "sequence time token")
+
+
+def encode(value):
+    return HEADER.pack(value.block.size, value.template, SCHEMA_ID, SCHEMA_VERSION) + value.block.pack(*value)
+
+
+def decode(data):
+    length, template, schema, _ = HEADER.unpack_from(data)
+    if schema != SCHEMA_ID or length != len(data) - HEADER.size or template not in BY_TEMPLATE:
+        raise ValueError(f"not a message of the schema: {data.hex()}")
+    kind = BY_TEMPLATE[template]
+    return kind._make(kind.block.unpack_from(data, HEADER.size))
+
+
+def same(one, other):
+    """Named tuples of different types compare equal if their values do."""
+    return type(one) is type(other) and one == other
+
+
+def password(session):
+    return f"pw{session}"
+
+
+def credential(session):
+    salt = os.urandom(16)
+    return salt + hashlib.sha256(salt + password(session).encode()).digest()
+
+
+def soup(kind, payload=b""):
+    return (len(payload) + 1).to_bytes(2, "big") + kind + payload
+
+
+def soup_login(session, first_wanted):
+    return soup(b"L", f"{session:<6}{password(session):<10}{'':>10}{first_wanted:>20}".encode())
+
+
+def split_soup(data):
+    """Returns the whole packets, each without its length, and the bytes that remain."""
+    packets, at = [], 0
+    while len(data) - at >= 2 and (end := at + 2 + (data[at] << 8 | data[at + 1])) <= len(data):
+        packets.append(data[at + 2:end])
+        at = end
+    return packets, data[at:]
+
+
+FIX_END = re.compile(rb"\x0110=\d{3}\x01")
+
+
+def fix(kind, number, fields):
+    header = {35: kind, 49: "AUDIT", 56: "MERIDIAN", 34: number, 52: time.strftime("%Y%m%d-%H:%M:%S", time.gmtime())}
+    body = "".join(f"{tag}={value}\x01" for tag, value in (header | fields).items())
+    text = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode()
+    return text + b"10=%03d\x01" % (sum(text) % 256)
+
+
+def split_fix(data):
+    """Returns the whole messages, each as a dictionary of tags, and the bytes that remain."""
+    messages, at = [], 0
+    for end in FIX_END.finditer(data):
+        text, at = data[at:end.end()], end.end()
+        tags = dict(field.split("=", 1) for field in text[:-1].decode().split("\x01"))
+        if int(tags["10"]) != sum(text[:-7]) % 256 or int(tags["9"]) != len(text) - 7 - text.index(b"35="):
+            raise ValueError(f"a wrong checksum or length: {text}")
+        messages.append(tags)
+    return messages, data[at:]
+
+
+def fix_next(tags):
+    """The number after this message, which for a gap fill is the one that it names."""
+    return int(tags["36"]) if tags["35"] == "4" else int(tags["34"]) + 1
