@@ -3,6 +3,7 @@ package meridian.sequencer;
 import java.io.IOException;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
+import meridian.sequencer.apply.Applied;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.CheckpointExchange;
 import meridian.sequencer.apply.CheckpointFile;
@@ -35,7 +36,7 @@ public final class Sequencer {
         CheckpointFile checkpoints = new CheckpointFile(node, stream);
         RejoinGuard guard = new RejoinGuard(newCluster && stream.lastSequence() == 0);
         Peers peers = new Peers(node, consensusNetwork);
-        RaftMember raft = new RaftMember(node, peers, guard, checkpoints::newest, streamNetwork::wakeUp);
+        RaftMember raft = new RaftMember(node, peers, guard, checkpoints::newest, Applied.beyond(checkpoints.newest(), stream), streamNetwork::wakeUp);
         node.onStop(raft);
 
         Fingerprints fingerprints = new Fingerprints();

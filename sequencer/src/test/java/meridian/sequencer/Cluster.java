@@ -208,6 +208,11 @@ final class Cluster implements AutoCloseable {
                 () -> names().stream().allMatch(name -> whyNotReady(name).isEmpty()));
     }
 
+    void awaitAllApplied() {
+        long committed = gauge(leader(), "raft_committed");
+        await("all to apply it", () -> names().stream().allMatch(name -> gauge(name, "raft_applied") >= committed));
+    }
+
     void await(String what, BooleanSupplier condition) {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
@@ -237,21 +242,23 @@ final class Cluster implements AutoCloseable {
         traders.forEach(Trader::stopSending);
         awaitAcknowledged();
         awaitAllReady();
-        long committed = gauge(leader(), "raft_committed");
+        awaitAllApplied();
         List<String> members = names();
-        await("all to apply it", () -> members.stream().allMatch(name -> gauge(name, "raft_applied") >= committed));
         long last = members.stream()
                 .mapToLong(name -> gauge(name, "sequence"))
                 .min()
                 .orElseThrow();
         members.forEach(this::crash);
-        List<List<Long>> times =
+        List<History> histories =
                 members.stream().map(name -> checkStream(name, last)).toList();
-        assertThat(times.stream().distinct().count()).as("different histories").isOne();
-        return times.get(0);
+        assertThat(histories.stream().distinct().count()).as("different histories").isOne();
+        return histories.get(0).times();
     }
 
-    private List<Long> checkStream(String name, long last) {
+    private record History(List<Long> times, List<Integer> writers) {}
+
+    private History checkStream(String name, long last) {
+        List<Integer> writers = new ArrayList<>();
         Map<Integer, Long> newest = new HashMap<>();
         List<Long> times = new ArrayList<>();
         SegmentReader.replay(
@@ -260,6 +267,7 @@ final class Cluster implements AutoCloseable {
                 last,
                 (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
                     times.add(timeNanos);
+writers.add(writerId);
                     boolean inOrder = kind != RecordKind.REQUEST
                             || payload.getLong(offset) == newest.merge(writerId, 1L, Long::sum);
                     if (sequence != times.size() || !inOrder) {
@@ -270,7 +278,7 @@ final class Cluster implements AutoCloseable {
         for (Trader trader : traders) {
             assertThat(newest.getOrDefault(trader.sessionId(), 0L)).as(name).isEqualTo(trader.acknowledged());
         }
-        return times;
+        return new History(times, writers);
     }
 
     @Override

@@ -118,7 +118,8 @@ class RejoinTest {
             for (String damaged : List.of("log_inprogress", "log_\\d+-", "checkpoint", "raft-meta$")) {
                 String member = cluster.followers().get(0);
                 cluster.crash(member);
-                scribbleOn(oldest(cluster.directory(member), damaged));
+                Path victim = oldest(cluster.directory(member), damaged);
+scribbleOn(victim, Files.size(victim) / 2);
                 cluster.start(member);
                 cluster.trade(2_000);
                 cluster.awaitAllReady();
@@ -187,7 +188,7 @@ class RejoinTest {
     }
 
     @Test
-    void aMajorityOfDamagedLogsIsNotForgottenByRestarting() throws Exception {
+    void aMajorityOfLostTermsIsNotForgottenByRestarting() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             cluster.trade(PAST_COMPACTION);
             List<String> members = cluster.names();
@@ -195,16 +196,37 @@ class RejoinTest {
             Files.writeString(oldest(cluster.directory("sequencer-1"), "raft-meta$"), "term=?");
             Files.writeString(oldest(cluster.directory("sequencer-2"), "raft-meta$"), "term=?");
 
-            for (int start = 0; start < 2; start++) {
-                for (String member : members) {
-                    cluster.start(member);
-                }
-                cluster.await(
-                        "all to wait",
-                        () -> members.stream()
-                                .allMatch(member -> cluster.whyNotReady(member).contains("an operator")));
-                members.forEach(cluster::crash);
+            assertAllWaitForAnOperatorAtEveryStart(cluster, members);
+        }
+    }
+
+    @Test
+    void aMajorityOfDamagedLogsIsNotTakenForTornTails() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            List<String> members = cluster.names();
+            cluster.crash(cluster.followers().get(0));
+            cluster.trade(500); // Some 200 kB in one segment, which only the two others have.
+            cluster.awaitAllApplied();
+            for (String holder : cluster.names()) {
+                cluster.crash(holder);
+                scribbleOn(oldest(cluster.directory(holder), "log_inprogress"), 50_000);
             }
+
+            assertAllWaitForAnOperatorAtEveryStart(cluster, members);
+        }
+    }
+
+    private static void assertAllWaitForAnOperatorAtEveryStart(Cluster cluster, List<String> members)
+            throws IOException {
+        for (int start = 0; start < 2; start++) {
+            for (String member : members) {
+                cluster.start(member);
+            }
+            cluster.await("all to wait", () -> {
+                assertThat(cluster.leaders()).isEmpty();
+                return members.stream().allMatch(member -> cluster.whyNotReady(member).contains("an operator"));
+            });
+            members.forEach(cluster::crash);
         }
     }
 
@@ -260,9 +282,9 @@ class RejoinTest {
         }
     }
 
-    private static void scribbleOn(Path victim) throws IOException {
+    private static void scribbleOn(Path victim, long offset) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
-            file.seek(file.length() / 2);
+            file.seek(offset);
             file.write(new byte[] {-1, -2, -3, -4, -5, -6, -7, -8, -9, -10, -11, -12, -13, -14, -15, -16});
         }
     }

@@ -37,7 +37,7 @@ public final class Entry {
         return entry.getByte(TICK) != 0;
     }
 
-    static long timeNanos(DirectBuffer entry) {
+    public static long timeNanos(DirectBuffer entry) {
         return entry.getLong(TIME);
     }
 }

@@ -1,6 +1,8 @@
 package meridian.sequencer.raft;
 
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
@@ -8,6 +10,21 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 /** Reads from a log that another thread may compact or close at any moment. */
 final class LogReads {
     private LogReads() {}
+
+    /** Looks from the newest entry back. */
+    static boolean holdsInput(RaftLog log, Predicate<ByteBuffer> wanted) {
+        for (long index = log.getNextIndex() - 1; index >= Math.max(0, log.getStartIndex()); index--) {
+            LogEntryProto entry = entry(log, index);
+            if (entry == null) {
+                break;
+            }
+            ByteBuffer input = Committed.of(entry).input();
+            if (input != null && wanted.test(input)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     /** Null if the entry or the log has gone. Throws if the disk has damaged it, which a restart repairs. */
     static LogEntryProto entry(RaftLog log, long index) {

@@ -78,7 +78,10 @@ final class RaftFiles {
 
     /** On disk, so that a restart in the middle of a rebuild does not make a damaged member look whole. */
     void markLost() throws IOException {
-        Files.write(lostMark, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        Files.write(lostMark, new byte[0]);
+        try (FileChannel names = FileChannel.open(lostMark.getParent(), StandardOpenOption.READ)) {
+            names.force(true);
+        }
     }
 
     boolean isMarkedLost() {

@@ -1,6 +1,9 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.sequencer.peer.Peers;
@@ -19,6 +22,7 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
     private final Peers peers;
     private final RejoinGuard guard;
     private final Supplier<? extends Base> base;
+    private final Optional<Predicate<ByteBuffer>> remembered;
     private final RaftFiles files;
     private final SlowLane lane;
     private final Opener opener;
@@ -41,8 +45,12 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         Membership membership();
     }
 
-    /** @param onCommit called on any thread when there may be more committed entries */
-    public RaftMember(Node node, Peers peers, RejoinGuard guard, Supplier<? extends Base> base, Runnable onCommit) {
+    /**
+     * @param remembered recognises an input that the log must hold at this start, unless it has lost committed entries
+     * @param onCommit called on any thread when there may be more committed entries
+     */
+    public RaftMember(Node node, Peers peers, RejoinGuard guard, Supplier<? extends Base> base, Optional<Predicate<ByteBuffer>> remembered, Runnable onCommit) {
+        this.remembered = remembered;
         this.node = node;
         this.peers = peers;
         this.guard = guard;
@@ -90,6 +98,11 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         }
         Opener.Opened result = opener.open(base.get());
         opened = result.server();
+        if (old == null && remembered.isPresent() && !LogReads.holdsInput(opened.log(), remembered.get())) {
+            // Ratis cuts a log at its first bad entry, as if all from there on were a torn tail.
+            files.markLost();
+            node.admin().event("damage", 0, "the Raft log ends at " + opened.last() + ", short of its own stream");
+        }
         markedLost = files.isMarkedLost();
         if (!remembers || result.setAside()) {
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
