@@ -62,6 +62,11 @@ final class Progress {
         return nowNanos - settledAtNanos;
     }
 
+    /** Ticks keep even an idle venue's sequence moving, so this grows only in a replica that is out of touch. */
+    long sinceCertifiedNanos(long nowNanos) {
+        return everCertified ? nowNanos - certifiedAtNanos : 0;
+    }
+
     boolean trading(long nowNanos) {
         return nowNanos - requestAtNanos < RECENT_NANOS;
     }

@@ -34,6 +34,7 @@ final class ReplicaStatus {
     private volatile int rules;
     private volatile int[] witnesses = {};
     private volatile boolean uncertified;
+    private volatile boolean outOfTouch;
 
     ReplicaStatus(Node node) {
         admin = node.admin();
@@ -83,6 +84,7 @@ final class ReplicaStatus {
             uncertified = alarm;
             admin.event(alarm ? "no_majority" : "majority_back", certified, "witnesses " + Arrays.toString(witnesses));
         }
+        outOfTouch = !follower.atMarker() && progress.sinceCertifiedNanos(nowNanos) > ALARM_NANOS;
         ControlView control = follower.core().control();
         if (control.lastSwitchSequence() > lastSwitch && state == ReplicaState.LIVE) {
             admin.event("switch", control.lastSwitchSequence(), "to rules " + control.lastSwitchRules());
@@ -105,7 +107,7 @@ final class ReplicaStatus {
             return Optional.of("no majority of witnesses agrees beyond " + certified);
         }
         return switch (state) {
-            case LIVE -> Optional.empty();
+            case LIVE -> outOfTouch ? Optional.of("the sequence has stopped reaching it at " + applied) : Optional.empty();
             case CATCHING_UP ->
                 Optional.of("catching up: " + (head - applied) + " behind"
                         + (secondsToCatchUp > 0 ? ", about " + secondsToCatchUp + " s left" : ""));

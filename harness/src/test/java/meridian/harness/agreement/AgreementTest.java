@@ -60,6 +60,16 @@ class AgreementTest {
     }
 
     @Test
+    void aWitnessThatIsCutOffDoesNotCountAsReady() {
+        venue.fault("matching-2", "isolate", Map.of("on", true));
+        try {
+            venue.await("matching-2 to notice", () -> !venue.status("matching-2").ready());
+        } finally {
+            venue.fault("matching-2", "isolate", Map.of("on", false));
+        }
+    }
+
+    @Test
     void aCorruptedBalanceIsNeverReportedAndTheEvidenceNamesIt() throws IOException {
         var before =
                 venue.cluster.venue().query(client -> client.account(ALICE)).balances();
