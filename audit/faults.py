@@ -1,6 +1,7 @@
 """The faults, in acts. Those of one act overlap; between acts every node must become ready again by itself."""
 
 import contextlib
+import os
 import time
 
 from cluster import await_that
@@ -18,7 +19,7 @@ class Faults:
                     self.stale_disks, self.roll_back, self.lose_the_sequencers, self.lose_the_witnesses,
                     self.kill_everything):
             print(f"  {time.strftime('%T')} {act.__name__.replace('_', ' ')}", flush=True)
-            self.note("act", name=act.__name__)
+            self.note("act", name=act.__name__, load=os.getloadavg()[0] / os.cpu_count())
             act()
             self.cluster.await_ready()
             self.ask_hashes()

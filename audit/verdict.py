@@ -46,5 +46,6 @@ def describe(evidence):
           f"{len(evidence.hashes)} hashes")
     print("Faults:", ", ".join(f"{count} {fault}" for fault, count in faults.items()))
     print(f"Longest wait with a majority: {max(promises.waits(evidence), default=[0])[0] / 1e9:.2f} s")
+    print(f"Highest load average: {max((note['load'] for note in evidence.noted('act')), default=0):.2f} a core")
     if starved := [note["seconds"] for note in evidence.noted("starved")]:
         print(f"This program was itself held up {len(starved)} times, for up to {max(starved):.2f} s")
