@@ -119,8 +119,10 @@ class Node:
 
     def fault(self, name, query=""):
         self.did(name, query=query)
-        request = urllib.request.Request(
-            f"http://127.0.0.1:{self.port}/fault/{name}?{query}", b"", {"Meridian-Operator": "audit"})
+        self.post(f"fault/{name}?{query}")
+
+    def post(self, path):
+        request = urllib.request.Request(f"http://127.0.0.1:{self.port}/{path}", b"", {"Meridian-Operator": "audit"})
         HTTP.open(request, timeout=20).close()
 
     def status(self):
@@ -180,6 +182,11 @@ class Cluster:
 
         await_that("one leader", leaderless)
         return leaders[0]
+
+    def give_the_lead_to(self, successor):
+        if (leader := self.leader()) is not successor:
+            leader.post(f"admin/transfer?to={successor.name}")
+        await_that("the handover", lambda: self.leader() is not successor)
 
     def followers(self):
         leader = self.leader()

@@ -59,6 +59,8 @@ class Faults:
                 node.wipe()
 
     def corrupt(self):
+        # Not the one that dies next, so that the relays then depend on a sequencer which they have had to pass over.
+        self.cluster.give_the_lead_to(next(node for node in self.cluster.of("sequencer") if node is not self.stale_sequencer))
         wild = self.cluster.followers()[0]
         wild.fault("clock", "offset_s=3600")
         others = self.named("gateway-2 marketdata-2 dropcopy-1 risk-1 snapshotter-2")
@@ -67,6 +69,7 @@ class Faults:
         wild.fault("clock", "offset_s=0")
 
     def stale_disks(self):
+        self.cluster.give_the_lead_to(self.stale_sequencer)
         with frozen(self.named("matching-1")), dead([self.stale_sequencer, *self.named("relay-1 snapshotter-2")]) as nodes:
             for node in nodes:
                 node.restore_old_disk()
