@@ -159,7 +159,8 @@ def report_of(fill):
 def read_report(tags):
     day = tags["60"]
     millis = round(datetime.fromisoformat(f"{day[:4]}-{day[4:6]}-{day[6:8]}T{day[9:]}+00:00").timestamp() * 1000)
-    return (tags["17"], millis, *(int(tags[tag].replace(".", "")) for tag in "527 37 11 526 1 48 54 851 31 32 151 14 381 12".split()))
+    numbers = "527 37 11 526 1 48 54 851 31 32 151 14 381 12".split()
+    return (tags["17"], millis, *(int(tags[tag].replace(".", "")) for tag in numbers))
 
 
 def all_tell_of_the_same_trades(evidence):
