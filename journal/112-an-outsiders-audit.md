@@ -11,7 +11,7 @@ share, or a document that does not say what the code does, would pass it.
   story is right; the reference model does that. Fills, trades and drop copies are also held against each other without it.
 - A fixed list of acts, not a random one, so that 85 s always cover every role and kind of fault. Chaos and the simulation draw theirs.
 - Faults last 2.5 s, so sitting one out cannot meet the 2 s promise.
-- Every run tries 17 forgeries on its own record. By hand, one flipped bit in the 50 MB file gave one wrong response and two
+- Every run tries 17 forgeries on its own record. By hand, one flipped bit in the 54 MB file gave one wrong response and two
   trades that differ.
 
 **What failed.** The first run broke promise 5 with 20,250 late outcomes, the worst 8.53 s. It ran at the lowest priority beside

@@ -68,3 +68,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [100](100-a-simulation-in-miniature.md) The simulation runs the real classes in miniature
 - [101](101-what-the-simulation-found.md) What the simulation and the fuzzers found
+
+## The audit
+
+- [110](110-damage-is-not-a-torn-tail.md) A Raft log that ends short of its own stream has lost data
+- [111](111-ready-means-in-touch.md) A replica that hears nothing is not ready
+- [112](112-an-outsiders-audit.md) An audit that shares nothing with the venue

@@ -107,7 +107,8 @@ final class ReplicaStatus {
             return Optional.of("no majority of witnesses agrees beyond " + certified);
         }
         return switch (state) {
-            case LIVE -> outOfTouch ? Optional.of("the sequence has stopped reaching it at " + applied) : Optional.empty();
+            case LIVE ->
+                outOfTouch ? Optional.of("the sequence has stopped reaching it at " + applied) : Optional.empty();
             case CATCHING_UP ->
                 Optional.of("catching up: " + (head - applied) + " behind"
                         + (secondsToCatchUp > 0 ? ", about " + secondsToCatchUp + " s left" : ""));

@@ -36,7 +36,13 @@ public final class Sequencer {
         CheckpointFile checkpoints = new CheckpointFile(node, stream);
         RejoinGuard guard = new RejoinGuard(newCluster && stream.lastSequence() == 0);
         Peers peers = new Peers(node, consensusNetwork);
-        RaftMember raft = new RaftMember(node, peers, guard, checkpoints::newest, Applied.beyond(checkpoints.newest(), stream), streamNetwork::wakeUp);
+        RaftMember raft = new RaftMember(
+                node,
+                peers,
+                guard,
+                checkpoints::newest,
+                Applied.beyond(checkpoints.newest(), stream),
+                streamNetwork::wakeUp);
         node.onStop(raft);
 
         Fingerprints fingerprints = new Fingerprints();

@@ -251,7 +251,9 @@ final class Cluster implements AutoCloseable {
         members.forEach(this::crash);
         List<History> histories =
                 members.stream().map(name -> checkStream(name, last)).toList();
-        assertThat(histories.stream().distinct().count()).as("different histories").isOne();
+        assertThat(histories.stream().distinct().count())
+                .as("different histories")
+                .isOne();
         return histories.get(0).times();
     }
 
@@ -267,7 +269,7 @@ final class Cluster implements AutoCloseable {
                 last,
                 (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
                     times.add(timeNanos);
-writers.add(writerId);
+                    writers.add(writerId);
                     boolean inOrder = kind != RecordKind.REQUEST
                             || payload.getLong(offset) == newest.merge(writerId, 1L, Long::sum);
                     if (sequence != times.size() || !inOrder) {

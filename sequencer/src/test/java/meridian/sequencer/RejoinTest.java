@@ -119,7 +119,7 @@ class RejoinTest {
                 String member = cluster.followers().get(0);
                 cluster.crash(member);
                 Path victim = oldest(cluster.directory(member), damaged);
-scribbleOn(victim, Files.size(victim) / 2);
+                scribbleOn(victim, Files.size(victim) / 2);
                 cluster.start(member);
                 cluster.trade(2_000);
                 cluster.awaitAllReady();
@@ -224,7 +224,8 @@ scribbleOn(victim, Files.size(victim) / 2);
             }
             cluster.await("all to wait", () -> {
                 assertThat(cluster.leaders()).isEmpty();
-                return members.stream().allMatch(member -> cluster.whyNotReady(member).contains("an operator"));
+                return members.stream()
+                        .allMatch(member -> cluster.whyNotReady(member).contains("an operator"));
             });
             members.forEach(cluster::crash);
         }

@@ -63,7 +63,8 @@ class AgreementTest {
     void aWitnessThatIsCutOffDoesNotCountAsReady() {
         venue.fault("matching-2", "isolate", Map.of("on", true));
         try {
-            venue.await("matching-2 to notice", () -> !venue.status("matching-2").ready());
+            venue.await(
+                    "matching-2 to notice", () -> !venue.status("matching-2").ready());
         } finally {
             venue.fault("matching-2", "isolate", Map.of("on", false));
         }

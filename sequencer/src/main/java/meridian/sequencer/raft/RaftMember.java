@@ -49,7 +49,13 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
      * @param remembered recognises an input that the log must hold at this start, unless it has lost committed entries
      * @param onCommit called on any thread when there may be more committed entries
      */
-    public RaftMember(Node node, Peers peers, RejoinGuard guard, Supplier<? extends Base> base, Optional<Predicate<ByteBuffer>> remembered, Runnable onCommit) {
+    public RaftMember(
+            Node node,
+            Peers peers,
+            RejoinGuard guard,
+            Supplier<? extends Base> base,
+            Optional<Predicate<ByteBuffer>> remembered,
+            Runnable onCommit) {
         this.remembered = remembered;
         this.node = node;
         this.peers = peers;
