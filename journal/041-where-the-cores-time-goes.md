@@ -1,7 +1,8 @@
 # 041: Where the core's time goes, and why it misses two million a second
 
 **Problem.** Every replica runs the core, so its cost is paid about twenty times on one machine. The goal is 2 million
-messages a second with a million resting orders, and 1.5 million with five million. **Both are missed.**
+messages a second with a million resting orders, and 1.5 million with five million. **Both are missed.** [042](042-making-the-core-cheaper.md)
+goes on from here, and has newer figures.
 
 **Conditions.** The benchmark of [docs/core.md](../docs/core.md), on Java 25 with the parallel collector and huge pages unless
 stated. The machine, a 32-vCPU Xeon guest, was shared throughout, with load averages of 11 to 67. Each figure is one run, and the
