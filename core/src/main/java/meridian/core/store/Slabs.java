@@ -13,7 +13,7 @@ import org.agrona.UnsafeApi;
  * pages, and begins at a known place in a cache line, which lets rows be aligned. Only speed depends on any of that.
  *
  * <p>Bounds are checked once for a row, with its seal, and not again for each field. So a row number may be used only
- * if it has passed {@link #isSealed} or {@link #isAllocated}, or was read from a row that is sealed.
+ * if it has passed {@link #isSealed(int)} or {@link #isAllocated}, or was read from a row that is sealed.
  */
 abstract class Slabs {
     static final int SEAL = 0;
@@ -88,9 +88,22 @@ abstract class Slabs {
         addToWord(address, word, value - word(address, word));
     }
 
-    /** Spelled out, because the compiler turns a loop of this length into something several times slower. */
     final boolean isSealed(int row) {
+        return isSealed(row, width());
+    }
+
+    /** The first row from one up to but not including another that exists and is damaged, or else that other. */
+    final int firstDamaged(int from, int to) {
         int width = width();
+        int row = from;
+        while (row < to && (isSealed(row, width) || !holds(row * width))) {
+            row++;
+        }
+        return row;
+    }
+
+    /** Spelled out, because the compiler turns a loop of this length into something several times slower. */
+    private boolean isSealed(int row, int width) {
         if (!holds(row * width)) {
             return false;
         }

@@ -42,13 +42,18 @@ public final class Store {
 
     /** Checks the next rows in memory order, which is several times cheaper than following links. */
     public void scrub(int rows) {
-        for (int step = 0; step < rows; step++) {
+        for (int left = rows; left > 0; ) {
             Table table = tables.get(scrubbedTable);
-            if (++scrubbedRow > table.highestRow()) {
+            int steps = Math.min(left, table.highestRow() + 1 - scrubbedRow);
+            int damaged = table.firstDamaged(scrubbedRow, scrubbedRow + steps);
+            if (damaged < scrubbedRow + steps) {
+                table.check(damaged);
+            }
+            left -= steps;
+            scrubbedRow += steps;
+            if (scrubbedRow > table.highestRow()) {
                 scrubbedTable = (scrubbedTable + 1) % tables.size();
                 scrubbedRow = 0;
-            } else if (table.isAllocated(scrubbedRow)) {
-                table.check(scrubbedRow);
             }
         }
     }
