@@ -36,6 +36,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [040](040-state-as-sealed-rows.md) The core's state is sealed rows, hashed field by field
 - [041](041-where-the-cores-time-goes.md) Where the core's time goes, and why it misses two million a second
+- [043](043-no-lost-price-and-no-wrapped-total.md) A lost price and an overflowing total both stop the core
 
 ## The reference model
 
@@ -68,8 +69,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [100](100-a-simulation-in-miniature.md) The simulation runs the real classes in miniature
 - [101](101-what-the-simulation-found.md) What the simulation and the fuzzers found
+- [105](105-the-console-has-no-server.md) The console has no server of its own
+- [106](106-what-the-runbooks-found.md) Following the runbooks found two ways to be stuck
 
-## The audit
+## Later
 
 - [110](110-damage-is-not-a-torn-tail.md) A Raft log that ends short of its own stream has lost data
 - [111](111-ready-means-in-touch.md) A replica that hears nothing is not ready

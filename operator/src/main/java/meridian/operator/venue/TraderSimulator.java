@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the example venue something to show: one trader quotes about a wandering price, and another takes. They stay inside
- * the market maker's spread, so its orders are still there for a person to trade with. For load, there is the harness.
+ * Gives the example venue something to show: one trader quotes about a wandering price, and another takes. They keep close
+ * to where they started, so the market maker's orders are still there for a person. For load, there is the harness.
  */
 public final class TraderSimulator {
     private static final Logger LOG = LoggerFactory.getLogger(TraderSimulator.class);
