@@ -12,7 +12,7 @@ of record, with a million orders in under 1 GB and no pause for growth.
 | Rows off the heap, by address | Fewest instructions; aligned to cache lines | A bug is a crash or silent damage. Memory is freed late |
 | Rows in chunked `long[]`, described by columns | One routine for each job. A field cannot be left out of the hash. Few objects | A chunk lookup and two bounds checks for each access; handles are bare `int`s |
 
-**Choice.** Chunked rows. The state hash is the sum of value × column weight × a factor drawn from the record's key. That is
+**Choice.** Chunked rows, which [042](042-making-the-core-cheaper.md) later made into slabs. The state hash is the sum of value × column weight × a factor drawn from the record's key. That is
 linear in the value, so a write adds one product, and a field of 0 adds nothing, so a later version can add a column without
 changing old hashes. All multipliers are odd, so a change to one field always shows. Changes to several can cancel, with a
 chance of about 2^-64 for small differences, but much more if they are all in the top bits: two flipped sign bits cancel.

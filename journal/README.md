@@ -36,6 +36,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [040](040-state-as-sealed-rows.md) The core's state is sealed rows, hashed field by field
 - [041](041-where-the-cores-time-goes.md) Where the core's time goes, and why it misses two million a second
+- [042](042-making-the-core-cheaper.md) The core is a quarter cheaper, and still misses its goal
 - [043](043-no-lost-price-and-no-wrapped-total.md) A lost price and an overflowing total both stop the core
 
 ## The reference model
