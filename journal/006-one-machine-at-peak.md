@@ -46,6 +46,10 @@ the machine is short of processor. On machines that are not, ZGC's pauses are th
 `MERIDIAN_JVM_FLAGS` selects it. The pauses are longer than copying a few megabytes explains; first touches of memory and waiting for
 a processor are suspects, and we did not tell them apart.
 
+The core's rows were then aligned to cache lines (042), which G1 respects for large arrays and Serial does not. In one run, gateways
+took 3,750-3,780 ns a message on plain Serial, 3,310-3,340 on G1, and 3,370-3,390 on Serial with objects aligned to 64 or 128 bytes. So
+replicas align to 64. That run was noisier than the one above, and its figures compare only with each other.
+
 **What did not help.**
 
 | Tried | Result |

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** One life of a replica's core, from the snapshot it started at until it is given up. */
 final class Follower implements RecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    private static final int RECORDS_PER_CYCLE = 192;
+    private static final int RECORDS_PER_CYCLE = 256;
     private static final int SCRUBBED_PER_STEP = Miniature.size(600, 10);
     private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 

@@ -9,8 +9,8 @@ import org.agrona.UnsafeApi;
  * The memory of a table: rows of 64-bit words, in slabs of 4 MB. Each row begins with a <i>seal</i>, a weighted sum of
  * its other words and its own number, so that a zeroed or misplaced row does not pass.
  *
- * <p>The collector gives an array of that size regions of its own. So a slab is never copied in a pause, lies in huge
- * pages, and begins at a known place in a cache line, which lets rows be aligned. Only speed depends on any of that.
+ * <p>With the nodes' JVM options an array of that size is never copied in a young pause, lies in huge pages, and begins
+ * on a cache line, which lets rows be aligned. Only speed depends on any of that.
  *
  * <p>Bounds are checked once for a row, with its seal, and not again for each field. So a row number may be used only
  * if it has passed {@link #isSealed(int)} or {@link #isAllocated}, or was read from a row that is sealed.
