@@ -1,11 +1,9 @@
 package meridian.replica;
 
-import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
 import meridian.core.UnknownRulesException;
-import meridian.platform.Miniature;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.replica.certify.Certifier;
@@ -19,8 +17,6 @@ import org.slf4j.LoggerFactory;
 final class Follower implements RecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final int RECORDS_PER_CYCLE = 256;
-    private static final int SCRUBBED_PER_STEP = Miniature.size(600, 10);
-    private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Core core;
     private final StreamTail tail;
@@ -28,10 +24,10 @@ final class Follower implements RecordHandler {
     private final Certifier certifier;
     private final ReadAhead readAhead;
     private final Foresight foresight;
+    private final ScrubPace scrubPace = new ScrubPace();
     private final boolean stopsAtMarkers;
     private boolean atMarker;
     private long requests;
-    private long scrubbedAtNanos;
 
     Follower(Core core, StreamTail tail, ChainHistory chains, boolean stopsAtMarkers) {
         this.core = core;
@@ -85,9 +81,8 @@ final class Follower implements RecordHandler {
 
     /** Finds damage in state that no message touches, a little at a time. */
     void scrub(long nowNanos) {
-        if (!atMarker && Math.abs(nowNanos - scrubbedAtNanos) >= SCRUB_INTERVAL_NANOS) {
-            scrubbedAtNanos = nowNanos;
-            core.scrub(SCRUBBED_PER_STEP);
+        if (!atMarker && scrubPace.isDue(nowNanos)) {
+            core.scrub(scrubPace.step(nowNanos, core.records()));
         }
     }
 
