@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
@@ -20,11 +22,15 @@ import meridian.platform.NodeRole;
 /**
  * Replaces a local cluster's processes one at a time, while it trades. It keeps no state of its own: the nodes say which
  * build they run, so running it again carries on from wherever it was interrupted.
+ *
+ * <p>Only spares go several at a time: matching replicas that are not witnesses, which have no vote and no clients.
  */
 public final class RollingUpgrade {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     /** Beyond this many messages, a restarted replica spends longer replaying than a new snapshot takes. */
     private static final long SNAPSHOT_AGE_MESSAGES = 500_000;
+    /** Each takes about three cores while it starts. */
+    private static final int SPARES_AT_ONCE = 4;
     /** A bad binary shows itself first where no order depends on it. */
     private static final List<NodeRole> ORDER = List.of(
             NodeRole.RISK,
@@ -72,16 +78,15 @@ public final class RollingUpgrade {
         if (plan.stream().anyMatch(node -> node.role().isReplica())) {
             snapshotPastLastSwitch();
         }
-        for (int i = 0; i < plan.size(); i++) {
+        for (int done = 0; done < plan.size(); ) {
             long startNanos = System.nanoTime();
-            replace(plan.get(i));
-            progress.accept("[%d/%d] %s runs %s, caught up and agreeing (%.1f s)"
-                    .formatted(
-                            i + 1,
-                            plan.size(),
-                            plan.get(i).name(),
-                            targetBuild,
-                            (System.nanoTime() - startNanos) / 1e9));
+            List<NodeConfig> group = maintenance.safety().nextToStop(plan.subList(done, plan.size()), SPARES_AT_ONCE);
+            replace(group);
+            for (NodeConfig node : group) {
+                progress.accept("[%d/%d] %s runs %s, caught up and agreeing (%.1f s)"
+                        .formatted(
+                                ++done, plan.size(), node.name(), targetBuild, (System.nanoTime() - startNanos) / 1e9));
+            }
         }
         return plan.size();
     }
@@ -115,14 +120,32 @@ public final class RollingUpgrade {
         }
     }
 
-    private void replace(NodeConfig node) {
-        LocalProcess process = local.process(node.name());
-        Distribution before = process.launch().orElseThrow().distribution();
-        NodeStatus status = cluster.status(node);
-        if (process.isAlive() && before.equals(target)) {
-            local.awaitReady(List.of(node), PATIENCE); // An interrupted run had started it already.
-            return;
+    private void replace(List<NodeConfig> group) {
+        Map<NodeConfig, Distribution> before = new LinkedHashMap<>();
+        for (NodeConfig node : group) {
+            LocalProcess process = local.process(node.name());
+            Distribution running = process.launch().orElseThrow().distribution();
+            // An interrupted run may have started it already.
+            if (!process.isAlive() || !running.equals(target)) {
+                stop(node, process);
+                before.put(node, running);
+            }
         }
+        try {
+            before.keySet().forEach(node -> local.start(node.name(), target));
+            local.awaitReady(group, PATIENCE);
+        } catch (OperatorException failure) {
+            if (Thread.currentThread().isInterrupted() || before.isEmpty()) {
+                throw failure;
+            }
+            before.forEach(this::restore);
+            local.awaitReady(before.keySet(), PATIENCE);
+            throw new OperatorException("the upgrade stopped: " + failure.getMessage(), failure);
+        }
+    }
+
+    private void stop(NodeConfig node, LocalProcess process) {
+        NodeStatus status = cluster.status(node);
         if (status.ready()) {
             keepSnapshotFresh(status);
         }
@@ -131,22 +154,12 @@ public final class RollingUpgrade {
             maintenance.drain(node);
         }
         process.stop();
-        try {
-            startAndAwait(node, target);
-        } catch (OperatorException failure) {
-            if (Thread.currentThread().isInterrupted()) {
-                throw failure;
-            }
-            progress.accept(node.name() + " failed on " + targetBuild + "; giving it its old build back");
-            process.kill();
-            startAndAwait(node, before);
-            throw new OperatorException("the upgrade stopped: " + failure.getMessage(), failure);
-        }
     }
 
-    private void startAndAwait(NodeConfig node, Distribution distribution) {
-        local.start(node.name(), distribution);
-        local.awaitReady(List.of(node), PATIENCE);
+    private void restore(NodeConfig node, Distribution before) {
+        progress.accept(node.name() + " failed on " + targetBuild + "; giving it its old build back");
+        local.process(node.name()).kill();
+        local.start(node.name(), before);
     }
 
     private void keepSnapshotFresh(NodeStatus next) {

@@ -32,6 +32,16 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .or(() -> Await.unless(sessions == 0, "it has " + sessions + " sessions; drain it first"));
     }
 
+    /** The first of these nodes, or as many as {@code most} if they begin with spares. */
+    List<NodeConfig> nextToStop(List<NodeConfig> nodes, int most) {
+        List<Integer> witnessIds = NodeStatus.witnessIds(statuses);
+        long spares = nodes.stream()
+                .takeWhile(node -> node.role() == NodeRole.MATCHING && !witnessIds.contains(node.id()))
+                .limit(witnessIds.isEmpty() ? 0 : most) // With no replica to ask, any of them may be a witness.
+                .count();
+        return nodes.subList(0, (int) Math.max(1, spares));
+    }
+
     /** The last working relay of a machine takes that machine's replicas with it. */
     private Predicate<NodeStatus> lostWith(NodeConfig node) {
         Predicate<NodeStatus> itself = status -> status.node().equals(node);
