@@ -12,6 +12,9 @@ import meridian.platform.NodeRole;
 
 /** The steps around restarting a node. They need only admin ports, so they work wherever the processes run. */
 public record Maintenance(Cluster cluster, Duration patience) {
+    /** Each is a login at another gateway, and orders queue behind logins that come faster (journal/083). */
+    private static final long SESSIONS_MOVED_PER_SECOND = 3_000;
+
     public StopSafety safety() {
         return new StopSafety(cluster.statuses(cluster.config().nodes()));
     }
@@ -26,7 +29,8 @@ public record Maintenance(Cluster cluster, Duration patience) {
         if (status.leads()) {
             cluster.action(node, "transfer", Map.of());
         } else if (node.role() == NodeRole.GATEWAY && (status.ready() || status.number("sessions") > 0)) {
-            cluster.action(node, "drain", Map.of());
+            long seconds = 1 + status.number("sessions") / SESSIONS_MOVED_PER_SECOND;
+            cluster.action(node, "drain", Map.of("seconds", seconds));
         }
         Await.until(node.name() + " to be ready to stop", patience, () -> safety().whyNotReadyToStop(node));
     }

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,14 +24,14 @@ import meridian.platform.NodeRole;
  * Replaces a local cluster's processes one at a time, while it trades. It keeps no state of its own: the nodes say which
  * build they run, so running it again carries on from wherever it was interrupted.
  *
- * <p>Only spares go several at a time: matching replicas that are not witnesses, which have no vote and no clients.
+ * <p>Only spares go alongside another replica: matching replicas that are not witnesses, which have no vote and no clients.
  */
 public final class RollingUpgrade {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     /** Beyond this many messages, a restarted replica spends longer replaying than a new snapshot takes. */
     private static final long SNAPSHOT_AGE_MESSAGES = 500_000;
     /** Each takes about three cores while it starts. */
-    private static final int SPARES_AT_ONCE = 4;
+    private static final int SPARES_ALONGSIDE = 2;
     /** A bad binary shows itself first where no order depends on it. */
     private static final List<NodeRole> ORDER = List.of(
             NodeRole.RISK,
@@ -78,10 +79,12 @@ public final class RollingUpgrade {
         if (plan.stream().anyMatch(node -> node.role().isReplica())) {
             snapshotPastLastSwitch();
         }
-        for (int done = 0; done < plan.size(); ) {
+        List<NodeConfig> waiting = new ArrayList<>(plan);
+        for (int done = 0; !waiting.isEmpty(); ) {
             long startNanos = System.nanoTime();
-            List<NodeConfig> group = maintenance.safety().nextToStop(plan.subList(done, plan.size()), SPARES_AT_ONCE);
+            List<NodeConfig> group = maintenance.safety().nextToStop(waiting, SPARES_ALONGSIDE);
             replace(group);
+            waiting.removeAll(group);
             for (NodeConfig node : group) {
                 progress.accept("[%d/%d] %s runs %s, caught up and agreeing (%.1f s)"
                         .formatted(

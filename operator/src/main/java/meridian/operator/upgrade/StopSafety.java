@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
@@ -32,14 +33,18 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .or(() -> Await.unless(sessions == 0, "it has " + sessions + " sessions; drain it first"));
     }
 
-    /** The first of these nodes, or as many as {@code most} if they begin with spares. */
-    List<NodeConfig> nextToStop(List<NodeConfig> nodes, int most) {
+    /** The first of these nodes and, if it is a replica, a few spares from the rest. */
+    List<NodeConfig> nextToStop(List<NodeConfig> nodes, int mostSpares) {
         List<Integer> witnessIds = NodeStatus.witnessIds(statuses);
-        long spares = nodes.stream()
-                .takeWhile(node -> node.role() == NodeRole.MATCHING && !witnessIds.contains(node.id()))
-                .limit(witnessIds.isEmpty() ? 0 : most) // With no replica to ask, any of them may be a witness.
-                .count();
-        return nodes.subList(0, (int) Math.max(1, spares));
+        NodeConfig first = nodes.get(0);
+        // With no replica to ask, any of them may be a witness.
+        if (witnessIds.isEmpty() || !first.role().isReplica()) {
+            return List.of(first);
+        }
+        Stream<NodeConfig> spares = nodes.stream()
+                .skip(1)
+                .filter(node -> node.role() == NodeRole.MATCHING && !witnessIds.contains(node.id()));
+        return Stream.concat(Stream.of(first), spares.limit(mostSpares)).toList();
     }
 
     /** The last working relay of a machine takes that machine's replicas with it. */
