@@ -24,6 +24,6 @@ second, ZGC, on a machine that others were overloading. The roll took 231 s agai
 while the load ran, and about 3.1 s after it ended (1.0 s to start the JVM, 1.4 s to load the snapshot, 0.7 s to replay).
 Nobody was fenced and nothing was unanswered, but the worst wait during the roll was 1,977 ms, and the run failed on
 outcomes later than 2 s in the warm-up before it. To keep replay short the roll asks for a snapshot every 500,000 messages.
-Starting the new JVM before stopping the old one would save up to a second a node; we have not tried it.
+Starting the new JVM before stopping the old one would save up to a second a node; we have not tried it. Later rolls are in 083.
 
 **Limit.** The check and the stop are not atomic. A second failure between them costs time, never a right answer.

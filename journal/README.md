@@ -8,6 +8,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [001](001-main-job-and-target.md) The main job and the target
 - [002](002-consensus-engine.md) Apache Ratis orders the sequence
 - [003](003-every-replica-runs-the-core.md) Every replica runs the whole core
+- [004](004-certified-output.md) Output waits for the witnesses
 - [005](005-a-new-field-means-the-same-to-every-binary.md) A request from a newer client means the same to every binary
 - [006](006-one-machine-at-peak.md) One machine at peak is short of processor, not of design
 - [007](007-snapshots-and-what-may-be-forgotten.md) What may be forgotten, and who says so
@@ -65,6 +66,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [080](080-the-load-is-the-client-library.md) The load runs on the client library, in an open loop
 - [081](081-holding-the-books-blind.md) Traffic that keeps its shape without watching the book
 - [082](082-what-the-first-runs-found.md) What the first whole-cluster runs found
+- [083](083-rolling-forty-nodes.md) Rolling forty nodes in three minutes
+- [084](084-fences-and-catching-up-under-load.md) A sell-off, three fences and a long absence
 
 ## Simulation and the console
 

@@ -9,7 +9,7 @@ import meridian.platform.Miniature;
  */
 final class ScrubPace {
     /** Half of the ten seconds in which idle damage must be found. */
-    static final long PASS_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long PASS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long SHORTEST_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     /** Time lost beyond this is not made up for: after a pause, the orders that waited come first. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -76,6 +77,24 @@ class StopSafetyTest {
         assertThat(verdict("relay-a1")).isEqualTo("may stop");
         takeDown("relay-a2");
         assertThat(verdict("relay-a1")).startsWith("only 1 of 3 witnesses would be ready");
+    }
+
+    @Test
+    void onlySparesStopAlongsideAReplica() {
+        int witness = cluster.nodes(NodeRole.MATCHING).get(1).id();
+        statuses.keySet().forEach(name -> json(name).putArray("witnesses").add(witness));
+        String[] waiting = {"dropcopy-a", "dropcopy-c", "matching-a", "matching-b", "matching-c", "gateway-a"};
+
+        assertThat(nextToStop(5, waiting)).containsExactly("dropcopy-a", "matching-a", "matching-c");
+        assertThat(nextToStop(1, waiting)).containsExactly("dropcopy-a", "matching-a");
+        assertThat(nextToStop(5, "relay-a1", "matching-a")).containsExactly("relay-a1");
+        statuses.keySet().forEach(this::takeDown);
+        assertThat(nextToStop(5, waiting)).containsExactly("dropcopy-a");
+    }
+
+    private Stream<String> nextToStop(int mostSpares, String... waiting) {
+        List<NodeConfig> nodes = Stream.of(waiting).map(name -> statuses.get(name).node()).toList();
+        return new StopSafety(List.copyOf(statuses.values())).nextToStop(nodes, mostSpares).stream().map(NodeConfig::name);
     }
 
     private ObjectNode json(String name) {
