@@ -3,7 +3,8 @@
 **Problem.** `upgrade.toml` leaves 190 s to replace 41 processes, with no order waiting 2 s. The first roll took 231 s (031).
 
 **Runs.** The workload with only its last phase slowed, to 120,000 a second in the first run and 80,000 in the others, on one
-otherwise idle machine of 32 virtual cores. The roll itself is at the workload's 40,000. Other changes came in between the runs.
+otherwise idle machine of 32 virtual cores. The roll is at the workload's 40,000, but the first overran into the last phase, and
+had its worst wait there. Other changes came in between the runs.
 
 | How | Gateways | Roll | Worst wait in it | Shed in the run |
 |---|---|---|---|---|

@@ -93,8 +93,10 @@ class StopSafetyTest {
     }
 
     private Stream<String> nextToStop(int mostSpares, String... waiting) {
-        List<NodeConfig> nodes = Stream.of(waiting).map(name -> statuses.get(name).node()).toList();
-        return new StopSafety(List.copyOf(statuses.values())).nextToStop(nodes, mostSpares).stream().map(NodeConfig::name);
+        List<NodeConfig> nodes =
+                Stream.of(waiting).map(name -> statuses.get(name).node()).toList();
+        return new StopSafety(List.copyOf(statuses.values()))
+                .nextToStop(nodes, mostSpares).stream().map(NodeConfig::name);
     }
 
     private ObjectNode json(String name) {
