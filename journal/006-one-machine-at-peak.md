@@ -50,16 +50,30 @@ The core's rows were then aligned to cache lines (042), which G1 respects for la
 took 3,750-3,780 ns a message on plain Serial, 3,310-3,340 on G1, and 3,370-3,390 on Serial with objects aligned to 64 or 128 bytes. So
 replicas align to 64. That run was noisier than the one above, and its figures compare only with each other.
 
+**Napping instead of blocking.** Five or six processors stayed idle while the load's threads and the desks queued for one. A send over
+loopback wakes its reader, and Linux tends to put the woken thread behind the waker. So a network with over a thousand links now
+sleeps for 60 µs and polls, and blocks only after eight empty naps. We [switched it](../experiments/napping-sockets) on and off every
+5 s within a run; these are medians over the seconds of each kind.
+
+| | Napping: p50, p99 | Blocking: p50, p99 |
+|---|---|---|
+| A busy machine, 10 and 11 seconds | 103, 490 ms | 93, 700 ms |
+| A nearly quiet one, 5 and 6 seconds | 11, 53 ms | 25, 288 ms |
+| The same run, off-path replicas at nice 10, 6 seconds each | 10, 60 ms | 36, 122 ms |
+
+The first row nearly made us drop it. It can add about 0.1 ms at each of three waits when the venue is quiet.
+
 **What did not help.**
 
 | Tried | Result |
 |---|---|
 | Larger inlining limits, no tiers, AVX2 only, no bounds checks in Agrona | All within 10% of a twin, in both directions |
 | Letting an off-path replica gather 4, 30 or 300 ms of records before it applies them | 5-8% less; not worth the lag. We had guessed that waking with cold caches was half the cost |
+| Seven or eight gateways, once the core was cheaper | p99 197 and 174 ms, against 67 with six (one run each) |
 | No scrubbing | No difference |
 | Pinning the nine replicas on the order path to processors of their own | The same time a message |
 | The idle scheduling class for replicas off the path | Run-queue waits on the path fell by a third, but market data fell 26 s behind |
-| [Napping](../experiments/napping-sockets) for 60 µs instead of blocking in `epoll`, so that a send wakes nobody; switched on and off every 5 s | The load's run-queue wait fell from 5.9 to 4.3 processors. Median p50 103 ms against 93, p99 490 against 700: lost in the noise |
+| Nice 10 for replicas off the path, on and off every 10 s | No clear difference |
 | Writing straight to the socket, past Netty's pipeline | Kept, since it makes `queuedBytes` cheap, but the saving (about 0.1 processor) is inside the noise too |
 
 **What would help, and is not built.** Journal 003 said: if one thread cannot apply 2 million messages a second, or edge processor

@@ -38,6 +38,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class NettyNetwork implements Network {
     private static final PooledByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+    private static final int CROWD_LINKS = 1_000;
+    private static final long NAP_NANOS = 60_000;
+    private static final int NAPS_BEFORE_BLOCKING = 8;
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -75,6 +78,7 @@ public final class NettyNetwork implements Network {
 
     private volatile Thread owner;
     private volatile boolean parked;
+    private int emptyNaps;
     private boolean mayReport;
     private boolean closed;
     private Throwable handlerFailure;
@@ -176,15 +180,32 @@ public final class NettyNetwork implements Network {
         return work;
     }
 
+    /**
+     * A thread with thousands of busy sockets naps instead of blocking on them. Blocked, it is woken by each sender, and
+     * Linux tends to queue it behind that sender on one processor while others idle (journal/006).
+     */
     private int runLoop(long maxWaitNanos) {
-        if (maxWaitNanos >= transport.shortestWaitNanos()) {
-            return loop.run(maxWaitNanos, TASK_BUDGET_NANOS);
+        if (links.size() < CROWD_LINKS) {
+            return maxWaitNanos >= transport.shortestWaitNanos()
+                    ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS)
+                    : nap(maxWaitNanos);
         }
+        boolean blocks = emptyNaps >= NAPS_BEFORE_BLOCKING && maxWaitNanos >= transport.shortestWaitNanos();
+        int work = blocks ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS) : nap(Math.min(maxWaitNanos, NAP_NANOS));
+        if (work > 0) {
+            emptyNaps = 0;
+        } else if (maxWaitNanos > 0 && !blocks) {
+            emptyNaps = Math.min(emptyNaps + 1, NAPS_BEFORE_BLOCKING);
+        }
+        return work;
+    }
+
+    private int nap(long nanos) {
         int work = loop.runNow(TASK_BUDGET_NANOS);
-        if (work > 0 || maxWaitNanos <= 0) {
+        if (work > 0 || nanos <= 0) {
             return work;
         }
-        park(maxWaitNanos);
+        park(nanos);
         return loop.runNow(TASK_BUDGET_NANOS);
     }
 
