@@ -1,6 +1,8 @@
 package meridian.replica;
 
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import meridian.core.Core;
 import meridian.platform.Node;
@@ -75,8 +78,8 @@ final class Inquest {
         Path file = directory.resolve("%019d.state.gz".formatted(core.sequence()));
         try {
             Files.createDirectories(directory);
-            try (PrintWriter out = new PrintWriter(new OutputStreamWriter(
-                    new GZIPOutputStream(Files.newOutputStream(file), 1 << 16), StandardCharsets.UTF_8))) {
+            try (PrintWriter out = new PrintWriter(new BufferedWriter(
+                    new OutputStreamWriter(new QuickGzip(Files.newOutputStream(file)), StandardCharsets.UTF_8)))) {
                 out.printf(
                         "# %s at %d; first divergent number %d: %s%n",
                         node.config().name(), core.sequence(), firstDivergence, reason);
@@ -91,6 +94,14 @@ final class Inquest {
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("the evidence in {} is incomplete", file, e);
+        }
+    }
+
+    /** The rebuild waits for the evidence, and a million orders are hundreds of megabytes of text. */
+    private static final class QuickGzip extends GZIPOutputStream {
+        QuickGzip(OutputStream out) throws IOException {
+            super(out, 1 << 16);
+            def.setLevel(Deflater.BEST_SPEED);
         }
     }
 }
