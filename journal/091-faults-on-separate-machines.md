@@ -8,8 +8,8 @@ cache. We ran the venue on 22 virtual machines, with the checker on, and made th
 excuse itself. So whoever makes a fault writes the times down (`--outages`), and everything else is held to 2 s. That is
 how the third failure below was found.
 
-1. **Clients took their own logins for a rival's.** Our first layout had three load machines, whose network dropped up to a
-   quarter of their packets from 150,000 requests a second on. Logins that clients had given up on arrived seconds later, and
+1. **Clients took their own logins for a rival's.** Our first layout had three load machines, whose network dropped about a
+   fifth of their packets in a run that rose to 300,000 requests a second. Logins that clients had given up on arrived seconds later, and
    evicted their successors. Two evictions meant a rival, so 74 sessions ended for good. The client now counts the logins that
    it abandoned, and each explains one eviction (`Rivalry`).
 2. **A leader that gateways could not reach kept the lead.** This was a known limit, which we thought exotic. But a partition
@@ -28,9 +28,9 @@ how the third failure below was found.
 
 **Not fixed.**
 
-- **The backlog of an outage.** Clients go on sending without a quorum. After 3.5 to 4 s at 300,000 a second they hold over a
+- **The backlog of an outage.** Clients go on sending without a quorum. After 3.5 to 5 s at 300,000 a second they hold over a
   million requests, which take about 3 s to work off. Orders among them are rejected, but a cancel waits its turn, and 5,400
-  to 7,700 outcomes of 14 to 17 million came late. At 150,000 a second none did. A rejection costs nearly as much as an order,
+  to 9,200 outcomes of 14 to 17 million came late. At 150,000 a second none did. A rejection costs nearly as much as an order,
   so the cure is a faster core, or letting a cancel overtake its session's expired orders.
 - **One slow gateway.** In one run, waits on one gateway of twelve grew to 6 s over ten seconds before it sent its clients
   away. It began before that run's next fault. Its machine was among those that lost most time to the host, but we did not

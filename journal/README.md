@@ -69,6 +69,11 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [083](083-rolling-forty-nodes.md) Rolling forty nodes in three minutes
 - [084](084-fences-and-catching-up-under-load.md) A sell-off, three fences and a long absence
 
+## Faults
+
+- [090](090-random-faults-on-real-processes.md) What random faults on real processes found
+- [091](091-faults-on-separate-machines.md) Faults on separate machines
+
 ## Simulation and the console
 
 - [100](100-a-simulation-in-miniature.md) The simulation runs the real classes in miniature
