@@ -81,7 +81,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [105](105-the-console-has-no-server.md) The console has no server of its own
 - [106](106-what-the-runbooks-found.md) Following the runbooks found two ways to be stuck
 
-## Later
+## The audit
 
 - [110](110-damage-is-not-a-torn-tail.md) A Raft log that ends short of its own stream has lost data
 - [111](111-ready-means-in-touch.md) A replica that hears nothing is not ready
