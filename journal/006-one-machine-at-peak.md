@@ -6,7 +6,7 @@ question was where one machine's time goes.
 
 **Method.** `peak.toml` shortened to a ramp and 15 s at 300,000 a second, with each thread's time and run-queue wait read from
 `/proc`, and async-profiler. The machine was never quiet: other work took 2 to 7 processors throughout. So wherever we could, we
-compared two replicas *in the same run*, since they apply the same records under the same noise. Final figures, from quiet runs,
+compared two replicas *in the same run*, since they apply the same records under the same noise. Final figures
 are in [docs/performance.md](../docs/performance.md).
 
 **Where it goes**, in processors, with six gateways:
@@ -81,3 +81,8 @@ time becomes the bottleneck, build option C. Both have happened. A gateway is a 
 each runs a whole core. Socket-only processes in front of two gateway replicas would save four copies, about 3 processors, and take
 the 70%-busy thread out of most orders' way. `VenueFeed` is already the seam. What is missing is the rule for when the replica
 behind 30,000 sessions dies, without making them all log in again.
+
+**Our last wrong guess** was that a pass meant a margin. The build that passed `failover.toml` with a p50 of 9 ms failed `peak.toml`
+three times out of three on another machine, whose host was busy; and its successor failed twice here, with only a checker running
+beside it. Near saturation, a tenth less processor is the difference between 9 ms and seconds. Napping was chosen on the first
+machine alone, and has not been compared on the second.

@@ -31,7 +31,7 @@ Everything else held in that run: every byte was right, nobody was fenced, and a
 The longest waits around the switch and the rollback were 63 and 46 ms, in a phase whose p99 was 53 ms. That is too noisy to show
 what the switch itself adds.
 
-**A later run passed**, on `26575f8`, with the same workload: a roll of 162 s, a worst wait of 194 ms, and nothing shed. In between,
+**A later run passed**, on `8d79e4f`, with the same workload: a roll of 162 s, a worst wait of 194 ms, and nothing shed. In between,
 the core had become a quarter cheaper (042), desks had begun to nap (006) and gateways to cap their connections. None of that was
 aimed at the three late outcomes, so their cause is still not known. The waits around the switch and the rollback were 54 and 75 ms,
 in seconds no worse than their neighbours, so the 50 ms bound is still not shown.

@@ -12,6 +12,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [005](005-a-new-field-means-the-same-to-every-binary.md) A request from a newer client means the same to every binary
 - [006](006-one-machine-at-peak.md) One machine at peak is short of processor, not of design
 - [007](007-snapshots-and-what-may-be-forgotten.md) What may be forgotten, and who says so
+- [008](008-the-baseline.md) The baseline
 
 ## The sequencer
 
