@@ -87,3 +87,4 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [110](110-damage-is-not-a-torn-tail.md) A Raft log that ends short of its own stream has lost data
 - [111](111-ready-means-in-touch.md) A replica that hears nothing is not ready
 - [112](112-an-outsiders-audit.md) An audit that shares nothing with the venue
+- [113](113-an-old-password-at-a-lagging-replica.md) An old password at a lagging replica

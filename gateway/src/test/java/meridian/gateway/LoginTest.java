@@ -145,6 +145,41 @@ class LoginTest {
     }
 
     @Test
+    void aLaggingGatewayGivesNothingForAPasswordThatHasBeenChanged() {
+        BareClient earlier = loggedIn(venue, 1, ALICE, 0);
+        earlier.orders(1, 10);
+        venue.runMillis(10);
+        venue.gateway(2).cutFromStream = true;
+        venue.changePassword(ALICE, "brand.new");
+        BareClient thief = loggedIn(venue, 2, ALICE, 1);
+        venue.gateway(2).cutFromStream = false;
+        venue.runMillis(20);
+
+        assertThat(thief.accepted).isFalse();
+        assertThat(thief.closed).isTrue();
+        assertThat(thief.responses).isEmpty();
+        assertThat(venue.count(RecordKind.LOGOUT, ALICE)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldPasswordNeverEndsAConnectionMadeWithTheNewOne(boolean heldUpInHistory) {
+        loggedIn(venue, 1, ALICE, 0);
+        venue.gateway(2).cutFromStream = !heldUpInHistory;
+        venue.gateway(2).replaysWait = heldUpInHistory;
+        BareClient thief = heldUpInHistory ? loggedIn(venue, 2, ALICE, 1) : null;
+        venue.changePassword(ALICE, "brand.new");
+        BareClient owner = new BareClient(venue, 1).logIn(ALICE, "brand.new", 0);
+        venue.runMillis(10);
+        thief = heldUpInHistory ? thief : loggedIn(venue, 2, ALICE, 1);
+        venue.gateway(2).cutFromStream = false;
+        venue.runMillis(700);
+
+        assertThat(thief.closed && !thief.accepted).isTrue();
+        assertThat(owner.accepted && !owner.closed).isTrue();
+    }
+
+    @Test
     void aLoginAtALaggingGatewayLosesItsRaceAndIsRetried() {
         venue.gateway(2).cutFromStream = true;
         BareClient older = loggedIn(venue, 1, ALICE, 0);

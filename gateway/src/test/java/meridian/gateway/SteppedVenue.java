@@ -15,6 +15,7 @@ import meridian.platform.config.ClusterLayout;
 import meridian.protocol.Credential;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
@@ -131,6 +132,12 @@ final class SteppedVenue implements Clock {
                         .ordersPerSecond(id == LIMITED ? 100 : 0)
                         .burst(10)
                         .putCredential(Credential.of(PASSWORD), 0, Credential.LENGTH)));
+    }
+
+    void changePassword(int sessionId, String password) {
+        operate(Messages.of(
+                new ChangeCredentialEncoder(),
+                change -> change.sessionId(sessionId).putCredential(Credential.of(password), 0, Credential.LENGTH)));
     }
 
     private void openForTrading() {

@@ -18,6 +18,9 @@ public final class Logins extends DenseTable {
     private static final Column REPORTS = LAYOUT.number("clearingReports");
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
 
+    /** No part of the state: it tells those who read this copy when to look at a credential again. */
+    private long credentialsSet;
+
     Logins(Store store) {
         super(store, LAYOUT);
     }
@@ -30,6 +33,11 @@ public final class Logins extends DenseTable {
     public void setCredential(int session, byte[] credential) {
         set(insert(session), OPENED, true);
         setBytes(session, CREDENTIAL, credential);
+        credentialsSet++;
+    }
+
+    public long credentialsSet() {
+        return credentialsSet;
     }
 
     public byte[] credential(int session) {

@@ -59,6 +59,11 @@ public abstract class ExchangeView {
         };
     }
 
+    /** Grows whenever this copy of the core sets a credential. It means nothing to any other copy. */
+    public final long credentialsSet() {
+        return state.logins.credentialsSet();
+    }
+
     public final SessionView session(int id) {
         Sessions sessions = state.sessions;
         Logins logins = state.logins;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import meridian.gateway.venue.VenueFeed;
 import meridian.platform.Node;
+import meridian.protocol.Credential;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import meridian.replica.serve.LoginThrottle;
@@ -181,6 +182,18 @@ final class Logins {
         submitted
                 .computeIfAbsent(attempt.sessionId(), sessionId -> new ArrayList<>(1))
                 .add(new Submitted(attempt, replacedEpoch, token));
+    }
+
+    /**
+     * The first check was against a core that may have lagged. This credential is no older than the login's place in the
+     * sequence, so it reflects every change that was acknowledged before the client asked.
+     */
+    void checkAgain(int sessionId, byte[] credential) {
+        for (Submitted login : submitted.getOrDefault(sessionId, List.of())) {
+            if (!Credential.matches(credential, login.attempt().request().password())) {
+                tryAgain(login.attempt(), "the password has been changed");
+            }
+        }
     }
 
     /** Returns the attempt that this answers, which inherits its watch on the session, or null if none of ours. */

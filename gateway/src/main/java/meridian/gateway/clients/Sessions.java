@@ -79,6 +79,11 @@ final class Sessions implements VenueFeed.Responses {
         }
     }
 
+    @Override
+    public void onCredential(int sessionId, byte[] credential) {
+        logins.checkAgain(sessionId, credential);
+    }
+
     private void start(LoginAttempt attempt, long number, DirectBuffer message, int offset, int length) {
         int id = attempt.sessionId();
         Connection connection = attempt.connection();

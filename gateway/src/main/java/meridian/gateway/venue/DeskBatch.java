@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** What one or more of the replica's cycles have for the desk: responses and answers, in the order they arose. */
 final class DeskBatch {
@@ -16,6 +17,7 @@ final class DeskBatch {
     private static final short LIVE = 0;
     private static final short REPLAYED = 1;
     private static final short ANSWER = 2;
+    private static final short CREDENTIAL = 3;
 
     private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer(64 << 10);
     private final Queue<Runnable> answers = new ArrayDeque<>();
@@ -26,7 +28,15 @@ final class DeskBatch {
     }
 
     void addResponse(boolean live, int sessionId, long number, DirectBuffer message, int offset, int length) {
-        entries.putShort(sizeBytes + KIND, live ? LIVE : REPLAYED);
+        add(live ? LIVE : REPLAYED, sessionId, number, message, offset, length);
+    }
+
+    void addCredential(int sessionId, byte[] credential) {
+        add(CREDENTIAL, sessionId, 0, new UnsafeBuffer(credential), 0, credential.length);
+    }
+
+    private void add(short kind, int sessionId, long number, DirectBuffer message, int offset, int length) {
+        entries.putShort(sizeBytes + KIND, kind);
         entries.putShort(sizeBytes + LENGTH, (short) length);
         entries.putInt(sizeBytes + SESSION_ID, sessionId);
         entries.putLong(sizeBytes + NUMBER, number);
@@ -50,6 +60,11 @@ final class DeskBatch {
             switch (entries.getShort(at + KIND)) {
                 case LIVE -> responses.onLive(sessionId, number, entries, at + MESSAGE, length);
                 case REPLAYED -> responses.onReplayed(sessionId, number, entries, at + MESSAGE, length);
+                case CREDENTIAL -> {
+                    byte[] credential = new byte[length];
+                    entries.getBytes(at + MESSAGE, credential);
+                    responses.onCredential(sessionId, credential);
+                }
                 default -> answers.remove().run();
             }
             at += MESSAGE + length;

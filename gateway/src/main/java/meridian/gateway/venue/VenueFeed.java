@@ -35,6 +35,9 @@ public final class VenueFeed {
         /** Each response of a watched session, once and in order. */
         void onLive(int sessionId, long number, DirectBuffer message, int offset, int length);
 
+        /** Comes just before each live {@code LoggedIn}: the session's credential at that login, or since. */
+        void onCredential(int sessionId, byte[] credential);
+
         void onReplayed(int sessionId, long number, DirectBuffer message, int offset, int length);
     }
 

@@ -11,6 +11,8 @@ import meridian.core.view.SessionView;
 import meridian.platform.Miniature;
 import meridian.protocol.Channel;
 import meridian.protocol.Credential;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
@@ -46,6 +48,11 @@ public final class VenueRole implements Role {
     @Override
     public void onOutput(Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
         if (watches[sessionId] > 0) {
+            if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
+                feed.filling()
+                        .addCredential(
+                                sessionId, replica.core().session(sessionId).credential());
+            }
             feed.filling().addResponse(true, sessionId, number, message, offset, length);
         }
     }
@@ -105,7 +112,7 @@ public final class VenueRole implements Role {
         } else if (firstResponse > next) {
             feed.filling().addAnswer(verdict::onNotYet);
         } else {
-            Search search = new Search(sessionId, verdict);
+            Search search = new Search(sessionId, password, verdict);
             searches.add(search);
             replica.history().read(Channel.RESPONSE, sessionId, firstResponse, 1, search);
         }
@@ -120,11 +127,13 @@ public final class VenueRole implements Role {
     private final class Search implements History.Reader {
         private final long startNanos = replica.node().clock().nanoTime();
         private final int sessionId;
+        private final String password;
         private final VenueFeed.Verdict verdict;
         private boolean over;
 
-        Search(int sessionId, VenueFeed.Verdict verdict) {
+        Search(int sessionId, String password, VenueFeed.Verdict verdict) {
             this.sessionId = sessionId;
+            this.password = password;
             this.verdict = verdict;
         }
 
@@ -135,7 +144,7 @@ public final class VenueRole implements Role {
         public void onEnd() {
             if (!over) {
                 over = true;
-                admit(replica.core().session(sessionId), verdict);
+                authenticate(sessionId, password, 0, verdict); // The password may have changed meanwhile.
             }
         }
 

@@ -131,6 +131,20 @@ class DropCopyTest {
     }
 
     @Test
+    void noFillFromAfterAChangeOfPasswordReachesTheOldOne() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        Firm other = new Firm(OTHER_FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        other.expect("3 A");
+
+        venue.changePassword(FIRM, "brand.new");
+        venue.trade(10, 11, 1, MID, 1);
+
+        firm.expect("closed");
+        other.expect("4 8 3-2");
+    }
+
+    @Test
     void theLibraryGivesUpOnAWrongPassword() {
         List<String> news = new ArrayList<>();
         venue.clients.add(new DropCopyClient(venue, venue, replicas, FIRM, "guess", 1, new DropCopyListener() {

@@ -72,6 +72,19 @@ class RiskTest {
     }
 
     @Test
+    void aChangeOfPasswordEndsTheConnectionsMadeWithTheOldOneAndNoOthers() {
+        QueryClient alice = as(ALICE);
+        QueryClient whale = as(WHALE);
+        alice.account(0);
+        whale.account(0);
+
+        venue.changePassword(ALICE, "brand.new");
+
+        assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("wrong session or password");
+        assertThat(whale.account(0).accountId()).isEqualTo(WHALE);
+    }
+
+    @Test
     void anybodySeesWhatIsListed() {
         ReferenceData reference = as(ALICE).reference();
 

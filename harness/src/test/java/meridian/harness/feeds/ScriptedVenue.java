@@ -29,6 +29,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.Credential;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
@@ -124,6 +125,14 @@ final class ScriptedVenue implements Clock, Network {
                         .accountId(id)
                         .burst(1)
                         .putCredential(credential, 0, credential.length));
+    }
+
+    void changePassword(int sessionId, String password) {
+        request(
+                OPERATOR,
+                blank(new ChangeCredentialEncoder())
+                        .sessionId(sessionId)
+                        .putCredential(Credential.of(password), 0, Credential.LENGTH));
     }
 
     void openTrader(int id, int clearingSessionId, long cents) {

@@ -17,6 +17,8 @@ public final class Admission {
     private final String password;
     private SessionView session;
     private long checkedAt = -1;
+    private long credentialsSet;
+    private boolean outdated;
 
     Admission(
             ReplicaContext replica,
@@ -38,11 +40,21 @@ public final class Admission {
             SessionView claimed = replica.core().session(sessionId);
             if (claimed != null && Credential.matches(claimed.credential(), password)) {
                 session = claimed;
+                credentialsSet = replica.core().credentialsSet();
             } else {
                 throttle.onFailure(client, sessionId, nowNanos);
             }
         }
         return checkedAt >= 0 && replica.certified() >= checkedAt;
+    }
+
+    /** Whether the core has applied a change of this session's password since it was checked. */
+    boolean outdated() {
+        if (session != null && !outdated && replica.core().credentialsSet() != credentialsSet) {
+            credentialsSet = replica.core().credentialsSet();
+            outdated = !Credential.matches(replica.core().session(sessionId).credential(), password);
+        }
+        return outdated;
     }
 
     /** The session that logged in, or null if the attempt was refused. */

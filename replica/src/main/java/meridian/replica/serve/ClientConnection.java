@@ -22,6 +22,7 @@ public abstract class ClientConnection {
     private long sentAtNanos;
     private long hadRoomAtNanos;
     private boolean unflushed;
+    private Admission admitted;
 
     protected ClientConnection(ClientServer server, Link link) {
         this.server = server;
@@ -58,13 +59,21 @@ public abstract class ClientConnection {
         return !link.isOpen() || link.queuedBytes() >= HIGH_WATER_BYTES;
     }
 
+    /** Output from after a change of password can get here in the same cycle as the change, before {@link #poll}. */
     protected final void sendFrame(DirectBuffer frame, int offset, int length) {
-        link.send(frame, offset, length);
-        unflushed = true;
+        if (!passwordHasChanged()) {
+            link.send(frame, offset, length);
+            unflushed = true;
+        }
+    }
+
+    private boolean passwordHasChanged() {
+        return admitted != null && admitted.outdated();
     }
 
     protected final Admission admit(String username, String password) {
-        return new Admission(replica, server.throttle(), link.remoteAddress(), username, password);
+        admitted = new Admission(replica, server.throttle(), link.remoteAddress(), username, password);
+        return admitted;
     }
 
     protected final long nanosSinceHeard(long nowNanos) {
@@ -83,6 +92,11 @@ public abstract class ClientConnection {
     final int poll(long nowNanos) {
         if (!link.isOpen()) {
             return 0;
+        }
+        if (passwordHasChanged()) {
+            admitted = null; // So that the notice gets out.
+            drop(Notice.Code.TRY_AGAIN, "the password has been changed");
+            return 1;
         }
         if (hasRoom()) {
             hadRoomAtNanos = nowNanos;
