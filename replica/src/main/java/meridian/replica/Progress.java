@@ -4,12 +4,13 @@ import java.util.concurrent.TimeUnit;
 
 /** How this replica is getting on: whether it is close to the head, being certified, and busy. */
 final class Progress {
-    /** About a tenth of a second at peak. */
+    /** About a tenth of a second at peak. At low rates it is {@link RecentHead} that decides. */
     private static final long CLOSE_BEHIND = 30_000;
 
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final RecentHead recentHead = new RecentHead();
     private boolean everCertified;
     private boolean reachedHead;
     private boolean closeBehind;
@@ -43,8 +44,9 @@ final class Progress {
             requests = follower.requests();
             requestAtNanos = nowNanos;
         }
-        closeBehind = head > 0 && head - certified <= CLOSE_BEHIND;
-        reachedHead |= head > 0 && follower.behind() <= CLOSE_BEHIND;
+        long closeEnough = Math.max(head - CLOSE_BEHIND, recentHead.sample(nowNanos, head));
+        closeBehind = head > 0 && certified >= closeEnough;
+        reachedHead |= head > 0 && follower.applied() >= closeEnough;
         estimate(nowNanos, follower.behind());
     }
 
