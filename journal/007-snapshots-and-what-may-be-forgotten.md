@@ -15,6 +15,7 @@ diverged would turn a passing fault into the venue's permanent state.
 **Choice.** The last, with a deliberately slow rule: history goes only before a snapshot that two snapshotters hold *and* that has a
 newer one which two hold. One lost disk together with one unreadable snapshot then still leaves a way back. The price is that the
 stream grows for as long as a snapshotter is missing. We took a full disk, which stops the venue, over a lost history.
+[115](115-stand-ins-for-a-snapshotter.md) later removed that price.
 
 A snapshot is a draft until the witnesses have certified its number. Since the chain covers the state hash, and loading recomputes
 that hash, a published snapshot is the certified state or fails to load.

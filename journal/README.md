@@ -88,3 +88,5 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [111](111-ready-means-in-touch.md) A replica that hears nothing is not ready
 - [112](112-an-outsiders-audit.md) An audit that shares nothing with the venue
 - [113](113-an-old-password-at-a-lagging-replica.md) An old password at a lagging replica
+- [114](114-caught-up-in-time.md) Caught up in time, without trusting a clock
+- [115](115-stand-ins-for-a-snapshotter.md) Stand-ins for a missing snapshotter

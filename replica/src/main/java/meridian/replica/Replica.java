@@ -1,6 +1,7 @@
 package meridian.replica;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +20,10 @@ import meridian.replica.certify.Attester;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.output.RecentOutput;
+import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
+import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotLoader;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
@@ -60,6 +63,7 @@ public final class Replica implements Duty {
     private final SnapshotLoader loader;
     private final Fencing fencing;
     private final Snapshotting snapshotting; // Snapshotters only.
+    private final SnapshotKeeper standIn; // Risk replicas only.
 
     private Follower follower; // None while loading or fenced.
     private Progress progress;
@@ -102,12 +106,18 @@ public final class Replica implements Duty {
         store.deleteDrafts();
         SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
         loader = new SnapshotLoader(node, store, sources);
-        snapshotting = is(NodeRole.SNAPSHOTTER) ? new Snapshotting(node, store, sources, ingress, announcer) : null;
+        snapshotting = is(NodeRole.SNAPSHOTTER)
+                ? new Snapshotting(node, store, sources, ingress, announcer, peers, mailbox)
+                : null;
+        standIn = is(SnapshotSources.STAND_INS) ? new SnapshotKeeper(node, store, sources, ingress) : null;
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
         nextStatusNanos = nextLoadNanos;
+        Optional<ArchivedFiles> archive = Optional.ofNullable(snapshotting).map(Snapshotting::archivedFiles);
         network.listen(
-                node.config().peerAddress(), Wire.PEER, new PeerServer(store, chains, node.background(), mailbox));
+                node.config().peerAddress(),
+                Wire.PEER,
+                new PeerServer(store, archive, chains, node.background(), mailbox));
         ReplicaActions.register(node.admin(), mailbox, this::runningFollower, chains, recent, announcer);
     }
 
@@ -190,6 +200,8 @@ public final class Replica implements Duty {
         follower.scrub(nowNanos);
         if (snapshotting != null) {
             snapshotting.poll(nowNanos, follower);
+        } else if (standIn != null) {
+            standIn.poll(nowNanos, follower.applied(), Long.MAX_VALUE);
         }
         if (nowNanos - nextStatusNanos >= 0) {
             nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;

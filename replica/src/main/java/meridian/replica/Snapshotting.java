@@ -1,6 +1,7 @@
 package meridian.replica;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
@@ -8,8 +9,11 @@ import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
+import meridian.replica.archive.ArchiveRefill;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.archive.OutputArchive;
+import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
@@ -28,17 +32,27 @@ final class Snapshotting implements OutputHandler {
     private final SnapshotWriter writer;
     private final SnapshotKeeper keeper;
     private final OutputArchive archive;
+    private final ArchiveRefill refill;
     private final long everyMessages;
     private final long everyNanos;
     private ArchiveWriter outputs;
     private CompletableFuture<Void> writing;
     private long nextAskNanos;
+    private long coreStart;
 
-    Snapshotting(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress, Announcer announcer) {
+    Snapshotting(
+            Node node,
+            SnapshotStore store,
+            SnapshotSources sources,
+            Ingress ingress,
+            Announcer announcer,
+            PeerClient peers,
+            Executor replicaThread) {
         this.announcer = announcer;
         writer = new SnapshotWriter(node, store, sources);
         keeper = new SnapshotKeeper(node, store, sources, ingress);
         archive = OutputArchive.start(node);
+        refill = archive.newRefill(peers, replicaThread);
         everyMessages = node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES);
         everyNanos = TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S));
         nextAskNanos = node.clock().nanoTime();
@@ -50,7 +64,12 @@ final class Snapshotting implements OutputHandler {
         return archive.resumeAfter();
     }
 
+    ArchivedFiles archivedFiles() {
+        return archive.files();
+    }
+
     void begin(Core core) {
+        coreStart = core.sequence();
         outputs = archive.writerAfter(core.sequence());
     }
 
@@ -62,6 +81,7 @@ final class Snapshotting implements OutputHandler {
     void poll(long nowNanos, Follower follower) {
         outputs.advance(follower.applied(), follower.certifier().certified());
         writer.publishThrough(follower.certifier().certified());
+        refill.poll(nowNanos, coreStart);
         if (follower.atMarker()) {
             saveAndPass(follower);
             return;

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
+import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Venue;
 import meridian.platform.NodeRole;
@@ -41,24 +42,62 @@ class ArchivedOutputTest {
             venue.awaitReady();
             awaitSnapshotAfter(venue, outcomes);
 
-            // It starts from that snapshot, and so has none of these responses in memory.
-            venue.cluster.wipe("gateway-1");
-            venue.cluster.start("gateway-1");
-            venue.awaitReady();
-
-            List<Response> replayed = new CopyOnWriteArrayList<>();
-            SessionConfig fromTheStart = new SessionConfig(
-                            List.of(venue.cluster.cluster().node("gateway-1").serviceAddress()),
-                            ALICE,
-                            venue.cluster.passwords().of(ALICE))
-                    .resumingFrom(1);
-            TraderClient.connect(fromTheStart, PATIENCE, replayed::add).close();
-
-            assertThat(replayed).containsSubsequence(outcomes);
-            assertThat(replayed.stream().map(response -> (int) response.header().number()))
-                    .isEqualTo(IntStream.rangeClosed(1, replayed.size()).boxed().toList());
+            expectReplayFromTheArchive(venue, outcomes);
             assertThat(venue.status("snapshotter-1").number("archive_reads")).isPositive();
         }
+    }
+
+    @Test
+    void historyIsDroppedWhileASnapshotterIsAwayAndNoOutputIsLostByWipingEachInTurn(@TempDir Path directory) {
+        try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory)
+                .nodes(NodeRole.GATEWAY, 1)
+                .nodes(NodeRole.RISK, 1)
+                .nodes(NodeRole.MARKETDATA, 0)
+                .nodes(NodeRole.DROPCOPY, 0)
+                .set(Setting.SEGMENT_MB, 1)
+                .set(Setting.RETAIN_MESSAGES, 0)
+                .set(Setting.SNAPSHOT_EVERY_MESSAGES, SNAPSHOT_EVERY))) {
+            List<Response> outcomes = new ArrayList<>(trade(venue));
+            venue.cluster.wipe("snapshotter-2");
+            outcomes.addAll(trade(venue));
+            long last = outcomes.get(outcomes.size() - 1).header().sequence();
+            venue.await("history to be dropped", () -> {
+                venue.churn(SNAPSHOT_EVERY);
+                return venue.status("relay-1").number("stream_oldest") > last;
+            });
+
+            for (String wiped : List.of("snapshotter-2", "snapshotter-1")) {
+                venue.cluster.wipe(wiped);
+                venue.cluster.start(wiped);
+                venue.await(wiped + " to copy the archive", () -> {
+                    NodeStatus status = venue.status(wiped);
+                    return status.number("archived") > last && status.number("archived_after") == 0;
+                });
+            }
+
+            Path standInCopies = venue.directory("risk-1").resolve("snapshots");
+            venue.await("the stand-in to let go", () -> standInCopies.toFile().list().length == 0);
+            expectReplayFromTheArchive(venue, outcomes);
+        }
+    }
+
+    private static void expectReplayFromTheArchive(RunningVenue venue, List<Response> outcomes) {
+        // It starts from a later snapshot, and so has none of these responses in memory.
+        venue.cluster.wipe("gateway-1");
+        venue.cluster.start("gateway-1");
+        venue.awaitReady();
+
+        List<Response> replayed = new CopyOnWriteArrayList<>();
+        SessionConfig fromTheStart = new SessionConfig(
+                        List.of(venue.cluster.cluster().node("gateway-1").serviceAddress()),
+                        ALICE,
+                        venue.cluster.passwords().of(ALICE))
+                .resumingFrom(1);
+        TraderClient.connect(fromTheStart, PATIENCE, replayed::add).close();
+
+        assertThat(replayed).containsSubsequence(outcomes);
+        assertThat(replayed.stream().map(response -> (int) response.header().number()))
+                .isEqualTo(IntStream.rangeClosed(1, replayed.size()).boxed().toList());
     }
 
     private static List<Response.OrderAccepted> trade(RunningVenue venue) {

@@ -110,7 +110,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
                 unwritten = null;
             }
             while (!uncertified.isEmpty() && uncertified.peek().throughSequence() <= certified) {
-                store.publish(uncertified.remove());
+                Chunk chunk = uncertified.remove();
+                store.publish(chunk.uncertifiedPath(store.directory()), chunk);
             }
             // A long replay may outgrow the archive before any of it is certified.
             while (uncertified.size() > 1

@@ -33,6 +33,10 @@ record Chunk(long afterSequence, long throughSequence, long bytes) {
                 : Optional.empty();
     }
 
+    boolean covers(Chunk other) {
+        return afterSequence <= other.afterSequence && throughSequence >= other.throughSequence;
+    }
+
     Path path(Path directory) {
         return directory.resolve(String.format(Locale.ROOT, "%019d-%019d.output", afterSequence, throughSequence));
     }

@@ -48,6 +48,14 @@ final class ChunkReader implements AutoCloseable {
         return true;
     }
 
+    /** Checks the whole file. */
+    void verify() throws IOException {
+        ByteBuffer index = readIndex();
+        for (int entry = 0; entry < index.limit() - Chunk.FOOTER_BYTES; entry += Chunk.INDEX_ENTRY_BYTES) {
+            readPage(index, entry);
+        }
+    }
+
     private static boolean startsBy(ByteBuffer index, int entry, long stream, long number) {
         long first = index.getLong(entry);
         return first < stream || first == stream && index.getLong(entry + NUMBER) <= number;

@@ -3,24 +3,34 @@ package meridian.replica.archive;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.platform.disk.SharedDisk;
+import meridian.replica.peer.ArchivedFiles;
 
-/** The certified chunks of one directory, oldest first, within a size. One thread changes it; any may look. */
-final class ChunkStore {
+/** The certified chunks of one directory, oldest first, within a size. Any thread may look. */
+final class ChunkStore implements ArchivedFiles {
+    private static final Comparator<Chunk> OLDEST_THEN_LONGEST =
+            Comparator.comparingLong(Chunk::afterSequence).thenComparingLong(chunk -> -chunk.throughSequence());
+
     private final Path directory;
     private final long maxBytes;
     private volatile List<Chunk> chunks;
+    private volatile long expiredThroughSequence;
 
     ChunkStore(Path directory, long maxBytes) throws IOException {
         this.directory = Files.createDirectories(directory);
         this.maxBytes = maxBytes;
         deleteUncertified();
-        chunks = files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
+        keep(files().stream().flatMap(file -> Chunk.named(file).stream()).toList());
     }
 
     Path directory() {
@@ -45,19 +55,78 @@ final class ChunkStore {
         return chunks.stream().mapToLong(Chunk::bytes).sum();
     }
 
-    /** The rename is not forced. If a power cut undoes it, the output is made again by replay. */
-    void publish(Chunk chunk) throws IOException {
-        Files.move(chunk.uncertifiedPath(directory), chunk.path(directory), ATOMIC_MOVE);
-        long bytes = bytes() + chunk.bytes();
-        List<Chunk> all = new ArrayList<>(chunks);
-        all.add(chunk);
-        int expired = 0;
-        while (bytes > maxBytes && expired < all.size() - 1) {
-            bytes -= all.get(expired++).bytes();
+    /** The output of every record after this one, through {@link #throughSequence}, is here. */
+    long wholeAfterSequence() {
+        Chunk gap = newestGap(throughSequence());
+        return gap == null ? expiredThroughSequence : gap.throughSequence();
+    }
+
+    /** The newest run of records, up to this one, whose output is missing and has not been dropped for age; or null. */
+    Chunk newestGap(long throughSequence) {
+        List<Chunk> now = chunks;
+        long gapEnd = throughSequence;
+        long gapStart = expiredThroughSequence;
+        for (int index = now.size() - 1; index >= 0; index--) {
+            Chunk chunk = now.get(index);
+            if (chunk.throughSequence() < gapEnd) {
+                gapStart = Math.max(gapStart, chunk.throughSequence());
+                break;
+            }
+            gapEnd = Math.min(gapEnd, chunk.afterSequence());
         }
-        chunks = List.copyOf(all.subList(expired, all.size()));
-        for (Chunk old : all.subList(0, expired)) {
-            SharedDisk.delete(old.path(directory));
+        return gapStart < gapEnd ? new Chunk(gapStart, gapEnd, 0) : null;
+    }
+
+    /** The rename is not forced. If a power cut undoes it, the output is made again by replay, or copied again. */
+    synchronized void publish(Path file, Chunk chunk) throws IOException {
+        if (chunks.stream().anyMatch(held -> held.covers(chunk))) {
+            SharedDisk.delete(file);
+            return;
+        }
+        Files.move(file, chunk.path(directory), ATOMIC_MOVE);
+        keep(Stream.concat(chunks.stream(), Stream.of(chunk)).toList());
+    }
+
+    /** Snapshotters cut chunks in different places, so copies overlap. A search needs only that none lies within another. */
+    private void keep(List<Chunk> candidates) throws IOException {
+        Deque<Chunk> kept = new ArrayDeque<>();
+        List<Chunk> dropped = new ArrayList<>();
+        for (Chunk chunk : candidates.stream().sorted(OLDEST_THEN_LONGEST).toList()) {
+            (!kept.isEmpty() && kept.getLast().covers(chunk) ? dropped : kept).add(chunk);
+        }
+        long bytes = kept.stream().mapToLong(Chunk::bytes).sum();
+        while (bytes > maxBytes && kept.size() > 1) {
+            Chunk expired = kept.removeFirst();
+            bytes -= expired.bytes();
+            expiredThroughSequence = Math.max(expiredThroughSequence, expired.throughSequence());
+            dropped.add(expired);
+        }
+        chunks = List.copyOf(kept);
+        for (Chunk chunk : dropped) {
+            SharedDisk.delete(chunk.path(directory));
+        }
+    }
+
+    @Override
+    public long[] newestChunk(long afterSequence, long throughSequence) {
+        return chunks.stream()
+                .filter(chunk -> chunk.afterSequence() < throughSequence && chunk.throughSequence() > afterSequence)
+                .reduce((older, newer) -> newer)
+                .map(chunk -> new long[] {chunk.afterSequence(), chunk.throughSequence()})
+                .orElse(new long[0]);
+    }
+
+    @Override
+    public byte[] chunkPart(long throughSequence, long offset, int maxPartBytes) {
+        Chunk chunk = chunks.stream()
+                .filter(held -> held.throughSequence() == throughSequence)
+                .findFirst()
+                .orElseThrow();
+        try (InputStream in = Files.newInputStream(chunk.path(directory))) {
+            in.skipNBytes(offset);
+            return in.readNBytes(maxPartBytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

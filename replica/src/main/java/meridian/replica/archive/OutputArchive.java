@@ -2,10 +2,13 @@ package meridian.replica.archive;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
+import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.peer.PeerClient;
 
 /**
  * All certified output, on a snapshotter's disk. It is served by a thread of its own, and so also while the replica is
@@ -36,10 +39,20 @@ public final class OutputArchive {
             throw new UncheckedIOException("cannot open the output archive", e);
         }
         node.admin().gauge("archived", "The last record whose output is archived", archive.store::throughSequence);
+        node.admin()
+                .gauge("archived_after", "The archive has no gap after this record", archive.store::wholeAfterSequence);
         node.admin().gauge("archive_bytes", "The size of the output archive", archive.store::bytes);
         Network network = node.newNetwork();
         node.run("archive", network, new ArchiveServer(node, network, archive.store, () -> archive.cutWanted = true));
         return archive;
+    }
+
+    public ArchivedFiles files() {
+        return store;
+    }
+
+    public ArchiveRefill newRefill(PeerClient peers, Executor replicaThread) {
+        return new ArchiveRefill(node, store, peers, replicaThread);
     }
 
     /** A core that starts at or before this number leaves no gap. An empty archive may start anywhere. */
@@ -51,7 +64,10 @@ public final class OutputArchive {
     public ArchiveWriter writerAfter(long sequence) {
         if (sequence > resumeAfter()) {
             node.admin()
-                    .event("archive_gap", sequence, "only other snapshotters have the output since " + resumeAfter());
+                    .event(
+                            "archive_gap",
+                            sequence,
+                            "the output since " + resumeAfter() + " must be copied from another snapshotter");
         }
         int batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
         return new ArchiveWriter(store, sequence, batchBytes, node.background(), this::takeCutWanted);

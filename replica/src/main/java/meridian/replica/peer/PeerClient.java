@@ -15,7 +15,7 @@ import meridian.platform.net.Wire;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Asks other replicas for snapshots and hashes. Answers, and failures, arrive on the replica's thread. */
+/** Asks other replicas for snapshots, archived output and hashes. Answers, and failures, arrive on the replica's thread. */
 public final class PeerClient implements LinkHandler {
     private static final long LIST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -43,6 +43,15 @@ public final class PeerClient implements LinkHandler {
 
     public CompletableFuture<long[]> chains(NodeConfig peer, long first, long last) {
         return ask(peer, PeerQuestion.CHAINS, first, last, BULK_TIMEOUT_NANOS).thenApply(PeerQuestion::unpack);
+    }
+
+    public CompletableFuture<long[]> newestChunk(NodeConfig peer, long afterSequence, long throughSequence) {
+        return ask(peer, PeerQuestion.NEWEST_CHUNK, afterSequence, throughSequence, LIST_TIMEOUT_NANOS)
+                .thenApply(PeerQuestion::unpack);
+    }
+
+    public CompletableFuture<byte[]> chunkPart(NodeConfig peer, long throughSequence, long offset) {
+        return ask(peer, PeerQuestion.CHUNK_PART, throughSequence, offset, BULK_TIMEOUT_NANOS);
     }
 
     public void expire(long nowNanos) {

@@ -9,7 +9,11 @@ enum PeerQuestion {
     /** A snapshot's number and an offset. The next part of its file; empty at the end. */
     SNAPSHOT_PART,
     /** A first and last number. The chain values between them, as far as they are known. */
-    CHAINS;
+    CHAINS,
+    /** See {@link ArchivedFiles#newestChunk}. */
+    NEWEST_CHUNK,
+    /** See {@link ArchivedFiles#chunkPart}. */
+    CHUNK_PART;
 
     static final int LENGTH = 1 + 2 * Long.BYTES;
     static final byte ANSWERED = 0;

@@ -1,6 +1,7 @@
 package meridian.replica.peer;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
@@ -18,12 +19,19 @@ public final class PeerServer implements LinkHandler {
     private static final int MAX_CHAINS = 1 << 18;
 
     private final SnapshotStore snapshots;
+    private final Optional<ArchivedFiles> archive;
     private final ChainHistory chains;
     private final Executor background;
     private final Executor replicaThread;
 
-    public PeerServer(SnapshotStore snapshots, ChainHistory chains, Executor background, Executor replicaThread) {
+    public PeerServer(
+            SnapshotStore snapshots,
+            Optional<ArchivedFiles> archive,
+            ChainHistory chains,
+            Executor background,
+            Executor replicaThread) {
         this.snapshots = snapshots;
+        this.archive = archive;
         this.chains = chains;
         this.background = background;
         this.replicaThread = replicaThread;
@@ -46,6 +54,12 @@ public final class PeerServer implements LinkHandler {
             case SNAPSHOT_PART ->
                 CompletableFuture.supplyAsync(() -> snapshots.part(first, second, PART_BYTES), background);
             case CHAINS -> CompletableFuture.supplyAsync(() -> PeerQuestion.pack(chains(first, second)), replicaThread);
+            case NEWEST_CHUNK ->
+                CompletableFuture.supplyAsync(
+                        () -> PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second)), background);
+            case CHUNK_PART ->
+                CompletableFuture.supplyAsync(
+                        () -> archive.orElseThrow().chunkPart(first, second, PART_BYTES), background);
         };
         answer.whenCompleteAsync((body, failure) -> reply(link, body), replicaThread);
     }

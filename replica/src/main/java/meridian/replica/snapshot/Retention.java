@@ -3,8 +3,11 @@ package meridian.replica.snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import meridian.platform.NodeConfig;
+import meridian.replica.snapshot.SnapshotSources.Copy;
 
 /**
  * Which snapshots to keep.
@@ -34,6 +37,18 @@ record Retention(long base, Set<Long> kept) {
             kept.remove(densest);
         }
         return new Retention(base, Set.copyOf(kept));
+    }
+
+    /** Where the snapshotters have machines of their own, copies on one machine count as one. */
+    static List<Long> independentCopies(List<Copy> copies, List<NodeConfig> snapshotters) {
+        boolean spread = snapshotters.stream().map(NodeConfig::host).distinct().count() > 1;
+        return copies.stream()
+                .map(copy -> Map.entry(
+                        copy.sequence(),
+                        spread ? copy.holder().host() : copy.holder().name()))
+                .distinct()
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private static long gapWithout(List<Long> snapshots, int index) {

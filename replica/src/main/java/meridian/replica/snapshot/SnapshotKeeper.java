@@ -1,10 +1,14 @@
 package meridian.replica.snapshot;
 
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.replica.snapshot.SnapshotSources.Copy;
@@ -12,11 +16,15 @@ import meridian.stream.ingress.Ingress;
 
 /**
  * A snapshotter's housekeeping, in rounds: checks one of its files, copies from a peer what it lacks, and lets go of
- * history that snapshots safely stand in for.
+ * history that snapshots safely replace. A stand-in does the same for just those snapshots that too few snapshotters hold,
+ * so that history can go on being dropped while one is away.
  */
 public final class SnapshotKeeper {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int ROUNDS_PER_CHECK = 5;
+
+    /** Snapshotters finish the same snapshot at slightly different times. */
+    private static final int ROUNDS_BEFORE_STANDING_IN = 3;
 
     /** Inside the retention window only the oldest snapshot is needed; the rest merely shorten a replay. */
     private static final int MAX_SNAPSHOTS = 8;
@@ -29,6 +37,7 @@ public final class SnapshotKeeper {
     private long nextRoundNanos;
     private long rounds;
     private long released;
+    private long scarceRounds;
 
     public SnapshotKeeper(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress) {
         this.node = node;
@@ -72,25 +81,44 @@ public final class SnapshotKeeper {
     }
 
     private CompletableFuture<Void> tidy(List<Copy> copies, long head, long ownThrough) {
-        int wantedCopies =
-                Math.min(2, node.cluster().nodes(NodeRole.SNAPSHOTTER).size());
+        List<NodeConfig> snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
+        int wantedCopies = Math.min(2, snapshotters.size());
         Retention retention = Retention.of(
-                copies.stream().map(Copy::sequence).toList(),
+                Retention.independentCopies(copies, snapshotters),
                 wantedCopies,
                 head - node.cluster().get(Setting.RETAIN_MESSAGES),
                 MAX_SNAPSHOTS);
+        if (node.config().role() != NodeRole.SNAPSHOTTER) {
+            return standIn(copies, retention.kept(), wantedCopies);
+        }
         if (retention.base() > released) {
             released = retention.base();
             ingress.releaseHistoryBefore(released + 1);
         }
+        return holdOnly(retention.kept(), copies, ownThrough);
+    }
+
+    private CompletableFuture<Void> standIn(List<Copy> copies, Set<Long> kept, int wantedCopies) {
+        List<Long> atSnapshotters = copies.stream()
+                .filter(copy -> copy.holder().role() == NodeRole.SNAPSHOTTER)
+                .map(Copy::sequence)
+                .toList();
+        Set<Long> scarce = kept.stream()
+                .filter(sequence -> Collections.frequency(atSnapshotters, sequence) < wantedCopies)
+                .collect(Collectors.toSet());
+        scarceRounds = scarce.isEmpty() ? 0 : scarceRounds + 1;
+        return holdOnly(scarce, copies, scarceRounds < ROUNDS_BEFORE_STANDING_IN ? 0 : Long.MAX_VALUE);
+    }
+
+    /** Deletes the others, and copies the newest of these that is missing here, unless it is after {@code copyThrough}. */
+    private CompletableFuture<Void> holdOnly(Set<Long> wanted, List<Copy> copies, long copyThrough) {
         List<Long> own =
                 copies.stream().filter(sources::isOwn).map(Copy::sequence).toList();
         CompletableFuture<Void> pruned = sources.runInBackground(() -> own.stream()
-                .filter(sequence -> !retention.kept().contains(sequence))
+                .filter(sequence -> !wanted.contains(sequence))
                 .forEach(sequence -> SnapshotStore.delete(store.file(sequence))));
         return copies.stream()
-                .filter(copy ->
-                        copy.sequence() <= ownThrough && retention.kept().contains(copy.sequence()))
+                .filter(copy -> copy.sequence() <= copyThrough && wanted.contains(copy.sequence()))
                 .filter(copy -> !own.contains(copy.sequence()))
                 .findFirst()
                 .map(missing -> pruned.thenCompose(done -> copy(missing)))

@@ -13,8 +13,11 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.replica.peer.PeerClient;
 
-/** Finds out which snapshotters hold which snapshots, and fetches them. Futures complete on the replica's thread. */
+/** Finds out which nodes hold which snapshots, and fetches them. Futures complete on the replica's thread. */
 public final class SnapshotSources {
+    /** They hold the second copy while a snapshotter is away. No order waits for them. */
+    public static final NodeRole STAND_INS = NodeRole.RISK;
+
     /** One copy of a snapshot. */
     record Copy(long sequence, NodeConfig holder) {}
 
@@ -33,8 +36,9 @@ public final class SnapshotSources {
     /** Every copy within reach: newest first, and among equals this node's own first, then this machine's. */
     CompletableFuture<List<Copy>> survey() {
         CompletableFuture<List<Copy>> copies = inBackground(store::list).thenApply(own -> copies(own, node.config()));
-        for (NodeConfig peer : node.cluster().nodes(NodeRole.SNAPSHOTTER)) {
-            if (peer.id() != node.config().id()) {
+        for (NodeConfig peer : node.cluster().nodes()) {
+            boolean keepsSnapshots = peer.role() == NodeRole.SNAPSHOTTER || peer.role() == STAND_INS;
+            if (keepsSnapshots && peer.id() != node.config().id()) {
                 copies = copies.thenCombine(
                         peers.snapshots(peer),
                         (found, held) -> Stream.concat(found.stream(), copies(held, peer).stream())

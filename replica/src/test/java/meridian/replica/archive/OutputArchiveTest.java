@@ -8,18 +8,26 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.Channel;
 import meridian.replica.History;
+import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.peer.PeerClient;
+import meridian.replica.peer.PeerServer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +134,72 @@ class OutputArchiveTest {
         expectMessages(1, 25_000, head);
         Reading inTheGap = ask(1, 15_000, 10);
         assertThat(List.of(inTheGap.next, inTheGap.oldest)).containsExactly(15_000L, 0L);
+    }
+
+    /** The two end their chunks in different places, and the copies overlap the gap at both ends. */
+    @Test
+    void aGapIsCopiedFromTheOtherSnapshotterWhichIsThenNoLongerNeeded() {
+        produce(9_000);
+        snapshotters.get(1).writer.cut(head);
+        produce(500);
+        snapshotters.get(1).writer.cut(head);
+        awaitArchived(1, head);
+        stopSnapshotter(1);
+        produce(10_000);
+        startSnapshotter(1, head);
+        for (int shortChunks = 0; shortChunks < 5; shortChunks++) {
+            produce(100);
+            snapshotters.get(1).writer.cut(head);
+        }
+        produce(10_000);
+        awaitArchived(1, 25_000);
+        awaitArchived(2, 25_000);
+        assertThat(snapshotters.get(1).gauge("archived_after")).isEqualTo(19_500);
+
+        refillFirstUntil(() -> snapshotters.get(1).gauge("archived_after") == 0);
+        stopSnapshotter(2);
+
+        for (long from = 1; from < head; from += 97) {
+            expectMessages(1, from, Math.min(head, from + 200));
+        }
+        expectMessages(1_000, 1, head / 1_000);
+    }
+
+    @Test
+    void aDamagedChunkIsNotCopiedAndOlderOnesStillAre() throws IOException {
+        stopSnapshotter(1);
+        produce(20_000);
+        snapshotters.get(2).writer.cut(head);
+        awaitArchived(2, head);
+        Path damaged = files(2).get(2);
+        byte[] bytes = Files.readAllBytes(damaged);
+        bytes[bytes.length / 2] ^= 0x10;
+        Files.write(damaged, bytes);
+        startSnapshotter(1, head);
+
+        int sound = files(2).size() - 1;
+        refillFirstUntil(() -> snapshotters.get(1).gauge("archive_chunks_copied") == sound);
+
+        assertThat(files(1)).extracting(Path::getFileName).doesNotContain(damaged.getFileName());
+        assertThat(snapshotters.get(1).node.admin().status().toString()).contains("archive_damaged");
+    }
+
+    private void refillFirstUntil(BooleanSupplier done) {
+        Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+        Snapshotter second = snapshotters.get(2);
+        Optional<ArchivedFiles> files = Optional.of(second.archive.files());
+        network.listen(
+                second.node.config().peerAddress(),
+                Wire.PEER,
+                new PeerServer(null, files, null, second.node.background(), tasks::add));
+        ArchiveRefill refill = snapshotters.get(1).archive.newRefill(new PeerClient(network, Clock.SYSTEM), tasks::add);
+        await(() -> {
+            refill.poll(System.nanoTime(), head);
+            for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                task.run();
+            }
+            return done.getAsBoolean();
+        });
     }
 
     @Test
@@ -255,6 +329,10 @@ class OutputArchiveTest {
         Snapshotter(LiveNode node) {
             this.node = node;
             this.archive = OutputArchive.start(node);
+        }
+
+        long gauge(String name) {
+            return (Long) node.admin().status().get(name);
         }
 
         void loadCore(long sequence) {

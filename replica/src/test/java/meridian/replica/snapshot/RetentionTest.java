@@ -2,8 +2,12 @@ package meridian.replica.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.replica.snapshot.SnapshotSources.Copy;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
@@ -12,6 +16,23 @@ class RetentionTest {
         assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 1_000, 8).base()).isZero();
         assertThat(Retention.of(List.of(100L, 100L, 200L, 200L), 2, 1_000, 8).base())
                 .isEqualTo(100);
+    }
+
+    @Test
+    void aStandInOnTheSnapshottersOwnMachineIsNoSecondCopy() {
+        NodeConfig alive = node("snapshotter-a", NodeRole.SNAPSHOTTER, "a");
+        List<NodeConfig> snapshotters = List.of(alive, node("snapshotter-b", NodeRole.SNAPSHOTTER, "b"));
+        List<Copy> copies = List.of(
+                new Copy(100, alive),
+                new Copy(100, node("risk-a", NodeRole.RISK, "a")),
+                new Copy(200, alive),
+                new Copy(200, node("risk-c", NodeRole.RISK, "c")));
+
+        assertThat(Retention.independentCopies(copies, snapshotters)).containsExactly(100L, 200L, 200L);
+    }
+
+    private static NodeConfig node(String name, NodeRole role, String host) {
+        return new NodeConfig(1, name, role, host, 1, Path.of(name));
     }
 
     @Test

@@ -1,0 +1,136 @@
+package meridian.replica.archive;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.disk.SharedDisk;
+import meridian.replica.peer.PeerClient;
+
+/**
+ * Copies from other snapshotters the output that this one missed, by being wiped or long away. It sweeps from the newest
+ * gap to the oldest, with one part of one file in flight. For the replica's thread; files are touched in the background.
+ */
+public final class ArchiveRefill {
+    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long PAUSE_AFTER_DAMAGE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final Node node;
+    private final ChunkStore store;
+    private final PeerClient peers;
+    private final Executor replicaThread;
+    private final List<NodeConfig> others;
+    private final Path draft;
+    private boolean busy;
+    private boolean metDamage;
+    private long sweeps;
+    private long nextSweepNanos;
+    private volatile long copied;
+
+    ArchiveRefill(Node node, ChunkStore store, PeerClient peers, Executor replicaThread) {
+        this.node = node;
+        this.store = store;
+        this.peers = peers;
+        this.replicaThread = replicaThread;
+        others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+                .filter(other -> other.id() != node.config().id())
+                .toList();
+        draft = store.directory().resolve("copy.draft");
+        nextSweepNanos = node.clock().nanoTime();
+        node.admin().counter("archive_chunks_copied", "Files of output copied from other snapshotters", () -> copied);
+    }
+
+    /** @param coreStart this node's own core makes all the output after this number */
+    public void poll(long nowNanos, long coreStart) {
+        if (busy || others.isEmpty() || nowNanos - nextSweepNanos < 0) {
+            return;
+        }
+        busy = true;
+        metDamage = false;
+        NodeConfig peer = others.get((int) (sweeps++ % others.size()));
+        sweep(peer, Math.max(coreStart, store.throughSequence()));
+    }
+
+    /** A peer that is away, or that drops a file meanwhile, merely ends this sweep. */
+    private void sweep(NodeConfig peer, long throughSequence) {
+        Chunk gap = store.newestGap(throughSequence);
+        if (gap == null) {
+            rest();
+            return;
+        }
+        peers.newestChunk(peer, gap.afterSequence(), gap.throughSequence())
+                .thenCompose(bounds -> bounds.length < 2
+                        ? CompletableFuture.completedFuture(gap.afterSequence())
+                        : copy(peer, new Chunk(bounds[0], bounds[1], 0)).thenApply(done -> bounds[0]))
+                .whenComplete((reached, failure) -> {
+                    if (failure == null && reached < throughSequence) {
+                        sweep(peer, reached);
+                    } else {
+                        rest();
+                    }
+                });
+    }
+
+    private void rest() {
+        busy = false;
+        nextSweepNanos = node.clock().nanoTime() + (metDamage ? PAUSE_AFTER_DAMAGE_NANOS : PAUSE_NANOS);
+    }
+
+    private CompletableFuture<Void> copy(NodeConfig peer, Chunk chunk) {
+        return inBackground(() -> SharedDisk.delete(draft))
+                .thenCompose(cleared -> fetch(peer, chunk, 0))
+                .thenCompose(fetched -> inBackground(() -> adopt(peer, chunk)));
+    }
+
+    private CompletableFuture<Void> fetch(NodeConfig peer, Chunk chunk, long offset) {
+        return peers.chunkPart(peer, chunk.throughSequence(), offset)
+                .thenCompose(part -> part.length == 0
+                        ? CompletableFuture.completedFuture(null)
+                        : inBackground(() -> Files.write(draft, part, CREATE, APPEND, DSYNC))
+                                .thenCompose(written -> fetch(peer, chunk, offset + part.length)));
+    }
+
+    private void adopt(NodeConfig peer, Chunk chunk) throws IOException {
+        try (ChunkReader reader = new ChunkReader(draft)) {
+            reader.verify();
+        } catch (ChunkReader.DamagedException damage) {
+            metDamage = true;
+            node.admin()
+                    .event(
+                            "archive_damaged",
+                            chunk.throughSequence(),
+                            "at " + peer.name() + ": " + damage.getMessage());
+            return;
+        }
+        store.publish(draft, new Chunk(chunk.afterSequence(), chunk.throughSequence(), Files.size(draft)));
+        copied++;
+    }
+
+    private CompletableFuture<Void> inBackground(FileWork work) {
+        Runnable task = () -> {
+            try {
+                work.run();
+            } catch (IOException e) {
+                node.admin().event("archive_copy_failed", 0, e.toString());
+                throw new UncheckedIOException(e);
+            }
+        };
+        return CompletableFuture.runAsync(task, node.background())
+                .whenCompleteAsync((done, failure) -> {}, replicaThread);
+    }
+
+    private interface FileWork {
+        void run() throws IOException;
+    }
+}
