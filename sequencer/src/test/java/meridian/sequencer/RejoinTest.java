@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(180)
 class RejoinTest {
     /** Enough for several checkpoints, so that the start of the Raft log is gone. */
-    private static final int PAST_COMPACTION = 20_000;
+    static final int PAST_COMPACTION = 20_000;
 
     /** Several times what an election takes. */
     private static final long LONG_ENOUGH_TO_ELECT_MILLIS = 1_500;
@@ -216,8 +216,7 @@ class RejoinTest {
         }
     }
 
-    private static void assertAllWaitForAnOperatorAtEveryStart(Cluster cluster, List<String> members)
-            throws IOException {
+    static void assertAllWaitForAnOperatorAtEveryStart(Cluster cluster, List<String> members) throws IOException {
         for (int start = 0; start < 2; start++) {
             for (String member : members) {
                 cluster.start(member);
@@ -274,7 +273,7 @@ class RejoinTest {
     }
 
     /** Among the files in use. */
-    private static Path oldest(Path directory, String namePattern) throws IOException {
+    static Path oldest(Path directory, String namePattern) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             return paths.filter(path -> !directory.relativize(path).toString().startsWith("raft-"))
                     .filter(path -> path.getFileName().toString().matches(namePattern + ".*"))
@@ -283,7 +282,7 @@ class RejoinTest {
         }
     }
 
-    private static void scribbleOn(Path victim, long offset) throws IOException {
+    static void scribbleOn(Path victim, long offset) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
             file.seek(offset);
             file.write(new byte[] {-1, -2, -3, -4, -5, -6, -7, -8, -9, -10, -11, -12, -13, -14, -15, -16});

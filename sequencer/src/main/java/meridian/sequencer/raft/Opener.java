@@ -13,13 +13,14 @@ import org.apache.ratis.server.raftlog.RaftLog;
 
 /** Opens a Ratis server on a log that continues the checkpoint, whatever the disk holds. Blocks on the disk. */
 record Opener(Node node, RaftFiles files, Transport transport, Function<Position, Hooks> hooks) {
-    /** @param setAside the log was unusable and has been replaced by an empty one, with no term or vote */
-    record Opened(RatisServer server, boolean setAside) {}
+    /** @param damaged entries are gone that the member may have acknowledged, and perhaps its term and vote too */
+    record Opened(RatisServer server, boolean damaged) {}
 
-    Opened open(RaftMember.Base base) throws IOException {
+    Opened open(RaftMember.Base base, long syncedIndex) throws IOException {
         files.prepareForOpening();
+        boolean damaged = new LogRepair(node, files, base.position().index()).perform(syncedIndex);
         try {
-            return new Opened(openContinuing(base), false);
+            return new Opened(openContinuing(base), damaged);
         } catch (IOException | RuntimeException e) {
             return new Opened(openAfresh(base, e), true);
         }

@@ -6,6 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -19,13 +21,25 @@ import org.apache.ratis.util.FileUtils;
 
 /** Ratis's directory, for what Ratis will not do to it by itself. Every method blocks on the disk. */
 final class RaftFiles {
-    private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
+    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
+    private static final long OPEN = Long.MAX_VALUE;
 
     private final RaftGroupId groupId;
     private final Path root;
     private final Path current;
     private final Path spent;
     private final Path lostMark;
+
+    /** What a segment file's name says. */
+    record Segment(Path path, long firstIndex, long lastIndex) {
+        boolean isOpen() {
+            return lastIndex == OPEN;
+        }
+
+        Path pathWhileOpen() {
+            return path.resolveSibling("log_inprogress_" + firstIndex);
+        }
+    }
 
     RaftFiles(Node node) {
         Path nodeDirectory = node.config().directory();
@@ -45,6 +59,10 @@ final class RaftFiles {
         return root;
     }
 
+    SyncedMark openSyncedMark() throws IOException {
+        return new SyncedMark(root.resolveSibling("raft-synced"));
+    }
+
     void prepareForOpening() throws IOException {
         // The membership follows from the checkpoint and the log. This file can be older than a peer's checkpoint.
         Files.deleteIfExists(current.resolve("raft-meta.conf"));
@@ -52,8 +70,8 @@ final class RaftFiles {
             markLost();
         }
         // What a killed process wrote may be only in the page cache, and Ratis will take it to be on disk.
-        for (Path segment : segments()) {
-            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+        for (Segment segment : segments()) {
+            try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
                 file.force(false);
             }
         }
@@ -61,14 +79,18 @@ final class RaftFiles {
 
     /** Keeps the term and the vote. */
     void discardLog() throws IOException {
-        for (Path segment : segments()) {
-            SharedDisk.delete(segment);
+        for (Segment segment : segments()) {
+            SharedDisk.delete(segment.path());
         }
     }
 
     /** Kept as evidence, and in case no peer has a better copy. Returns where. */
     Path setAside(long epochNanos) throws IOException {
-        return Files.move(root, root.resolveSibling("raft-damaged-" + TimeUnit.NANOSECONDS.toMillis(epochNanos)));
+        return Files.move(root, Files.createDirectories(evidence(epochNanos)).resolve(root.getFileName()));
+    }
+
+    Path evidence(long epochNanos) {
+        return root.resolveSibling("raft-damaged-" + TimeUnit.NANOSECONDS.toMillis(epochNanos));
     }
 
     void putBack(Path setAside) throws IOException {
@@ -79,7 +101,11 @@ final class RaftFiles {
     /** On disk, so that a restart in the middle of a rebuild does not make a damaged member look whole. */
     void markLost() throws IOException {
         Files.write(lostMark, new byte[0]);
-        try (FileChannel names = FileChannel.open(lostMark.getParent(), StandardOpenOption.READ)) {
+        forceDirectory(lostMark.getParent());
+    }
+
+    static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel names = FileChannel.open(directory, StandardOpenOption.READ)) {
             names.force(true);
         }
     }
@@ -98,11 +124,10 @@ final class RaftFiles {
      */
     void holdSegmentsUpTo(long index) throws IOException {
         Files.createDirectories(spent);
-        for (Path segment : segments()) {
-            Matcher name = CLOSED_SEGMENT.matcher(segment.getFileName().toString());
-            Path held = spent.resolve(segment.getFileName());
-            if (name.matches() && Long.parseLong(name.group(1)) <= index && !Files.exists(held)) {
-                Files.createLink(held, segment);
+        for (Segment segment : segments()) {
+            Path held = spent.resolve(segment.path().getFileName());
+            if (segment.lastIndex() <= index && !Files.exists(held)) {
+                Files.createLink(held, segment.path());
             }
         }
     }
@@ -113,10 +138,18 @@ final class RaftFiles {
         }
     }
 
-    private List<Path> segments() throws IOException {
-        return list(current).stream()
-                .filter(path -> path.getFileName().toString().startsWith("log_"))
-                .toList();
+    /** Oldest first. */
+    List<Segment> segments() throws IOException {
+        List<Segment> segments = new ArrayList<>();
+        for (Path path : list(current)) {
+            Matcher name = SEGMENT.matcher(path.getFileName().toString());
+            if (name.matches()) {
+                long lastIndex = name.group(2) == null ? OPEN : Long.parseLong(name.group(2));
+                segments.add(new Segment(path, Long.parseLong(name.group(1)), lastIndex));
+            }
+        }
+        segments.sort(Comparator.comparingLong(Segment::firstIndex));
+        return segments;
     }
 
     private static List<Path> list(Path directory) throws IOException {

@@ -3,6 +3,7 @@ package meridian.sequencer.raft;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
@@ -18,12 +19,16 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * log has to start again from a peer's checkpoint. While none is open the member takes no part.
  */
 public final class RaftMember implements CommittedLog, AutoCloseable {
+    /** A power cut can leave the {@link SyncedMark} this far behind. */
+    private static final long MARK_FORCED_NANOS = 250_000_000;
+
     private final Node node;
     private final Peers peers;
     private final RejoinGuard guard;
     private final Supplier<? extends Base> base;
     private final Optional<Predicate<ByteBuffer>> remembered;
     private final RaftFiles files;
+    private final SyncedMark synced;
     private final SlowLane lane;
     private final Opener opener;
     private final Inbox inbox;
@@ -34,6 +39,9 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
     private volatile boolean markedLost;
     private volatile boolean closed;
     private long announcedIndex;
+    private long caughtUpIndex = Long.MAX_VALUE;
+    private long markForcedNanos;
+    private CompletableFuture<Void> markForced = CompletableFuture.completedFuture(null);
 
     /** The newest server, even while it is withheld from use. Guarded by this. */
     private RatisServer opened;
@@ -55,7 +63,8 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
             RejoinGuard guard,
             Supplier<? extends Base> base,
             Optional<Predicate<ByteBuffer>> remembered,
-            Runnable onCommit) {
+            Runnable onCommit)
+            throws IOException {
         this.remembered = remembered;
         this.node = node;
         this.peers = peers;
@@ -63,6 +72,8 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         this.base = base;
         this.onCommit = onCommit;
         files = new RaftFiles(node);
+        synced = files.openSyncedMark();
+        markForcedNanos = node.clock().nanoTime();
         lane = new SlowLane(node.background());
         opener = new Opener(
                 node,
@@ -102,24 +113,27 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         if (closed) {
             return;
         }
-        Opener.Opened result = opener.open(base.get());
+        Opener.Opened result = opener.open(base.get(), synced.index());
         opened = result.server();
         if (old == null && remembered.isPresent() && !LogReads.holdsInput(opened.log(), remembered.get())) {
-            // Ratis cuts a log at its first bad entry, as if all from there on were a torn tail.
+            // After a power cut, a busy stream may remember more than the mark does.
             files.markLost();
             node.admin().event("damage", 0, "the Raft log ends at " + opened.last() + ", short of its own stream");
         }
         markedLost = files.isMarkedLost();
-        if (!remembers || result.setAside()) {
+        if (!remembers || result.damaged()) {
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
-        RatisInternals.afterFlush(opened.log(), wakeCommitThread -> () -> afterFlush(wakeCommitThread));
+        RaftLog log = opened.log();
+        synced.set(log.getFlushIndex());
+        RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(log, wakeCommitThread));
         server = opened;
         peers.wakeUp();
         onCommit.run();
     }
 
-    private void afterFlush(Runnable wakeCommitThread) {
+    private void afterFlush(RaftLog log, Runnable wakeCommitThread) {
+        synced.set(log.getFlushIndex());
         if (replication.hasFollowers()) {
             peers.wakeUp();
         } else {
@@ -158,11 +172,30 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         if (open != null && !open.isAlive() && !closed) {
             reopen(); // Ratis shuts itself down when it has been voted out of the group.
         }
-        if (markedLost && open != null && guard.isTrusted()) {
+        int work = replication.doWork(nowNanos);
+        if (markedLost) {
+            unmarkOnceCaughtUp(open);
+        }
+        if (nowNanos - markForcedNanos >= MARK_FORCED_NANOS && markForced.isDone()) {
+            markForced.join();
+            markForcedNanos = nowNanos;
+            markForced = CompletableFuture.runAsync(synced::force, node.background());
+        }
+        return work;
+    }
+
+    /** The guard goes by the log in memory, but the mark must stay until the disk has caught up too. */
+    private void unmarkOnceCaughtUp(RatisServer open) {
+        if (open == null || !guard.isTrusted()) {
+            caughtUpIndex = Long.MAX_VALUE;
+            return;
+        }
+        caughtUpIndex = Math.min(caughtUpIndex, open.last().index());
+        if (open.flushedIndex() >= caughtUpIndex) {
             markedLost = false;
+            caughtUpIndex = Long.MAX_VALUE;
             lane.add(files::unmarkLost, () -> {});
         }
-        return replication.doWork(nowNanos);
     }
 
     /** Starts an election in the background. For the consensus thread. */

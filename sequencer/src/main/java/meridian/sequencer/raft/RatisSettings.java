@@ -40,8 +40,8 @@ final class RatisSettings {
         Log.setLogMetadataEnabled(properties, false);
         // Otherwise a follower does not begin an append before the last one is on disk.
         Log.setAppendEntriesComposeEnabled(properties, false);
-        // The rejoin guard takes every log to be too short, so a torn tail needs no operator.
-        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+        // LogRepair has dealt with a torn tail by now. Whatever else Ratis cannot read, it must not pass over.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
 
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf((cluster.get(Setting.SEGMENT_MB) << 20) / 2));
         // An fsync over zeros needs no metadata, but the zeros are written on the same thread.

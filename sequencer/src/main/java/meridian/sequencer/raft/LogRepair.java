@@ -1,0 +1,107 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.platform.Node;
+import meridian.sequencer.raft.RaftFiles.Segment;
+
+/**
+ * Reads the log before Ratis does, which would cut it at the first bad entry and leave no sign of what followed. Keeps
+ * all that can still be used, and marks the member as having lost data before it changes anything. Blocks on the disk.
+ */
+final class LogRepair {
+    private final Node node;
+    private final RaftFiles files;
+    private final long checkpointIndex;
+    private final Path evidence;
+    private boolean lostEntries;
+
+    LogRepair(Node node, RaftFiles files, long checkpointIndex) {
+        this.node = node;
+        this.files = files;
+        this.checkpointIndex = checkpointIndex;
+        evidence = files.evidence(node.clock().epochNanos());
+    }
+
+    /** Returns whether entries that may have been acknowledged are gone. */
+    boolean perform(long syncedIndex) throws IOException {
+        long endIndex = Math.max(checkpointIndex, keepUsableSegments());
+        if (endIndex < syncedIndex && !lostEntries) {
+            lose("ends at entry " + endIndex + ", short of what had been fsynced");
+        }
+        return lostEntries;
+    }
+
+    /** Returns the index of the last entry kept. */
+    private long keepUsableSegments() throws IOException {
+        List<Segment> segments = files.segments();
+        List<Segment> kept = new ArrayList<>();
+        long endIndex = checkpointIndex;
+        for (int i = 0; i < segments.size(); i++) {
+            Segment segment = segments.get(i);
+            Segment next = i + 1 < segments.size() ? segments.get(i + 1) : null;
+            SegmentScan scan = SegmentScan.of(segment.path());
+            endIndex = segment.firstIndex() + scan.entries() - 1;
+            kept.add(segment);
+            boolean whole = segment.isOpen() ? !scan.damaged() : endIndex == segment.lastIndex();
+            if (whole && (next == null || next.firstIndex() == endIndex + 1)) {
+                if (segment.isOpen()) {
+                    truncate(segment, scan);
+                }
+            } else if (next != null && next.firstIndex() <= checkpointIndex) {
+                report("is damaged after entry " + endIndex + ", which its checkpoint makes up for");
+                setAside(kept);
+                kept.clear();
+            } else {
+                lose("is damaged after entry " + endIndex);
+                setAside(segments.subList(i + 1, segments.size()));
+                endWith(kept, scan, endIndex);
+                break;
+            }
+        }
+        return endIndex;
+    }
+
+    private void endWith(List<Segment> kept, SegmentScan scanOfLast, long endIndex) throws IOException {
+        Segment last = kept.get(kept.size() - 1);
+        if (endIndex < checkpointIndex) {
+            setAside(kept);
+        } else {
+            Files.copy(last.path(), inEvidence(last));
+            truncate(last, scanOfLast);
+            Files.move(last.path(), last.pathWhileOpen());
+        }
+    }
+
+    /** Durably, or the next power cut could mix the old tail with the new. */
+    private static void truncate(Segment segment, SegmentScan scan) throws IOException {
+        try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
+            file.truncate(scan.intactBytes()).force(false);
+        }
+    }
+
+    private void setAside(List<Segment> segments) throws IOException {
+        for (Segment segment : segments) {
+            Files.move(segment.path(), inEvidence(segment));
+        }
+    }
+
+    private Path inEvidence(Segment segment) throws IOException {
+        return Files.createDirectories(evidence).resolve(segment.path().getFileName());
+    }
+
+    private void lose(String how) throws IOException {
+        files.markLost();
+        lostEntries = true;
+        report(how);
+    }
+
+    private void report(String how) {
+        node.admin().event("damage", 0, "the Raft log " + how);
+    }
+}

@@ -1,0 +1,171 @@
+package meridian.sequencer;
+
+import static meridian.sequencer.RejoinTest.PAST_COMPACTION;
+import static meridian.sequencer.RejoinTest.assertAllWaitForAnOperatorAtEveryStart;
+import static meridian.sequencer.RejoinTest.oldest;
+import static meridian.sequencer.RejoinTest.scribbleOn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import meridian.stream.log.StreamLog;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A majority of Raft logs with something wrong. The venue must go on if nothing is lost, and wait if anything may be. */
+@Timeout(180)
+class DamagedLogTest {
+    private static final int PAGE_BYTES = 4096;
+
+    @TempDir
+    Path directory;
+
+    enum Damage {
+        BAD_BYTES_AFTER_A_POWER_CUT,
+        A_PAGE_OF_ZEROS,
+        A_SHORTER_FILE,
+        A_MISSING_FILE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damageThatNoStreamFileShowsIsNotTakenForATornTail(Damage damage) throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            List<String> members = cluster.names();
+            cluster.crash(cluster.followers().get(0));
+            cluster.trade(500); // Some 200 kB in one segment, which only the two others have.
+            for (String holder : cluster.names()) {
+                cluster.crash(holder);
+                FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory(holder)));
+                inflict(damage, cluster.directory(holder));
+            }
+
+            assertAllWaitForAnOperatorAtEveryStart(cluster, members);
+        }
+    }
+
+    private static void inflict(Damage damage, Path home) throws IOException {
+        Path segment = oldest(home, "log_inprogress");
+        byte[] bytes = Files.readAllBytes(segment);
+        switch (damage) {
+            case BAD_BYTES_AFTER_A_POWER_CUT -> {
+                Files.deleteIfExists(home.resolve("raft-synced"));
+                scribbleOn(segment, bytes.length - 20);
+            }
+            case A_PAGE_OF_ZEROS -> {
+                Arrays.fill(bytes, 10 * PAGE_BYTES, 11 * PAGE_BYTES, (byte) 0);
+                Files.write(segment, bytes);
+            }
+            case A_SHORTER_FILE -> Files.write(segment, Arrays.copyOf(bytes, 10 * PAGE_BYTES));
+            case A_MISSING_FILE -> Files.delete(segment);
+        }
+    }
+
+    @Test
+    void aPowerCutThatTearsEveryTailNeedsNoOperator() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(500);
+            List<String> members = cluster.names();
+            members.forEach(cluster::crash);
+            for (int i = 0; i < members.size(); i++) {
+                tearAWriteOfThreePages(oldest(cluster.directory(members.get(i)), "log_inprogress"), i);
+                cluster.start(members.get(i));
+            }
+
+            cluster.trade(500);
+            members.forEach(member ->
+                    assertThat(cluster.status(member).get("events").toString()).doesNotContain("damage"));
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    private static void tearAWriteOfThreePages(Path segment, int unwrittenPage) throws IOException {
+        byte[] synced = Files.readAllBytes(segment);
+        byte[] torn = Arrays.copyOf(synced, synced.length + 10 * PAGE_BYTES);
+        int entryBytes = 1 << 14;
+        Arrays.fill(torn, synced.length, synced.length + entryBytes, (byte) 8);
+        ByteBuffer.wrap(torn).put(synced.length, new byte[] {(byte) 0x80, (byte) 0x80, 1});
+        int page = (synced.length / PAGE_BYTES + unwrittenPage) * PAGE_BYTES;
+        Arrays.fill(torn, Math.max(page, synced.length), page + PAGE_BYTES, (byte) 0);
+        Files.write(segment, torn);
+    }
+
+    @Test
+    void closedSegmentsBehindTheCheckpointAreNoLoss() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(PAST_COMPACTION);
+            List<String> members = cluster.names();
+            cluster.crash(cluster.followers().get(0));
+            cluster.trade(500);
+            for (String holder : cluster.names()) {
+                cluster.crash(holder);
+                Path segment = closedSegments(cluster.directory(holder)).get(0);
+                scribbleOn(segment, Files.size(segment) / 2);
+            }
+            for (String member : members) {
+                cluster.start(member);
+            }
+
+            cluster.trade(500);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void closedSegmentsAheadOfTheCheckpointAreALossButWhatPrecedesThemIsKept() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            List<String> members = cluster.names();
+            cluster.crash(cluster.followers().get(0));
+            List<String> holders = cluster.names();
+            cluster.trade(200);
+            cluster.awaitAllApplied();
+            long keptIndex = cluster.gauge(cluster.leader(), "raft_applied");
+            Path home = cluster.directory(cluster.leader());
+            while (closedSegments(home).isEmpty()) {
+                cluster.trade(200);
+            }
+            cluster.trade(200);
+            cluster.awaitAllApplied();
+            for (String holder : holders) {
+                cluster.crash(holder);
+                assertThat(cluster.directory(holder).resolve("checkpoint")).doesNotExist();
+                Path segment = closedSegments(cluster.directory(holder)).get(0);
+                scribbleOn(segment, Files.size(segment) - 20);
+            }
+
+            assertAllWaitForAnOperatorAtEveryStart(cluster, members);
+
+            for (String member : members) {
+                cluster.start(member);
+            }
+            String holder = holders.get(0);
+            cluster.await("it to say why", () -> cluster.whyNotReady(holder).contains("an operator"));
+            String answer = ((Map<?, ?>) cluster.post(holder, "/admin/override", Map.of("reason", "two bad disks")))
+                    .get("history_ends_at")
+                    .toString();
+            assertThat(Long.parseLong(answer.split(" ")[1])).isGreaterThanOrEqualTo(keptIndex);
+        }
+    }
+
+    /** Oldest first. */
+    private static List<Path> closedSegments(Path home) throws IOException {
+        try (Stream<Path> groups = Files.list(home.resolve("raft"));
+                Stream<Path> paths = Files.list(groups.findFirst().orElseThrow().resolve("current"))) {
+            return paths.filter(path -> path.getFileName().toString().matches("log_\\d+-\\d+"))
+                    .sorted(Comparator.comparingLong(
+                            path -> Long.parseLong(path.getFileName().toString().split("-")[1])))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package meridian.sequencer.raft;
+
+import static meridian.sequencer.raft.SegmentScan.SECTOR_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On a file that Ratis has written, followed by the zeros that it writes ahead. */
+class SegmentScanTest {
+    private static final int ENTRIES = 24;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** Where each entry starts, and where the last ends. */
+    private final List<Integer> starts = new ArrayList<>(List.of(8));
+
+    private byte[] file;
+
+    @BeforeEach
+    void writeASegment(@TempDir Path directory) throws IOException {
+        Path path = directory.resolve("segment");
+        try (var out = new SegmentedRaftLogOutputStream(
+                path.toFile(), false, 1 << 20, 1 << 16, ByteBuffer.allocateDirect(1 << 16))) {
+            for (int index = 0; index < ENTRIES; index++) {
+                byte[] data = new byte[random.nextInt(index % 2 == 0 ? 60 : 1_500)];
+                random.nextBytes(data);
+                LogEntryProto entry = LogEntryProto.newBuilder()
+                        .setTerm(1)
+                        .setIndex(index)
+                        .setStateMachineLogEntry(
+                                StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(data)))
+                        .build();
+                out.write(entry);
+                starts.add(starts.get(index) + CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES);
+            }
+        }
+        file = Arrays.copyOf(Files.readAllBytes(path), 1 << 16);
+    }
+
+    @Test
+    void aWholeSegmentIsReadToItsEnd() {
+        assertThat(SegmentScan.of(file)).isEqualTo(new SegmentScan(ENTRIES, starts.get(ENTRIES), false));
+    }
+
+    @Test
+    void whicheverSectorsOfTheLastWriteLandItIsOnlyTorn() {
+        for (int trial = 0; trial < 20_000; trial++) {
+            int syncedEntries = random.nextInt(ENTRIES);
+            int syncedBytes = syncedEntries == 0 && random.nextBoolean() ? 0 : starts.get(syncedEntries);
+            byte[] torn = file.clone();
+            for (int sector = syncedBytes / SECTOR_BYTES; sector * SECTOR_BYTES < starts.get(ENTRIES); sector++) {
+                if (random.nextInt(4) == 0) {
+                    Arrays.fill(
+                            torn, Math.max(syncedBytes, sector * SECTOR_BYTES), (sector + 1) * SECTOR_BYTES, (byte) 0);
+                }
+            }
+            int length = random.nextBoolean() ? torn.length : random.nextInt(syncedBytes, starts.get(ENTRIES));
+
+            SegmentScan scan = SegmentScan.of(Arrays.copyOf(torn, length));
+
+            assertThat(scan.damaged()).as("trial %d", trial).isFalse();
+            assertThat(scan.entries()).isGreaterThanOrEqualTo(syncedEntries);
+        }
+    }
+
+    @Test
+    void anyFlippedBitIsDamageUnlessItLengthensTheLastEntry() {
+        int lastStart = starts.get(ENTRIES - 1);
+        for (int at = 0; at < starts.get(ENTRIES); at++) {
+            for (int bit = 0; bit < Byte.SIZE && at != lastStart && at != lastStart + 1; bit++) {
+                file[at] ^= (byte) (1 << bit);
+                assertThat(SegmentScan.of(file).damaged())
+                        .as("bit %d of byte %d", bit, at)
+                        .isTrue();
+                file[at] ^= (byte) (1 << bit);
+            }
+        }
+    }
+}
