@@ -23,4 +23,5 @@ when an order would open it again. `LadderTest` loses each mask in turn. The cos
 **Totals.** Rejecting the request would be kinder, but a funding or a maker's fill has no request to reject, and saturating
 would create or destroy money. So the sums are exact or throw, which stops every replica at the same record. That trades
 availability for a right answer, in a case that needs two million fundings at the highest rate on the largest position. A
-venue that came near it should delist the instrument and list it afresh. Nothing warns of that yet.
+venue that came near it should delist the instrument and list it afresh. Risk replicas now look for the largest total, and an
+alert fires at a quarter of the range: deposits alone cannot reach that, and it leaves three times as long again to act.
