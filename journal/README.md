@@ -90,3 +90,4 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [113](113-an-old-password-at-a-lagging-replica.md) An old password at a lagging replica
 - [114](114-caught-up-in-time.md) Caught up in time, without trusting a clock
 - [115](115-stand-ins-for-a-snapshotter.md) Stand-ins for a missing snapshotter
+- [116](116-actions-in-the-sequence.md) Actions on a node, in the sequence

@@ -10,6 +10,8 @@
       <type name="version" primitiveType="uint16"/>
     </composite>
     <type name="Symbol" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
+    <type name="OperatorName" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
+    <type name="ActionText" primitiveType="char" length="512" characterEncoding="US-ASCII"/>
     <type name="CredentialBytes" primitiveType="uint8" length="48" description="A 16-byte salt, then SHA-256 of salt and password"/>
     <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
     <type name="NodeIds" primitiveType="int16" length="5" description="0 marks an unused place"/>
@@ -279,6 +281,11 @@
   <sbe:message name="ReserveClearingNumber" id="66">
     <field name="sessionId" id="1" type="int32"/>
     <field name="token" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NodeAction" id="67">
+    <field name="requestedAt" id="1" type="int64"/>
+    <field name="operator" id="2" type="OperatorName"/>
+    <field name="action" id="3" type="ActionText"/>
   </sbe:message>
 
   <!-- Responses. The client order ID is set on the one response that is a request's outcome, and is 0 on all others. -->

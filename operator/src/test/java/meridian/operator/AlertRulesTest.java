@@ -53,7 +53,13 @@ class AlertRulesTest {
     @Test
     void realNodesExportEveryMetricThatAnAlertUses(@TempDir Path directory) throws IOException {
         ClusterLayout layout = new ClusterLayout(directory);
-        List.of(NodeRole.SEQUENCER, NodeRole.RELAY, NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.RISK, NodeRole.SNAPSHOTTER)
+        List.of(
+                        NodeRole.SEQUENCER,
+                        NodeRole.RELAY,
+                        NodeRole.MATCHING,
+                        NodeRole.GATEWAY,
+                        NodeRole.RISK,
+                        NodeRole.SNAPSHOTTER)
                 .forEach(role -> layout.nodes(role, 1));
         try (LocalCluster cluster = LocalCluster.create(layout, node -> Launch.supervised())) {
             cluster.form(Set.of());

@@ -22,7 +22,7 @@ public interface Admin {
     /** The node is ready when no condition gives a reason why not. */
     void readiness(String name, Supplier<Optional<String>> whyNot);
 
-    /** {@code GET /view/NAME?key=value}, for anybody. It must change nothing, and cost little however often it is asked. */
+    /** {@code GET /view/NAME?key=value}, for operators only. It must change nothing, and cost little however often it is asked. */
     void view(String name, Action view);
 
     /** {@code POST /admin/NAME?key=value}, for authenticated operators. */

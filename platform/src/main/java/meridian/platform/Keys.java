@@ -1,5 +1,8 @@
 package meridian.platform;
 
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -22,6 +25,20 @@ public record Keys(Path directory) {
 
     public Identity operator(String name) {
         return identity("operators", name);
+    }
+
+    /** Operators' certificates that no longer count: a serial number in hexadecimal on each line, then any remark. */
+    public Path revocations() {
+        return directory.resolve("authorities").resolve("revoked");
+    }
+
+    /** @throws IOException if there may be a list that cannot be read, which must not let anybody in */
+    public boolean isRevoked(BigInteger serialNumber) throws IOException {
+        String serial = serialNumber.toString(16);
+        return !Files.notExists(revocations())
+                && Files.readAllLines(revocations()).stream()
+                        .map(line -> line.strip().split("\\s")[0].replaceFirst("^0+", ""))
+                        .anyMatch(serial::equalsIgnoreCase);
     }
 
     private Identity identity(String kind, String name) {

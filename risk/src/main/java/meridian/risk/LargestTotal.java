@@ -32,7 +32,10 @@ final class LargestTotal {
         core = replica.core();
         stepAtNanos = replica.node().clock().nanoTime();
         Admin admin = replica.node().admin();
-        admin.gauge("largest_total_percent", "How far the largest running total is towards overflow", () -> largest.percent());
+        admin.gauge(
+                "largest_total_percent",
+                "How far the largest running total is towards overflow",
+                () -> largest.percent());
         admin.fact("largest_total", () -> largest.name());
     }
 
@@ -63,7 +66,11 @@ final class LargestTotal {
             note(balance.balance(), "the balance of account %d in asset %d", account.id(), balance.assetId());
         }
         for (PositionView position : account.positions()) {
-            note(position.unrealised(), "the unrealised profit, with funding, of account %d in instrument %d", account.id(), position.instrumentId());
+            note(
+                    position.unrealised(),
+                    "the unrealised profit, with funding, of account %d in instrument %d",
+                    account.id(),
+                    position.instrumentId());
         }
         note(account.margin().equity(), "the equity of account %d", account.id(), 0);
         note(account.margin().gross(), "the gross exposure of account %d", account.id(), 0);
@@ -71,7 +78,11 @@ final class LargestTotal {
 
     private void visitInstrument(InstrumentView instrument) {
         if (instrument != null) {
-            note(instrument.fundingIndex(), "the funding index of instrument %d", instrument.listing().instrumentId(), 0);
+            note(
+                    instrument.fundingIndex(),
+                    "the funding index of instrument %d",
+                    instrument.listing().instrumentId(),
+                    0);
         }
     }
 

@@ -22,7 +22,9 @@ public final class Risk implements RoleFactory {
     @Override
     public Role open(ReplicaContext replica) {
         return new RiskRole(
-                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, QueryConnection::new), new Liquidator(replica), new LargestTotal(replica));
+                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, QueryConnection::new),
+                new Liquidator(replica),
+                new LargestTotal(replica));
     }
 
     private record RiskRole(ClientServer queries, Liquidator liquidator, LargestTotal largestTotal) implements Role {

@@ -29,18 +29,18 @@ public final class Console {
     public static void serve(ClusterConfig cluster, AdminRegistry admin) {
         admin.file("/", Console.class.getResource("index.html"));
         FILES.forEach(name -> admin.file("/" + name, Console.class.getResource(name)));
-        admin.view(
+        admin.publicView(
                 "sources",
                 parameters -> byPreference(cluster).stream()
                         .map(node ->
                                 Map.of("name", node.name(), "role", node.role().label(), "url", cluster.adminUrl(node)))
                         .toList());
-        admin.view(
+        admin.publicView(
                 "targets",
                 parameters ->
                         cluster.nodes().stream().map(Console::scrapeTarget).toList());
         Survey survey = new Survey(cluster);
-        admin.view("cluster", parameters -> survey.latest());
+        admin.publicView("cluster", parameters -> survey.latest());
     }
 
     public static String address(ClusterConfig cluster) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import meridian.core.Core;
 import meridian.operator.OperatorException;
@@ -60,9 +61,18 @@ public final class Past implements AutoCloseable {
     }
 
     public long head() {
+        return highestAtRelays(NodeStatus::sequence);
+    }
+
+    /** The oldest record that every relay has. */
+    public long oldest() {
+        return highestAtRelays(status -> status.number("stream_oldest"));
+    }
+
+    private long highestAtRelays(ToLongFunction<NodeStatus> figure) {
         return cluster.statuses(cluster.config().nodes(NodeRole.RELAY)).stream()
                 .filter(NodeStatus::answered)
-                .mapToLong(NodeStatus::sequence)
+                .mapToLong(figure)
                 .max()
                 .orElseThrow(() -> new OperatorException("no relay answers"));
     }

@@ -3,10 +3,12 @@ package meridian.operator.history;
 import java.io.PrintWriter;
 import java.time.Instant;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.MessageText;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.NodeActionDecoder;
 import org.agrona.DirectBuffer;
 
 /** Prints records, and under each the output that it caused. */
@@ -34,6 +36,21 @@ public final class Transcript implements RecordHandler, OutputHandler {
         };
         String what = length == 0 ? "" : "  " + MessageText.describe(payload, offset, length);
         out.println(sequence + "  " + Instant.EPOCH.plusNanos(timeNanos) + "  " + who + what);
+    }
+
+    public void onRecordIfAction(
+            long sequence,
+            long timeNanos,
+            RecordKind kind,
+            int writerId,
+            DirectBuffer payload,
+            int offset,
+            int length) {
+        if (kind == RecordKind.SERVICE
+                && length >= Envelope.HEADER_BYTES
+                && Envelope.templateId(payload, offset) == NodeActionDecoder.TEMPLATE_ID) {
+            onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        }
     }
 
     @Override

@@ -79,6 +79,10 @@ record Authority(X500Name name, PrivateKey privateKey) {
                                 Extension.subjectAlternativeName));
     }
 
+    static BigInteger serialNumber(Identity files) throws IOException {
+        return ((X509CertificateHolder) readPem(files.certificate())).getSerialNumber();
+    }
+
     private static GeneralNames hostNames(String... hosts) {
         return new GeneralNames(Stream.of(hosts)
                 .map(host ->

@@ -27,7 +27,7 @@ export class Sources {
 /** Resolves to null on any failure. */
 export async function get(url) {
   try {
-    const response = await fetch(url, {signal: AbortSignal.timeout(PATIENCE_MS)});
+    const response = await fetch(url, {credentials: 'include', signal: AbortSignal.timeout(PATIENCE_MS)});
     return response.ok ? await response.json() : null;
   } catch {
     return null;

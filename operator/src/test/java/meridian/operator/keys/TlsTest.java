@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.HttpsURLConnection;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
 import meridian.platform.NodeRole;
@@ -105,6 +108,43 @@ class TlsTest {
         assertThatThrownBy(() -> reader.action(server.config(), "drain", Map.of()))
                 .hasMessageContaining("operator's certificate");
         assertThat(reader.status(server.config()).orElseThrow().get("events")).hasSize(1);
+    }
+
+    @Test
+    void onlyAnOperatorSeesAViewThatIsNotPublic() throws IOException {
+        server.admin().view("book", parameters -> "prices");
+        server.admin().publicView("sources", parameters -> "addresses");
+
+        assertThat(statusOfView("book", AdminClient.operatorName())).isEqualTo(200);
+        assertThat(statusOfView("book", "stranger")).isEqualTo(403);
+        assertThat(statusOfView("sources", "stranger")).isEqualTo(200);
+    }
+
+    @Test
+    void aRevokedKeyStopsWorkingAtOnceAndItsSuccessorWorks() throws IOException {
+        AdminClient thief = new AdminClient(cluster.keys());
+        thief.action(server.config(), "drain", Map.of());
+
+        KeyMaker.revoke(cluster, AdminClient.operatorName());
+        KeyMaker.makeMissing(cluster, List.of(AdminClient.operatorName()));
+
+        assertThatThrownBy(() -> thief.action(server.config(), "drain", Map.of()))
+                .hasMessageContaining("operator's certificate");
+        assertThat(new AdminClient(cluster.keys())
+                        .action(server.config(), "drain", Map.of())
+                        .asText())
+                .isEqualTo("drained");
+    }
+
+    private int statusOfView(String name, String operator) throws IOException {
+        URI uri = URI.create(cluster.adminUrl(server.config()) + "/view/" + name);
+        var connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setSSLSocketFactory(Tls.forAdminClient(keys, operator).getSocketFactory());
+        try {
+            return connection.getResponseCode();
+        } finally {
+            connection.disconnect();
+        }
     }
 
     private ClusterConfig clusterWithKeys(String name) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import meridian.platform.Admin;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class AdminRegistry implements Admin {
     private static final Logger LOG = LoggerFactory.getLogger(AdminRegistry.class);
     private static final int EVENTS_KEPT = 128;
+    private static final String ACTIONS = "/admin/";
 
     private final NodeConfig node;
     private final Clock clock;
@@ -32,9 +34,11 @@ public final class AdminRegistry implements Admin {
     private final Map<String, Supplier<Optional<String>>> conditions = new ConcurrentSkipListMap<>();
     private final Map<String, Action> actionsByPath = new ConcurrentHashMap<>();
     private final Map<String, Action> viewsByPath = new ConcurrentHashMap<>();
+    private final Map<String, Action> publicViewsByPath = new ConcurrentHashMap<>();
     private final Map<String, URL> filesByPath = new ConcurrentHashMap<>();
     private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
     private final Deque<Event> events = new ArrayDeque<>();
+    private volatile BiConsumer<String, String> actionRecorder = (operator, action) -> {};
 
     public AdminRegistry(NodeConfig node, Clock clock, boolean faultInjection) {
         this.node = node;
@@ -67,6 +71,16 @@ public final class AdminRegistry implements Admin {
         viewsByPath.put("/view/" + name, view);
     }
 
+    /** Like {@link #view}, for anybody. */
+    public void publicView(String name, Action view) {
+        publicViewsByPath.put("/view/" + name, view);
+    }
+
+    /** The recorder is given each operator's name and action before it is performed. Injected faults are only logged. */
+    public void recordActionsWith(BiConsumer<String, String> recorder) {
+        actionRecorder = recorder;
+    }
+
     /** Serves an HTML, CSS or JavaScript file to anybody. */
     public void file(String path, URL source) {
         filesByPath.put(path, source);
@@ -74,7 +88,7 @@ public final class AdminRegistry implements Admin {
 
     @Override
     public void action(String name, Action action) {
-        actionsByPath.put("/admin/" + name, action);
+        actionsByPath.put(ACTIONS + name, action);
     }
 
     @Override
@@ -134,14 +148,22 @@ public final class AdminRegistry implements Admin {
         return viewsByPath.get(path);
     }
 
+    Action publicViewAt(String path) {
+        return publicViewsByPath.get(path);
+    }
+
     URL fileAt(String path) {
         return filesByPath.get(path);
     }
 
     /** Records who asked for an action. Asking for a hash changes nothing, and would crowd out the timeline. */
     void audit(String operator, String path, Map<String, String> parameters) {
-        if (!path.equals("/admin/hash")) {
-            event("action", 0, operator + " asked for " + path + " " + parameters);
+        if (path.equals(ACTIONS + "hash")) {
+            return;
+        }
+        event("action", 0, operator + " asked for " + path + " " + parameters);
+        if (path.startsWith(ACTIONS)) {
+            actionRecorder.accept(operator, path.substring(ACTIONS.length()) + " " + parameters);
         }
     }
 

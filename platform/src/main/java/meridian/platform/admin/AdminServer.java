@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URL;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private final AdminRegistry registry;
+    private final Optional<Keys> keys;
     private final HttpServer server;
     private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, task -> {
         Thread thread = new Thread(task, "admin");
@@ -60,7 +62,7 @@ public final class AdminServer implements AutoCloseable {
     private volatile Set<String> clusterOrigins;
 
     public AdminServer(ClusterConfig cluster, NodeConfig node, AdminRegistry registry) {
-        Optional<Keys> keys = cluster.keys();
+        keys = cluster.keys();
         InetSocketAddress address = node.adminAddress();
         this.registry = registry;
         allowPagesOf(cluster);
@@ -87,7 +89,7 @@ public final class AdminServer implements AutoCloseable {
             @Override
             public void configure(HttpsParameters connection) {
                 SSLParameters parameters = context.getDefaultSSLParameters();
-                parameters.setWantClientAuth(true); // Anybody may read; only actions need a certificate.
+                parameters.setWantClientAuth(true); // Anybody may read the status.
                 connection.setSSLParameters(parameters);
             }
         });
@@ -114,6 +116,7 @@ public final class AdminServer implements AutoCloseable {
         String origin = exchange.getRequestHeaders().getFirst("Origin");
         if (origin != null && clusterOrigins.contains(origin.replace("//localhost:", "//127.0.0.1:"))) {
             exchange.getResponseHeaders().set("Access-Control-Allow-Origin", origin);
+            exchange.getResponseHeaders().set("Access-Control-Allow-Credentials", "true");
         }
         exchange.getResponseHeaders().set("Cache-Control", "no-store");
     }
@@ -138,6 +141,12 @@ public final class AdminServer implements AutoCloseable {
             return Reply.file(file);
         }
         Admin.Action view = registry.viewAt(path);
+        if (view == null) {
+            view = registry.publicViewAt(path);
+        } else if (exchange instanceof HttpsExchange secure
+                && certifiedOperator(secure).isEmpty()) {
+            return Reply.error(403, path + " needs an operator's certificate");
+        }
         if (view == null) {
             return perform(exchange, path);
         }
@@ -169,16 +178,24 @@ public final class AdminServer implements AutoCloseable {
     }
 
     /** The header is required even with a certificate, because a web page cannot make a browser add it. */
-    private static Optional<String> operator(HttpExchange exchange) {
+    private Optional<String> operator(HttpExchange exchange) throws IOException {
         String claimed = exchange.getRequestHeaders().getFirst(OPERATOR_HEADER);
-        if (claimed != null && exchange instanceof HttpsExchange secure) {
-            try {
-                return Optional.of(secure.getSSLSession().getPeerPrincipal().getName());
-            } catch (SSLPeerUnverifiedException e) {
-                return Optional.empty();
-            }
+        return claimed != null && exchange instanceof HttpsExchange secure
+                ? certifiedOperator(secure)
+                : Optional.ofNullable(claimed);
+    }
+
+    /** The list is read each time, so that a revocation needs no restart and also holds on a connection that is open. */
+    private Optional<String> certifiedOperator(HttpsExchange exchange) throws IOException {
+        try {
+            X509Certificate certificate =
+                    (X509Certificate) exchange.getSSLSession().getPeerCertificates()[0];
+            return keys.orElseThrow().isRevoked(certificate.getSerialNumber())
+                    ? Optional.empty()
+                    : Optional.of(certificate.getSubjectX500Principal().getName());
+        } catch (SSLPeerUnverifiedException e) {
+            return Optional.empty();
         }
-        return Optional.ofNullable(claimed);
     }
 
     private static Map<String, String> parameters(String query) {

@@ -169,7 +169,7 @@ public final class Exchange implements RecordHandler {
             case ReserveClearingNumberDecoder.TEMPLATE_ID ->
                 reserveNumber(payload.read(new ReserveClearingNumberDecoder()));
             default -> {
-                // Fences and snapshot markers change no output.
+                // Fences, snapshot markers and actions on nodes change no output.
             }
         }
     }

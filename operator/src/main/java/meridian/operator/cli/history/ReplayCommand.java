@@ -13,6 +13,7 @@ import meridian.operator.history.Past;
 import meridian.operator.history.StateListing;
 import meridian.operator.history.Transcript;
 import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordHandler;
 import meridian.stream.log.SegmentReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,6 +36,9 @@ public final class ReplayCommand extends ClusterCommand {
     @Option(names = "--outputs", description = "Show what each record caused, too.")
     private boolean outputs;
 
+    @Option(names = "--actions", description = "Show only what operators asked of nodes. Default: in all that is kept.")
+    private boolean actions;
+
     @Option(names = "--order", paramLabel = "ID", description = "Follow the order that this record created.")
     private Long orderId;
 
@@ -55,8 +59,9 @@ public final class ReplayCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         Transcript transcript = new Transcript(out());
+        RecordHandler shown = actions ? transcript::onRecordIfAction : transcript;
         if (files != null) {
-            SegmentReader.replay(files, from == null ? 1 : from, to == null ? Long.MAX_VALUE : to, transcript);
+            SegmentReader.replay(files, from == null ? 1 : from, to == null ? Long.MAX_VALUE : to, shown);
             return 0;
         }
         try (Past past = new Past(target.cluster())) {
@@ -66,6 +71,8 @@ public final class ReplayCommand extends ClusterCommand {
             } else if (orderId != null) {
                 boolean finished = new OrderTrail(transcript, orderId).follow(past, last);
                 out().println(finished ? "The order is finished." : "The order is still open at " + last + ".");
+            } else if (actions) {
+                past.read(from == null ? past.oldest() : from, last, shown);
             } else {
                 printRange(past, from == null ? Math.max(1, last - DEFAULT_RECORDS + 1) : from, last, transcript);
             }

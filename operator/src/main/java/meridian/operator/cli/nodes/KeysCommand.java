@@ -21,9 +21,18 @@ public final class KeysCommand extends ClusterCommand {
             description = "Default: $MERIDIAN_OPERATOR, else the current user.")
     private List<String> operators;
 
+    @Option(names = "--revoke", paramLabel = "NAME", description = "Revoke this operator's key, and make none.")
+    private String revoked;
+
     @Override
     public Integer call() {
         ClusterConfig cluster = ClusterFile.read(target.file());
+        if (revoked != null) {
+            out().printf(
+                            "Copy %s to every machine. It holds there as soon as it arrives.%n",
+                            KeyMaker.revoke(cluster, revoked));
+            return 0;
+        }
         int made = KeyMaker.makeMissing(cluster, operators == null ? List.of(AdminClient.operatorName()) : operators);
         out().printf(
                         "Made %d keys in %s. docs/deploying.md says which go where.%n",

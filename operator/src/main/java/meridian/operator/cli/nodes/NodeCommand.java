@@ -13,6 +13,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.node.LiveNode;
+import meridian.stream.ingress.ActionRecorder;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,6 +47,7 @@ public final class NodeCommand extends ClusterCommand {
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
         node.admin().fact("build", () -> build);
+        node.admin().recordActionsWith(ActionRecorder.start(node)::record);
         Console.serve(cluster, node.admin());
         node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
