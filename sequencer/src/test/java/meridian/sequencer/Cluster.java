@@ -70,6 +70,24 @@ final class Cluster implements AutoCloseable {
         Sequencer.start(node, newCluster);
     }
 
+    /** What members are started with. */
+    ClusterConfig file() {
+        return config;
+    }
+
+    void useFile(ClusterConfig file) {
+        config = file;
+    }
+
+    void readdress(String name, ClusterConfig file) {
+        running.get(name).readdress(file);
+    }
+
+    /** Leaves the member running, but no longer counts it as one of the cluster. The caller closes it. */
+    LiveNode disown(String name) {
+        return running.remove(name);
+    }
+
     /** Without a handover or a last word. */
     void crash(String name) {
         running.get(name).isolate(true);

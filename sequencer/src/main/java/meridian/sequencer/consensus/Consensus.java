@@ -16,6 +16,7 @@ import meridian.sequencer.apply.Fingerprints;
 import meridian.sequencer.intake.Intake;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
+import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
@@ -112,7 +113,7 @@ public final class Consensus implements Duty {
         }
         if (ratis != null) {
             adjustVenueClock(ratis);
-            Report own = report(ratis, Fingerprints.NO_INDEX);
+            Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             guard.consider(own, survey.reportsSince(openedNanos));
             watch.standIfFittest(own, survey, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
@@ -148,11 +149,11 @@ public final class Consensus implements Duty {
     private void onSurvey(Link link, PeerFrame question) {
         RatisServer ratis = raft.server();
         byte[] answer =
-                ratis == null ? new byte[0] : report(ratis, question.longAt(0)).encode();
+                ratis == null ? new byte[0] : report(ratis, question.longAt(0), raft.settledLives()).encode();
         question.answer(answer).sendOn(link);
     }
 
-    private Report report(RatisServer ratis, long fingerprintIndex) {
+    private Report report(RatisServer ratis, long fingerprintIndex, Lives lives) {
         // A report must not pair "leads" with a later term, or with the log of a time when it no longer led.
         long term = ratis.term();
         Position last = ratis.last();
@@ -171,7 +172,8 @@ public final class Consensus implements Duty {
                 ratis.membership(),
                 flags,
                 clock.epochNanos() + clockFaultNanos,
-                fingerprints.at(fingerprintIndex));
+                fingerprints.at(fingerprintIndex),
+                lives);
     }
 
     private static void set(Set<Flag> flags, Flag flag, boolean on) {
@@ -217,7 +219,7 @@ public final class Consensus implements Duty {
             throw new IllegalStateException("the Raft log is not open yet");
         }
         return guard.override(
-                report(ratis, Fingerprints.NO_INDEX), survey.reportsSince(clock.nanoTime() - FRESH_NANOS));
+                report(ratis, Fingerprints.NO_INDEX, raft.settledLives()), survey.reportsSince(clock.nanoTime() - FRESH_NANOS));
     }
 
     public long clockErrorNanos() {

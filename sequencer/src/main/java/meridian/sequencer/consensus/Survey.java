@@ -35,6 +35,7 @@ final class Survey {
                     awaited.remove(peer.id());
                     Report report = failure == null && answer.body().length > 0 ? Report.decode(answer.body()) : null;
                     if (report != null && report.id() == peer.id()) {
+                        peers.roll().learn(report.lives());
                         newest.put(peer.id(), new Heard(report, index, nowNanos, clock.nanoTime()));
                     }
                 });

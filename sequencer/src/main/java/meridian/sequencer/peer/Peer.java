@@ -2,6 +2,7 @@ package meridian.sequencer.peer;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +24,16 @@ public final class Peer implements LinkHandler {
     private final int id;
     private final InetSocketAddress address;
     private final Network network;
+    private final Roll roll;
     private final Map<Long, CompletableFuture<Answer>> calls = new HashMap<>();
 
     private Consumer<PeerFrame> onAppended = frame -> {};
     private Link link;
+
+    /** The lives at the two ends of the link, once the peer has answered the greeting. */
+    private long life = Lives.NO_LIFE;
+
+    private long ownLife;
     private long lastCall;
     private long nowNanos;
     private long heardNanos;
@@ -34,10 +41,11 @@ public final class Peer implements LinkHandler {
     /** @param link one link is one life of the peer: it closes them all when it might have forgotten something */
     public record Answer(Link link, byte[] body) {}
 
-    Peer(int id, InetSocketAddress address, Network network, long nowNanos) {
+    Peer(int id, InetSocketAddress address, Network network, Roll roll, long nowNanos) {
         this.id = id;
         this.address = address;
         this.network = network;
+        this.roll = roll;
         heardNanos = nowNanos - REDIAL_NANOS;
     }
 
@@ -45,9 +53,13 @@ public final class Peer implements LinkHandler {
         return id;
     }
 
-    /** Null unless it is open. */
+    /** Null unless it is open, and joins this member's present life to the peer's. */
     public Link link() {
-        return link != null && link.isOpen() ? link : null;
+        return link != null && link.isOpen() && joinsPresentLives() ? link : null;
+    }
+
+    private boolean joinsPresentLives() {
+        return roll.isCurrent(id, life) && ownLife == roll.ownLife();
     }
 
     public void onAppended(Consumer<PeerFrame> handler) {
@@ -78,10 +90,17 @@ public final class Peer implements LinkHandler {
             heardNanos = nowNanos;
         } else if (link != null && nowNanos - heardNanos > SILENCE_NANOS) {
             hangUp("silent");
+        } else if (isOutdated()) {
+            hangUp("outbid");
         }
     }
 
+    private boolean isOutdated() {
+        return life != Lives.NO_LIFE && !joinsPresentLives();
+    }
+
     void hangUp(String reason) {
+        life = Lives.NO_LIFE;
         if (link != null) {
             link.close();
             link = null;
@@ -93,15 +112,34 @@ public final class Peer implements LinkHandler {
     }
 
     @Override
-    public void onOpen(Link opened) {}
+    public void onOpen(Link opened) {
+        if (opened == link) {
+            ownLife = roll.ownLife();
+            PeerFrame.of(PeerFrame.Type.GREETING, ++lastCall, roll.greeting()).sendOn(link);
+        }
+    }
+
+    private void onGreeted(Lives theirs) {
+        life = theirs.of(id);
+        if (life == Lives.NO_LIFE) {
+            hangUp("between two lives");
+        } else {
+            roll.learn(theirs);
+        }
+    }
 
     @Override
     public void onFrame(Link from, DirectBuffer buffer, int offset, int length) {
         heardNanos = nowNanos;
         PeerFrame frame = PeerFrame.read(buffer, offset, length);
-        if (frame != null && frame.type() == PeerFrame.Type.APPENDED) {
+        if (frame == null || isOutdated()) {
+            return;
+        }
+        if (life == Lives.NO_LIFE) {
+            onGreeted(Lives.decode(ByteBuffer.wrap(frame.body())));
+        } else if (frame.type() == PeerFrame.Type.APPENDED) {
             onAppended.accept(frame);
-        } else if (frame != null && calls.containsKey(frame.call())) {
+        } else if (calls.containsKey(frame.call())) {
             calls.remove(frame.call()).complete(new Answer(from, frame.body()));
         }
     }

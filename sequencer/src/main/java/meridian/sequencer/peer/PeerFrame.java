@@ -28,7 +28,9 @@ public record PeerFrame(Type type, long call, byte[] bytes) {
         SURVEY,
         CHECKPOINT,
         /** A term and an index up to which the follower's disk would complete a majority. */
-        ONE_SHORT
+        ONE_SHORT,
+        /** The first on every link: the caller's ID and life. The answer is the callee's {@link Lives}. */
+        GREETING
     }
 
     private static final Type[] TYPES = Type.values();

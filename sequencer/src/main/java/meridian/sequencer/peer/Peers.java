@@ -24,6 +24,7 @@ public final class Peers implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
     private final Network network;
+    private final Roll roll;
     private final List<Peer> all;
     private final List<Link> incoming = new ArrayList<>();
     private final Map<PeerFrame.Type, Handler> handlers = new EnumMap<>(PeerFrame.Type.class);
@@ -41,16 +42,22 @@ public final class Peers implements LinkHandler {
 
     public Peers(Node node, Network network) {
         this.network = network;
+        roll = new Roll(node);
+        handle(PeerFrame.Type.GREETING, roll::onGreeting);
         long nowNanos = node.clock().nanoTime();
         all = node.cluster().nodes(NodeRole.SEQUENCER).stream()
                 .filter(sequencer -> sequencer.id() != node.config().id())
-                .map(sequencer -> new Peer(sequencer.id(), sequencer.extraAddress(), network, nowNanos))
+                .map(sequencer -> new Peer(sequencer.id(), sequencer.extraAddress(), network, roll, nowNanos))
                 .toList();
         network.listen(node.config().extraAddress(), Wire.PEER, this);
     }
 
     public void handle(PeerFrame.Type type, Handler handler) {
         handlers.put(type, handler);
+    }
+
+    public Roll roll() {
+        return roll;
     }
 
     public List<Peer> all() {

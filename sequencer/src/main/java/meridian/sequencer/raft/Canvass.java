@@ -9,10 +9,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import meridian.platform.net.Link;
+import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.RejoinGuard;
+import meridian.sequencer.rejoin.Report;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.DivisionInfo;
@@ -63,13 +65,29 @@ final class Canvass {
             votersTerm = term;
             voters.clear();
         }
+        if (!voters.isEmpty()) {
+            learnLivesFrom(voter, link);
+        }
         for (Map.Entry<Integer, Link> earlier : voters.entrySet()) {
-            Peer.Answer sign = await(peers.call(earlier.getKey(), PeerFrame.Type.SURVEY, PeerFrame.longs(-1)));
-            if (sign.link() != earlier.getValue()) {
+            if (survey(earlier.getKey()).link() != earlier.getValue()) {
                 throw new IOException("sequencer " + earlier.getKey() + " may have forgotten its vote");
             }
         }
         voters.put(voter, link);
+    }
+
+    /** An earlier voter may still answer although it has been replaced, and only this one may know. */
+    private void learnLivesFrom(int voter, Link link) throws IOException {
+        Peer.Answer answer = survey(voter);
+        if (answer.link() != link || answer.body().length == 0) {
+            throw new IOException("sequencer " + voter + " may have forgotten its vote");
+        }
+        Lives heard = Report.decode(answer.body()).lives();
+        peers.post(() -> peers.roll().learn(heard));
+    }
+
+    private Peer.Answer survey(int voter) throws IOException {
+        return await(peers.call(voter, PeerFrame.Type.SURVEY, PeerFrame.longs(-1)));
     }
 
     /** Gives up as soon as the candidacy ends, because Ratis holds up the winner's first append until then. */

@@ -31,6 +31,7 @@ final class Inbox {
     /** Completes when every append so far is on disk. Used by one lane at a time. */
     private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
 
+    private RatisServer writer;
     private Link leaderLink;
     private long leaderMessages;
 
@@ -39,10 +40,20 @@ final class Inbox {
         this.peers = peers;
         this.guard = guard;
         this.onCommit = onCommit;
-        peers.handle(PeerFrame.Type.APPEND, this::onAppend);
-        peers.handle(PeerFrame.Type.ONE_SHORT, this::onOneShort);
-        peers.handle(PeerFrame.Type.VOTE, this::onVote);
-        peers.handle(PeerFrame.Type.TAKE_OVER, this::onTakeOver);
+        handle(PeerFrame.Type.APPEND, this::onAppend);
+        handle(PeerFrame.Type.ONE_SHORT, this::onOneShort);
+        handle(PeerFrame.Type.VOTE, this::onVote);
+        handle(PeerFrame.Type.TAKE_OVER, this::onTakeOver);
+    }
+
+    private void handle(PeerFrame.Type type, Peers.Handler handler) {
+        peers.handle(type, (link, request) -> {
+            if (peers.roll().shutsOut(link)) {
+                link.close();
+            } else {
+                handler.onRequest(link, request);
+            }
+        });
     }
 
     /** Grows with each sign of a leader, or of an election that is about to make one. */
@@ -75,6 +86,10 @@ final class Inbox {
     }
 
     private void append(RatisServer ratis, Link link, PeerFrame frame, AppendEntriesRequestProto request) {
+        if (ratis != writer) { // A closed server never finishes the appends that it had queued.
+            writer = ratis;
+            written = CompletableFuture.completedFuture(null);
+        }
         long committedBefore = ratis.committedIndex();
         CompletableFuture<AppendEntriesReplyProto> answer = ratis.append(request);
         if (request.getEntriesCount() > 0) {

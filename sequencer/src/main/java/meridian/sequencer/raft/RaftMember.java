@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
+import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
@@ -38,6 +39,8 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
     private volatile RatisServer server;
     private volatile boolean markedLost;
     private volatile boolean closed;
+    private volatile Lives settledLives = Lives.UNKNOWN;
+    private Lives settlingLives;
     private long announcedIndex;
     private long caughtUpIndex = Long.MAX_VALUE;
     private long markForcedNanos;
@@ -81,6 +84,7 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
                 new Transport(node, peers, guard, replication),
                 position -> new Hooks(position, peers::wakeUp, this::onApplied, this::onLogFailure));
         inbox = new Inbox(this, peers, guard, onCommit);
+        peers.roll().onOutbid(this::onOutbid);
     }
 
     public void start() {
@@ -98,6 +102,22 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         server = null;
         peers.hangUpAll();
         lane.add(this::replace, () -> node.halt("the Raft log cannot be opened in " + files.root()));
+    }
+
+    /** Another process has stood for this member, and may have made promises in its name: it starts as if anew. */
+    private void onOutbid() {
+        boolean tookPart = guard.isSurveyed();
+        guard.distrust(tookPart);
+        if (tookPart) {
+            node.admin().event("twin", 0, "its peers have found another process under its ID");
+            reopen();
+        }
+        lane.add(() -> peers.post(peers.roll()::outbid), () -> {});
+    }
+
+    /** What the member knew when the requests now in its slow lane were let in, or earlier. */
+    public Lives settledLives() {
+        return settledLives;
     }
 
     private synchronized void replace() throws IOException {
@@ -173,6 +193,11 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
             reopen(); // Ratis shuts itself down when it has been voted out of the group.
         }
         int work = replication.doWork(nowNanos);
+        Lives lives = peers.roll().lives();
+        if (lives != settlingLives) {
+            settlingLives = lives;
+            lane.add(() -> settledLives = lives, () -> {});
+        }
         if (markedLost) {
             unmarkOnceCaughtUp(open);
         }

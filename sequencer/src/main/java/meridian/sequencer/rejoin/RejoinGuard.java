@@ -54,7 +54,9 @@ public final class RejoinGuard {
         if (trusted) {
             return;
         }
+        // A peer that counts other lives than we do may yet be acting on the word of a machine that has been replaced.
         List<Report> reports = new ArrayList<>(peers);
+        reports.removeIf(peer -> !peer.lives().equals(own.lives()));
         reports.add(own);
         Report best = mostAdvanced(reports);
         Membership membership = best.membership();
@@ -64,6 +66,8 @@ public final class RejoinGuard {
             floor = surveyed && floor.isBefore(best.last()) ? floor : best.last();
             floorTerm = surveyed ? floorTerm : highestTerm(reports);
             surveyed = true;
+        } else if (!peers.isEmpty() && peers.stream().noneMatch(peer -> knows(peer, own))) {
+            waitingFor = "its peers to find it at its address. If it has been replaced, stop it";
         }
         if (surveyed && own.last().isBefore(floor)) {
             waitingFor = "a leader to bring its log from " + own.last() + " up to " + floor
@@ -145,6 +149,10 @@ public final class RejoinGuard {
 
     public synchronized Optional<String> whyNotTrusted() {
         return trusted ? Optional.empty() : Optional.of("waiting for " + waitingFor);
+    }
+
+    private static boolean knows(Report peer, Report own) {
+        return peer.lives().of(own.id()) == own.lives().of(own.id());
     }
 
     private static Report mostAdvanced(List<Report> reports) {

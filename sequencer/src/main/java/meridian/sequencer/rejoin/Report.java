@@ -3,6 +3,7 @@ package meridian.sequencer.rejoin;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Set;
+import meridian.sequencer.peer.Lives;
 
 /**
  * What a sequencer says about itself when a peer surveys it.
@@ -10,9 +11,10 @@ import java.util.Set;
  * @param last the end of the log that it really holds
  * @param epochNanos its wall clock
  * @param fingerprint its fingerprint at the index that the question named, or {@link #NO_FINGERPRINT}
+ * @param lives nothing that an earlier life than these has sent can change its term or log any more
  */
 public record Report(
-        int id, long term, Position last, Membership membership, Set<Flag> flags, long epochNanos, long fingerprint) {
+        int id, long term, Position last, Membership membership, Set<Flag> flags, long epochNanos, long fingerprint, Lives lives) {
     public static final long NO_FINGERPRINT = 0;
 
     /** On the wire by ordinal: add at the end. */
@@ -37,12 +39,12 @@ public record Report(
     }
 
     public byte[] encode() {
-        ByteBuffer out = ByteBuffer.allocate(2 * Integer.BYTES + 5 * Long.BYTES + membership.encodedBytes());
+        ByteBuffer out = ByteBuffer.allocate(2 * Integer.BYTES + 5 * Long.BYTES + membership.encodedBytes() + lives.encodedBytes());
         out.putInt(id).putLong(term);
         last.encode(out);
         membership.encode(out);
         out.putInt(flags.stream().mapToInt(flag -> 1 << flag.ordinal()).sum());
-        return out.putLong(epochNanos).putLong(fingerprint).array();
+        return lives.encode(out.putLong(epochNanos).putLong(fingerprint)).array();
     }
 
     public static Report decode(byte[] bytes) {
@@ -54,7 +56,8 @@ public record Report(
                 Membership.decode(in),
                 decodeFlags(in.getInt()),
                 in.getLong(),
-                in.getLong());
+                in.getLong(),
+                Lives.decode(in));
     }
 
     private static Set<Flag> decodeFlags(int bits) {

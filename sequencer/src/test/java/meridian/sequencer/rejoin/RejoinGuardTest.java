@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import meridian.sequencer.peer.Lives;
 import org.junit.jupiter.api.Test;
 
 /** The guard is always member 1's. */
@@ -16,6 +17,7 @@ class RejoinGuardTest {
 
     private final RejoinGuard guard = new RejoinGuard(false);
     private Membership membership = THREE;
+    private Lives lives = Lives.UNKNOWN.with(1, 11).with(2, 21).with(3, 31);
 
     @Test
     void ofThreeTheLeaderAloneCannotVouch() {
@@ -78,8 +80,20 @@ class RejoinGuardTest {
         assertThat(guard.isSurveyed()).isFalse();
     }
 
+    @Test
+    void aPeerThatStillCountsAReplacedMachineCannotVouch() {
+        Report before = report(2, 4, 10, SURVEYED);
+        lives = lives.with(3, 32);
+
+        guard.consider(report(1, 4, 10), List.of(before, report(3, 4, 10)));
+        assertThat(guard.isSurveyed()).isFalse();
+
+        guard.consider(report(1, 4, 10), List.of(report(2, 4, 10, SURVEYED), report(3, 4, 10)));
+        assertThat(guard.isSurveyed()).isTrue();
+    }
+
     private Report report(int id, long term, long lastIndex, Report.Flag... flags) {
         Position last = lastIndex < 0 ? Position.NONE : new Position(4, lastIndex);
-        return Report.decode(new Report(id, term, last, membership, Set.of(flags), 0, 0).encode());
+        return Report.decode(new Report(id, term, last, membership, Set.of(flags), 0, 0, lives).encode());
     }
 }

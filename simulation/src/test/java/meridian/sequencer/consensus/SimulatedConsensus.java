@@ -112,7 +112,7 @@ public final class SimulatedConsensus implements Duty {
         long fingerprint = fingerprints.at(question.longAt(0));
         long epochNanos = node.clock().epochNanos();
         Report report =
-                new Report(node.config().id(), 0, Position.NONE, seat.membership(), Set.of(), epochNanos, fingerprint);
+                new Report(node.config().id(), 0, Position.NONE, seat.membership(), Set.of(), epochNanos, fingerprint, peers.roll().lives());
         question.answer(report.encode()).sendOn(link);
     }
 }

@@ -1,0 +1,89 @@
+package meridian.sequencer.peer;
+
+import static meridian.sequencer.peer.Lives.NO_LIFE;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import meridian.platform.Node;
+import meridian.platform.net.Link;
+
+/**
+ * Keeps this member's {@link Lives}. It learns only from those whom it has dialled, so a process that nobody finds at
+ * its node's address is never believed. For the consensus thread only.
+ */
+public final class Roll {
+    private static final int SALT_MASK = (1 << 20) - 1;
+
+    private final int self;
+
+    /** Keeps apart two processes that outbid the same life. */
+    private final int salt;
+
+    private Lives lives;
+    private long rivalLife = NO_LIFE;
+    private Runnable onOutbid = this::outbid;
+
+    /** Who was at each end of an incoming link when it opened. */
+    private record Greeted(int callerId, long callerLife, long ownLife) {}
+
+    /** The clock only saves a round of outbidding. Nothing depends on its being right. */
+    Roll(Node node) {
+        self = node.config().id();
+        salt = node.incarnation() & SALT_MASK;
+        lives = Lives.UNKNOWN.with(self, Math.max(1, node.clock().epochNanos()) + salt);
+    }
+
+    /** The same object until something changes. */
+    public Lives lives() {
+        return lives;
+    }
+
+    /** The handler must call {@link #outbid} once nothing that the member did in its old life is still under way. */
+    public void onOutbid(Runnable handler) {
+        onOutbid = handler;
+    }
+
+    /** Begins a life above any that has been heard of. Until then, after being outbid, the member has none. */
+    public void outbid() {
+        lives = lives.with(self, rivalLife + 1 + salt);
+    }
+
+    /** @param heard from a peer that this member has dialled */
+    public void learn(Lives heard) {
+        for (Map.Entry<Integer, Long> entry : heard.byId().entrySet()) {
+            if (entry.getKey() != self && entry.getValue() > lives.of(entry.getKey())) {
+                lives = lives.with(entry.getKey(), entry.getValue());
+            }
+        }
+        long own = lives.of(self);
+        rivalLife = Math.max(rivalLife, heard.of(self));
+        if (own != NO_LIFE && own < rivalLife) {
+            lives = lives.with(self, NO_LIFE);
+            onOutbid.run();
+        }
+    }
+
+    boolean isCurrent(int id, long life) {
+        return life != NO_LIFE && life == lives.of(id);
+    }
+
+    long ownLife() {
+        return lives.of(self);
+    }
+
+    byte[] greeting() {
+        return PeerFrame.longs(self, ownLife());
+    }
+
+    void onGreeting(Link link, PeerFrame greeting) {
+        link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), ownLife()));
+        greeting.answer(lives.encode(ByteBuffer.allocate(lives.encodedBytes())).array())
+                .sendOn(link);
+    }
+
+    /** Whether either end of an incoming link has been outbid since the greeting, or the caller never counted. */
+    public boolean shutsOut(Link link) {
+        return link.attachment() instanceof Greeted greeted
+                && !(isCurrent(greeted.callerId(), greeted.callerLife()) && isCurrent(self, greeted.ownLife()));
+    }
+}
