@@ -27,7 +27,7 @@ healthy log passes at its last entry or near it.
 
 **What it costs.** A member that is killed while fetching the stream for a peer's checkpoint also counts itself as lost. That
 matters only if a second has lost data too, and then errs towards waiting. The stream is not fsynced block by block, so after a
-power cut it may vouch for less than was acknowledged.
+power cut it may vouch for less than was acknowledged. `journal/014` closes that gap.
 
 The changed test stays, under a true name: `aMajorityOfLostTermsIsNotForgottenByRestarting`. Both now also fail as soon as
 anybody leads.

@@ -20,6 +20,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [011](011-rejoin-guard.md) A restarted sequencer votes as if it held what it may have acknowledged
 - [012](012-committing-one-short.md) A follower commits as soon as its own disk completes a majority
 - [013](013-sequencer-state-and-repair.md) The sequencer's state lives outside Ratis, and repairs itself by replay
+- [014](014-torn-or-damaged.md) A mark and the shape of the tail tell a torn write from damage
+- [015](015-one-life-at-a-time.md) Only one process at a time stands for a sequencer
 
 ## The stream
 

@@ -84,6 +84,15 @@ tests:
           - {labels: '{alertname="ReplicaBehind",node="a"}', value: 1}
           - {labels: '{alertname="LeaderUnsteady"}', value: 1}
 
+  - name: a replaced machine comes back
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_events_total{node="a",kind="twin"}', values: _x5 1x30}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - {eval_time: 6m, expr: *firing, exp_samples: [{labels: '{alertname="NodeRunsTwice",node="a"}', value: 1}]}
+
   - name: damage is reported the first time and the second, and then forgotten
     interval: 1m
     input_series:

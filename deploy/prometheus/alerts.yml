@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}"
           runbook: monitoring.md
+      - alert: NodeRunsTwice
+        expr: |
+          meridian_events_total{kind="twin"} unless meridian_events_total == meridian_events_total offset 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Another process has used the ID of {{ $labels.node }}"
+          runbook: runbooks/replacing-a-machine.md
       - alert: SnapshotsStalled
         expr: changes(meridian_snapshot[2h]) == 0 and meridian_snapshot offset 2h
         labels: {severity: ticket}

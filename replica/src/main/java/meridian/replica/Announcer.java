@@ -37,9 +37,10 @@ final class Announcer {
         nextGenesisNanos = nextAliveNanos;
     }
 
-    void stayAlive(long nowNanos) {
+    /** Returns whether it was time to. */
+    boolean stayAlive(long nowNanos) {
         if (nowNanos - nextAliveNanos < 0 || !ingress.available()) {
-            return;
+            return false;
         }
         nextAliveNanos = nowNanos + ALIVE_INTERVAL_NANOS;
         send(new NodeAliveEncoder()
@@ -48,6 +49,7 @@ final class Announcer {
                 .oldestRules((short) 1)
                 .newestRules((short) Core.newestRules())
                 .encodedLength());
+        return true;
     }
 
     /** Any matching replica that finds the venue unopened proposes this; the core takes the first. */

@@ -57,6 +57,7 @@ public final class Replica implements Duty {
     private final Mailbox mailbox;
     private final PeerClient peers;
     private final Announcer announcer;
+    private final TwinWatch twinWatch;
     private final ReplicaStatus status;
     private final ChainHistory chains = new ChainHistory(CHAINS_KEPT);
     private final RecentOutput recent;
@@ -99,6 +100,7 @@ public final class Replica implements Duty {
         mailbox = new Mailbox(network);
         peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
+        twinWatch = new TwinWatch(node.incarnation());
         status = new ReplicaStatus(node);
         recent = new RecentOutput(roles.channels(), (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));
         fencing = new Fencing(node, peers, chains, announcer, status, mailbox);
@@ -132,9 +134,17 @@ public final class Replica implements Duty {
         peers.expire(nowNanos);
         if (follower != null || !is(NodeRole.GATEWAY)) {
             // A gateway without a core has dropped its clients; its silence lets the others end their sessions.
-            announcer.stayAlive(nowNanos);
+            if (announcer.stayAlive(nowNanos) && serving != null) {
+                lookForTwin();
+            }
         }
         return work + ingress.poll(nowNanos);
+    }
+
+    private void lookForTwin() {
+        if (twinWatch.findsTwin(follower.core().control().node(node.config().id()))) {
+            node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
+        }
     }
 
     @Override

@@ -74,7 +74,8 @@ class TwinTest {
     void itTakesNoPartAndSaysWhy() throws Exception {
         old.isolate(false);
 
-        cluster.await("it to say why", () -> old.admin().reasonsNotReady().toString().contains("been replaced"));
+        cluster.await(
+                "it to say why", () -> old.admin().reasonsNotReady().toString().contains("been replaced"));
         assertThat(old.admin().status().get("events").toString()).contains("twin");
         assertThat(cluster.status(REPLACED).get("events").toString()).doesNotContain("twin");
         assertThat(hangsUpOnAnEarlierLife(cluster.raftAddress(A))).isTrue();
@@ -90,8 +91,10 @@ class TwinTest {
         cluster.useFile(oldFile);
         cluster.start(A);
         old.isolate(false);
-        cluster.await("it to rejoin, or the twins to be noticed", () -> cluster.whyNotReady(A).isEmpty()
-                || old.admin().status().get("events").toString().contains("twin"));
+        cluster.await(
+                "it to rejoin, or the twins to be noticed",
+                () -> cluster.whyNotReady(A).isEmpty()
+                        || old.admin().status().get("events").toString().contains("twin"));
 
         // A and the old machine are parted from B and the new one.
         cluster.readdress(A, moving(B, nowhere, oldFile));
@@ -118,6 +121,33 @@ class TwinTest {
         cluster.useFile(newFile);
         cluster.names().forEach(name -> cluster.readdress(name, newFile));
         cluster.trade(500);
+        cluster.stopAndCheckStreams();
+    }
+
+    /** The new machine runs throughout, and must not be taken back as if nothing had been done in its name. */
+    @Test
+    void peersRememberTheReplacementThroughARestart() throws Exception {
+        cluster.isolate(REPLACED, true);
+        cluster.crash(A);
+        cluster.crash(B);
+        cluster.useFile(oldFile);
+        cluster.start(A);
+        cluster.start(B);
+        old.isolate(false);
+        cluster.await(
+                "them to rejoin",
+                () -> cluster.whyNotReady(A).isEmpty() && cluster.whyNotReady(B).isEmpty());
+        cluster.trade(500);
+
+        old.isolate(true);
+        cluster.useFile(newFile);
+        cluster.names().forEach(name -> cluster.readdress(name, newFile));
+        cluster.isolate(REPLACED, false);
+        cluster.trade(500);
+        cluster.awaitAllReady();
+        cluster.awaitAllApplied();
+
+        assertThat(cluster.status(REPLACED).get("events").toString()).contains("twin");
         cluster.stopAndCheckStreams();
     }
 

@@ -1,11 +1,13 @@
 package meridian.platform.disk;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import meridian.platform.Miniature;
 
@@ -31,6 +33,27 @@ public final class SharedDisk {
             }
         } catch (NoSuchFileException alreadyGone) {
             // That is what was wanted.
+        }
+    }
+
+    /** Blocks until the file durably has these bytes. A crash on the way leaves it as it was. */
+    public static void replace(Path path, byte[] bytes) throws IOException {
+        Path draft = path.resolveSibling(path.getFileName() + ".new");
+        try (FileChannel file = FileChannel.open(
+                draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+            for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+                file.write(rest);
+            }
+            file.force(false);
+        }
+        Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+        forceDirectory(path.getParent());
+    }
+
+    /** Blocks until the names in it are durable. */
+    public static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel names = FileChannel.open(directory, StandardOpenOption.READ)) {
+            names.force(true);
         }
     }
 

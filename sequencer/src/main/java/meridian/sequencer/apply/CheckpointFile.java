@@ -1,18 +1,11 @@
 package meridian.sequencer.apply;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import meridian.platform.Node;
+import meridian.platform.disk.SharedDisk;
 import meridian.stream.log.StreamLog;
 
 /**
@@ -53,24 +46,10 @@ public final class CheckpointFile {
         stream.force();
         byte[] bytes = checkpoint.encode();
         try {
-            replaceFile(bytes);
+            SharedDisk.replace(path, bytes);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + path, e);
         }
         saved = new Saved(checkpoint, bytes);
-    }
-
-    private void replaceFile(byte[] bytes) throws IOException {
-        Path draft = path.resolveSibling("checkpoint.new");
-        try (FileChannel file = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
-            for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
-                file.write(rest);
-            }
-            file.force(false);
-        }
-        Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel directory = FileChannel.open(path.getParent(), READ)) {
-            directory.force(true);
-        }
     }
 }

@@ -148,8 +148,9 @@ public final class Consensus implements Duty {
 
     private void onSurvey(Link link, PeerFrame question) {
         RatisServer ratis = raft.server();
-        byte[] answer =
-                ratis == null ? new byte[0] : report(ratis, question.longAt(0), raft.settledLives()).encode();
+        byte[] answer = ratis == null
+                ? new byte[0]
+                : report(ratis, question.longAt(0), raft.settledLives()).encode();
         question.answer(answer).sendOn(link);
     }
 
@@ -219,7 +220,8 @@ public final class Consensus implements Duty {
             throw new IllegalStateException("the Raft log is not open yet");
         }
         return guard.override(
-                report(ratis, Fingerprints.NO_INDEX, raft.settledLives()), survey.reportsSince(clock.nanoTime() - FRESH_NANOS));
+                report(ratis, Fingerprints.NO_INDEX, raft.settledLives()),
+                survey.reportsSince(clock.nanoTime() - FRESH_NANOS));
     }
 
     public long clockErrorNanos() {

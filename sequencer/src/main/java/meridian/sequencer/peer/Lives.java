@@ -33,8 +33,9 @@ public record Lives(Map<Integer, Long> byId) {
 
     public ByteBuffer encode(ByteBuffer out) {
         out.putShort((short) byId.size());
-        byId.keySet().stream().sorted().forEach(id -> out.putShort(id.shortValue())
-                .putLong(of(id)));
+        byId.keySet().stream()
+                .sorted()
+                .forEach(id -> out.putShort(id.shortValue()).putLong(of(id)));
         return out;
     }
 

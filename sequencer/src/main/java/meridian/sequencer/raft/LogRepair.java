@@ -51,7 +51,7 @@ final class LogRepair {
             boolean whole = segment.isOpen() ? !scan.damaged() : endIndex == segment.lastIndex();
             if (whole && (next == null || next.firstIndex() == endIndex + 1)) {
                 if (segment.isOpen()) {
-                    truncate(segment, scan);
+                    keepOpen(segment, scan);
                 }
             } else if (next != null && next.firstIndex() <= checkpointIndex) {
                 report("is damaged after entry " + endIndex + ", which its checkpoint makes up for");
@@ -73,16 +73,20 @@ final class LogRepair {
             setAside(kept);
         } else {
             Files.copy(last.path(), inEvidence(last));
-            truncate(last, scanOfLast);
-            Files.move(last.path(), last.pathWhileOpen());
+            keepOpen(last, scanOfLast);
         }
     }
 
-    /** Durably, or the next power cut could mix the old tail with the new. */
-    private static void truncate(Segment segment, SegmentScan scan) throws IOException {
+    /** Cuts durably, or the next power cut could mix the old tail with the new. */
+    private static void keepOpen(Segment segment, SegmentScan scan) throws IOException {
+        if (scan.entries() == 0) {
+            Files.delete(segment.path());
+            return;
+        }
         try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
             file.truncate(scan.intactBytes()).force(false);
         }
+        Files.move(segment.path(), segment.pathWhileOpen());
     }
 
     private void setAside(List<Segment> segments) throws IOException {

@@ -101,13 +101,7 @@ final class RaftFiles {
     /** On disk, so that a restart in the middle of a rebuild does not make a damaged member look whole. */
     void markLost() throws IOException {
         Files.write(lostMark, new byte[0]);
-        forceDirectory(lostMark.getParent());
-    }
-
-    static void forceDirectory(Path directory) throws IOException {
-        try (FileChannel names = FileChannel.open(directory, StandardOpenOption.READ)) {
-            names.force(true);
-        }
+        SharedDisk.forceDirectory(lostMark.getParent());
     }
 
     boolean isMarkedLost() {

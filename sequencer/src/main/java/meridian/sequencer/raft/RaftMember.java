@@ -31,6 +31,7 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
     private final RaftFiles files;
     private final SyncedMark synced;
     private final SlowLane lane;
+    private final SettledLives settledLives;
     private final Opener opener;
     private final Inbox inbox;
     private final Replication replication = new Replication();
@@ -39,8 +40,6 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
     private volatile RatisServer server;
     private volatile boolean markedLost;
     private volatile boolean closed;
-    private volatile Lives settledLives = Lives.UNKNOWN;
-    private Lives settlingLives;
     private long announcedIndex;
     private long caughtUpIndex = Long.MAX_VALUE;
     private long markForcedNanos;
@@ -84,6 +83,7 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
                 new Transport(node, peers, guard, replication),
                 position -> new Hooks(position, peers::wakeUp, this::onApplied, this::onLogFailure));
         inbox = new Inbox(this, peers, guard, onCommit);
+        settledLives = new SettledLives(node, peers.roll(), lane);
         peers.roll().onOutbid(this::onOutbid);
     }
 
@@ -115,9 +115,8 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         lane.add(() -> peers.post(peers.roll()::outbid), () -> {});
     }
 
-    /** What the member knew when the requests now in its slow lane were let in, or earlier. */
     public Lives settledLives() {
-        return settledLives;
+        return settledLives.get();
     }
 
     private synchronized void replace() throws IOException {
@@ -193,11 +192,7 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
             reopen(); // Ratis shuts itself down when it has been voted out of the group.
         }
         int work = replication.doWork(nowNanos);
-        Lives lives = peers.roll().lives();
-        if (lives != settlingLives) {
-            settlingLives = lives;
-            lane.add(() -> settledLives = lives, () -> {});
-        }
+        settledLives.follow();
         if (markedLost) {
             unmarkOnceCaughtUp(open);
         }

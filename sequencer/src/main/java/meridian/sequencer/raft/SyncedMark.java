@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import meridian.platform.disk.SharedDisk;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -30,7 +31,7 @@ final class SyncedMark {
             if (file.size() < Long.BYTES) {
                 file.write(ByteBuffer.allocate(Long.BYTES), 0); // So that a full disk fails here, and not at a store.
                 file.force(true);
-                RaftFiles.forceDirectory(path.getParent());
+                SharedDisk.forceDirectory(path.getParent());
             }
             mapping = file.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
         }

@@ -89,7 +89,12 @@ public final class RejoinGuard {
             waitingFor = "sequencers " + silent + ": without them nobody can show that its disk is not an old one";
             return false;
         }
-        List<Integer> intact = ids(reports, report -> !report.is(Flag.LOST_DATA));
+        // Beside a log with entries, an empty disk that has not yet taken part is no founder, whatever it was told.
+        boolean isNew = mostAdvanced(reports).last().equals(Position.NONE);
+        List<Integer> intact = ids(
+                reports,
+                report -> !report.is(Flag.LOST_DATA)
+                        && (isNew || report.is(Flag.SURVEYED) || !report.last().equals(Position.NONE)));
         if (!membership.isMajority(intact)) {
             waitingFor = "an operator: only sequencers " + intact + " have their data, so acknowledged orders may be"
                     + " missing. A new cluster has to be started as one";

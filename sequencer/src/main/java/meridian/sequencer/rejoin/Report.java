@@ -14,7 +14,14 @@ import meridian.sequencer.peer.Lives;
  * @param lives nothing that an earlier life than these has sent can change its term or log any more
  */
 public record Report(
-        int id, long term, Position last, Membership membership, Set<Flag> flags, long epochNanos, long fingerprint, Lives lives) {
+        int id,
+        long term,
+        Position last,
+        Membership membership,
+        Set<Flag> flags,
+        long epochNanos,
+        long fingerprint,
+        Lives lives) {
     public static final long NO_FINGERPRINT = 0;
 
     /** On the wire by ordinal: add at the end. */
@@ -39,7 +46,8 @@ public record Report(
     }
 
     public byte[] encode() {
-        ByteBuffer out = ByteBuffer.allocate(2 * Integer.BYTES + 5 * Long.BYTES + membership.encodedBytes() + lives.encodedBytes());
+        ByteBuffer out = ByteBuffer.allocate(
+                2 * Integer.BYTES + 5 * Long.BYTES + membership.encodedBytes() + lives.encodedBytes());
         out.putInt(id).putLong(term);
         last.encode(out);
         membership.encode(out);

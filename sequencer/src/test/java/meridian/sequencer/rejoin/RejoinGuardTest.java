@@ -92,6 +92,18 @@ class RejoinGuardTest {
         assertThat(guard.isSurveyed()).isTrue();
     }
 
+    @Test
+    void twoEmptyDisksThatAreToldThatTheClusterIsNewDoNotFollowALaggard() {
+        RejoinGuard founder = new RejoinGuard(true);
+        founder.distrust(true);
+
+        founder.consider(report(1, 0, -1), List.of(report(2, 0, -1), report(3, 4, 50)));
+        assertThat(founder.whyNotTrusted().orElseThrow()).contains("an operator");
+
+        founder.consider(report(1, 0, -1), List.of(report(2, 1, -1, SURVEYED), report(3, 1, 0, SURVEYED)));
+        assertThat(founder.isSurveyed()).as("the last of three true founders").isTrue();
+    }
+
     private Report report(int id, long term, long lastIndex, Report.Flag... flags) {
         Position last = lastIndex < 0 ? Position.NONE : new Position(4, lastIndex);
         return Report.decode(new Report(id, term, last, membership, Set.of(flags), 0, 0, lives).encode());

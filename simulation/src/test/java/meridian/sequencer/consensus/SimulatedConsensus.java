@@ -111,8 +111,15 @@ public final class SimulatedConsensus implements Duty {
     private void onSurvey(Link link, PeerFrame question) {
         long fingerprint = fingerprints.at(question.longAt(0));
         long epochNanos = node.clock().epochNanos();
-        Report report =
-                new Report(node.config().id(), 0, Position.NONE, seat.membership(), Set.of(), epochNanos, fingerprint, peers.roll().lives());
+        Report report = new Report(
+                node.config().id(),
+                0,
+                Position.NONE,
+                seat.membership(),
+                Set.of(),
+                epochNanos,
+                fingerprint,
+                peers.roll().lives());
         question.answer(report.encode()).sendOn(link);
     }
 }
