@@ -1,16 +1,12 @@
 package meridian.platform.net;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
@@ -27,30 +23,25 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
-import org.agrona.DirectBuffer;
 import org.agrona.LangUtil;
-import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Real sockets, on an event loop that runs only inside {@link #poll}. The first thread to poll it owns it from then on,
  * and is the one to close it. An exception from a handler comes out of {@code poll}.
  */
 public final class NettyNetwork implements Network {
-    private static final PooledByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+    static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+    /** With the largest read, this bounds what one busy link can take from a poll. */
+    static final int READS_PER_POLL = 4;
+
     private static final int CROWD_LINKS = 1_000;
     private static final long NAP_NANOS = 60_000;
     private static final int NAPS_BEFORE_BLOCKING = 8;
-    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    /** With the largest read, this bounds what one busy link can take from a poll. */
-    private static final int READS_PER_POLL = 4;
 
     /** Netty's 16 would let a dead gateway's clients overflow the backlog, which costs each of them a second. */
     private static final int ACCEPTS_PER_POLL = 256;
-
-    private static final int LARGEST_READ_BYTES = 128 << 10;
 
     static {
         // By default Netty takes a stack trace for one buffer in 128, on the order path.
@@ -64,15 +55,13 @@ public final class NettyNetwork implements Network {
     private final BooleanSupplier isolated;
     private final UnaryOperator<InetSocketAddress> forwarding;
     private final ManualIoEventLoop loop;
-    private final RecvByteBufAllocator readSizes =
-            new AdaptiveRecvByteBufAllocator(1024, 2048, LARGEST_READ_BYTES).maxMessagesPerRead(READS_PER_POLL);
-    private final Set<NettyLink> links = new HashSet<>();
+    private final boolean usesPlainSockets;
+    private final Buffers buffers = new Buffers();
+    private final Set<FramedLink> links = new HashSet<>();
     private final Set<ServerChannel> listeners = new HashSet<>();
-    private final Queue<NettyLink> toConnect = new ArrayDeque<>();
-    private final Queue<NettyLink> toReport = new ArrayDeque<>();
-    private final Set<NettyLink> heldBack = new LinkedHashSet<>();
-    private final UnsafeBuffer incomingView = new UnsafeBuffer();
-    private final UnsafeBuffer outgoingView = new UnsafeBuffer();
+    private final Queue<FramedLink> toConnect = new ArrayDeque<>();
+    private final Queue<FramedLink> toReport = new ArrayDeque<>();
+    private final Set<FramedLink> heldBack = new LinkedHashSet<>();
     private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
     private final Runnable wakeUpTask = () -> wakeUpQueued.set(false);
 
@@ -106,6 +95,7 @@ public final class NettyNetwork implements Network {
         this.transport = transport;
         this.isolated = isolated;
         this.loop = new ManualIoEventLoop(null, transport.ioHandlers());
+        usesPlainSockets = transport == Transport.EPOLL && !tls.isOn() && Buffers.haveAddresses();
     }
 
     /** Any thread can poll, but Netty's buffer caches are fastest on one of these. */
@@ -125,13 +115,7 @@ public final class NettyNetwork implements Network {
         listener.config()
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_POLL));
         EventLoopGroup group = loop;
-        listener.pipeline().addLast(new Acceptor(accepted -> {
-            if (tls.isOn()) {
-                accepted.pipeline().addLast(tls.accepting(wire, ALLOCATOR));
-            }
-            equip(accepted, newLink(wire, handler, (InetSocketAddress) accepted.remoteAddress(), true));
-            group.register(accepted);
-        }));
+        listener.pipeline().addLast(new Acceptor(accepted -> accept(accepted, wire, handler)));
         group.register(listener);
         return () -> {
             if (listeners.remove(listener)) {
@@ -140,10 +124,22 @@ public final class NettyNetwork implements Network {
         };
     }
 
+    private void accept(Channel channel, Wire wire, LinkHandler handler) {
+        InetSocketAddress from = (InetSocketAddress) channel.remoteAddress();
+        if (usesPlainSockets) {
+            adopt(new SocketLink(this, wire, handler, from, true)).takeOver((Socket) ((UnixChannel) channel).fd());
+        } else {
+            adopt(new ChannelLink(this, wire, handler, from, true)).takeOver(channel, wire);
+        }
+    }
+
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        NettyLink link = newLink(wire, handler, forwarding.apply(address), false);
-        toConnect.add(link);
+        InetSocketAddress to = forwarding.apply(address);
+        FramedLink link = usesPlainSockets
+                ? new SocketLink(this, wire, handler, to, false)
+                : new ChannelLink(this, wire, handler, to, false);
+        toConnect.add(adopt(link));
         return link;
     }
 
@@ -162,12 +158,15 @@ public final class NettyNetwork implements Network {
 
     private int pollSockets(long maxWaitNanos) {
         if (!heldBack.isEmpty()) {
-            List<NettyLink> released = List.copyOf(heldBack);
+            List<FramedLink> released = List.copyOf(heldBack);
             heldBack.clear();
-            released.forEach(NettyLink::pushToSocket);
+            released.forEach(FramedLink::pushToSocket);
         }
         while (!toConnect.isEmpty()) {
-            startConnecting(toConnect.remove());
+            FramedLink link = toConnect.remove();
+            if (!link.hasEnded()) {
+                link.startConnecting();
+            }
         }
         mayReport = true;
         int work = runLoop(toReport.isEmpty() ? maxWaitNanos : 0);
@@ -254,13 +253,14 @@ public final class NettyNetwork implements Network {
             closed = true;
         }
         listeners.forEach(Channel::close);
-        List.copyOf(links).forEach(NettyLink::abandon);
-        heldBack.forEach(NettyLink::abandon);
+        List.copyOf(links).forEach(FramedLink::abandon);
+        heldBack.forEach(FramedLink::abandon);
         toReport.clear();
         loop.shutdownGracefully(0, 0, TimeUnit.NANOSECONDS);
         while (!loop.isTerminated()) {
             loop.runNow();
         }
+        buffers.release();
     }
 
     private void claim() {
@@ -273,45 +273,13 @@ public final class NettyNetwork implements Network {
         }
     }
 
-    private NettyLink newLink(Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
-        NettyLink link = new NettyLink(this, wire, handler, remoteAddress, accepted);
+    private <L extends FramedLink> L adopt(L link) {
         links.add(link);
         return link;
     }
 
-    private void startConnecting(NettyLink link) {
-        if (link.hasEnded()) {
-            return;
-        }
-        new Bootstrap()
-                .group(loop)
-                .channelFactory(transport::newChannel)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (tls.isOn()) {
-                            channel.pipeline().addLast(tls.connectingTo(link.remoteAddress(), ALLOCATOR));
-                        }
-                        equip(channel, link);
-                    }
-                })
-                .connect(link.remoteAddress())
-                .addListener(attempt -> {
-                    if (!attempt.isSuccess()) {
-                        link.exceptionCaught(null, attempt.cause());
-                    }
-                });
-    }
-
-    private void equip(Channel channel, NettyLink link) {
-        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel.config().setAllocator(ALLOCATOR).setRecvByteBufAllocator(readSizes);
-        channel.pipeline().addLast(link);
-    }
-
     /** Straight from the read, while the bytes are in the cache, unless that would enter one handler from another. */
-    void reportNow(NettyLink link) {
+    void reportNow(FramedLink link) {
         if (!mayReport || handlerFailure != null) {
             reportSoon(link);
             return;
@@ -325,13 +293,13 @@ public final class NettyNetwork implements Network {
         mayReport = true;
     }
 
-    void reportSoon(NettyLink link) {
+    void reportSoon(FramedLink link) {
         if (!closed) {
             toReport.add(link);
         }
     }
 
-    boolean holdsBack(NettyLink link) {
+    boolean holdsBack(FramedLink link) {
         if (closed || !isolated.getAsBoolean()) {
             return closed;
         }
@@ -339,15 +307,23 @@ public final class NettyNetwork implements Network {
         return true;
     }
 
-    void forget(NettyLink link) {
+    void forget(FramedLink link) {
         links.remove(link);
     }
 
-    DirectBuffer incomingView() {
-        return incomingView;
+    Buffers buffers() {
+        return buffers;
     }
 
-    MutableDirectBuffer outgoingView() {
-        return outgoingView;
+    ManualIoEventLoop loop() {
+        return loop;
+    }
+
+    Transport transport() {
+        return transport;
+    }
+
+    Tls tls() {
+        return tls;
     }
 }

@@ -1,0 +1,70 @@
+package meridian.platform.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The memory that the links of one network share. What was given back last is taken first, since it is still cached. */
+final class Buffers {
+    static final PooledByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+    static final int LARGEST_READ_BYTES = 128 << 10;
+
+    private static final int SMALL_BYTES = 256;
+    private static final int SMALL_ONES_KEPT = 4_096;
+
+    private final ByteBuf[] small = new ByteBuf[SMALL_ONES_KEPT];
+    private final UnsafeBuffer incomingView = new UnsafeBuffer();
+    private final UnsafeBuffer outgoingView = new UnsafeBuffer();
+    private int smallCount;
+    private ByteBuf forReading;
+
+    /** Not so where the JVM denies Netty its unchecked access to memory. */
+    static boolean haveAddresses() {
+        ByteBuf sample = ALLOCATOR.directBuffer(SMALL_BYTES);
+        boolean addressed = sample.hasMemoryAddress();
+        sample.release();
+        return addressed;
+    }
+
+    /** An empty buffer, which grows as needed. It may be given back or released. */
+    ByteBuf take(int expectedBytes) {
+        return expectedBytes <= SMALL_BYTES && smallCount > 0
+                ? small[--smallCount]
+                : ALLOCATOR.directBuffer(Math.max(expectedBytes, SMALL_BYTES));
+    }
+
+    void giveBack(ByteBuf buffer) {
+        if (buffer.capacity() == SMALL_BYTES && smallCount < SMALL_ONES_KEPT) {
+            small[smallCount++] = buffer.clear();
+        } else {
+            buffer.release();
+        }
+    }
+
+    /** Every read of every link lands here. */
+    ByteBuf forReading() {
+        if (forReading == null) {
+            forReading = ALLOCATOR.directBuffer(LARGEST_READ_BYTES);
+        }
+        return forReading;
+    }
+
+    DirectBuffer incomingView() {
+        return incomingView;
+    }
+
+    MutableDirectBuffer outgoingView() {
+        return outgoingView;
+    }
+
+    void release() {
+        while (smallCount > 0) {
+            small[--smallCount].release();
+        }
+        if (forReading != null) {
+            forReading.release();
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package meridian.platform.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
+
+/** A link on a Netty channel: for TLS, and for systems without epoll. */
+final class ChannelLink extends FramedLink {
+    private static final RecvByteBufAllocator READ_SIZES = new AdaptiveRecvByteBufAllocator(
+                    1024, 2048, Buffers.LARGEST_READ_BYTES)
+            .maxMessagesPerRead(NettyNetwork.READS_PER_POLL);
+
+    private final Transport transport;
+    private final Tls tls;
+    private Channel channel;
+
+    ChannelLink(
+            NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+        super(network, wire, handler, remoteAddress, accepted);
+        transport = network.transport();
+        tls = network.tls();
+    }
+
+    void takeOver(Channel accepted, Wire wire) {
+        if (tls.isOn()) {
+            accepted.pipeline().addLast(tls.accepting(wire, Buffers.ALLOCATOR));
+        }
+        equip(accepted);
+        EventLoopGroup group = network.loop();
+        group.register(accepted);
+    }
+
+    @Override
+    void startConnecting() {
+        new Bootstrap()
+                .group(network.loop())
+                .channelFactory(transport::newChannel)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, NettyNetwork.CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                        if (tls.isOn()) {
+                            opened.pipeline().addLast(tls.connectingTo(remoteAddress(), Buffers.ALLOCATOR));
+                        }
+                        equip(opened);
+                    }
+                })
+                .connect(remoteAddress())
+                .addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        end(attempt.cause());
+                    }
+                });
+    }
+
+    private void equip(Channel opened) {
+        opened.config().setOption(ChannelOption.TCP_NODELAY, true);
+        opened.config().setAllocator(Buffers.ALLOCATOR).setRecvByteBufAllocator(READ_SIZES);
+        opened.pipeline().addLast(new Events());
+    }
+
+    @Override
+    void queue(ByteBuf sealed) {
+        channel.write(sealed, channel.voidPromise());
+    }
+
+    @Override
+    void writeQueued() {
+        channel.flush();
+    }
+
+    @Override
+    long sealedBytes() {
+        ChannelOutboundBuffer sealed = channel == null ? null : channel.unsafe().outboundBuffer();
+        return sealed == null ? 0 : sealed.totalPendingWriteBytes();
+    }
+
+    @Override
+    boolean awaitsRoom() {
+        return false; // The channel waits by itself.
+    }
+
+    @Override
+    void onPauseChanged() {
+        if (channel != null) {
+            channel.config().setAutoRead(!isPaused());
+        }
+    }
+
+    @Override
+    void closeSocket() {
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private final class Events extends ChannelInboundHandlerAdapter {
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            channel = context.channel();
+            onPauseChanged();
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            if (!tls.isOn()) {
+                onConnected();
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake) {
+                if (handshake.isSuccess()) {
+                    onConnected();
+                } else {
+                    end("TLS failed: " + handshake.cause().getMessage());
+                }
+            }
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            onBytes(bytes);
+            bytes.release();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            end("closed by the peer");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            end(cause);
+        }
+    }
+}

@@ -1,0 +1,291 @@
+package meridian.platform.net;
+
+import io.netty.buffer.ByteBuf;
+import java.net.InetSocketAddress;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * One connection as its handler sees it, whatever moves the bytes. It holds no buffer while it is idle. What happens to
+ * the socket, sometimes inside a call on the link, is only recorded; the handler hears of it from {@link #report}.
+ */
+abstract class FramedLink implements Link {
+    /** A batch is sealed at this size instead of being copied into an ever larger buffer. */
+    private static final int LARGEST_BATCH_BYTES = 256 << 10;
+
+    final NettyNetwork network;
+
+    private final Wire wire;
+    private final LinkHandler handler;
+    private final InetSocketAddress remoteAddress;
+    private final boolean accepted;
+    private final long createdNanos = System.nanoTime();
+
+    private ByteBuf unread;
+    private boolean unreadIsLent;
+    private ByteBuf batch;
+    private int lastBatchBytes;
+    private boolean unflushed;
+    private boolean connected;
+    private boolean openReported;
+    private boolean closeReported;
+    private boolean closedLocally;
+    private boolean paused;
+    private String endReason;
+    private Object attachment;
+
+    FramedLink(
+            NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+        this.network = network;
+        this.wire = wire;
+        this.handler = handler;
+        this.remoteAddress = remoteAddress;
+        this.accepted = accepted;
+    }
+
+    /** Ends in {@link #onConnected} or {@link #end}, now or later. */
+    abstract void startConnecting();
+
+    /** Takes the buffer over. Its bytes may wait for {@link #writeQueued}. */
+    abstract void queue(ByteBuf sealed);
+
+    abstract void writeQueued();
+
+    abstract long sealedBytes();
+
+    /** While this holds, frames may as well gather in one batch. Whoever ends it must then {@link #flush}. */
+    abstract boolean awaitsRoom();
+
+    abstract void onPauseChanged();
+
+    /** Drops whatever is still queued. It may be called twice, or before there is a socket. */
+    abstract void closeSocket();
+
+    @Override
+    public final void send(DirectBuffer frame, int offset, int length) {
+        if (!Framing.allows(wire, length)) {
+            throw new IllegalArgumentException("a " + wire + " frame cannot be " + length + " bytes long");
+        }
+        if (!isOpen() || endReason != null) {
+            return;
+        }
+        int framedBytes = Framing.prefixBytes(wire) + length;
+        if (batch != null && batch.readableBytes() + framedBytes > LARGEST_BATCH_BYTES) {
+            sealBatch();
+        }
+        if (batch == null) {
+            batch = network.buffers().take(Math.max(lastBatchBytes, framedBytes));
+        }
+        unflushed = true;
+        batch.ensureWritable(framedBytes);
+        Framing.writePrefix(wire, batch, length);
+        if (length > 0) {
+            MutableDirectBuffer view = network.buffers().outgoingView();
+            Framing.expose(batch, batch.writerIndex(), length, view);
+            view.putBytes(0, frame, offset, length);
+            batch.writerIndex(batch.writerIndex() + length);
+        }
+    }
+
+    private void sealBatch() {
+        ByteBuf sealed = batch;
+        batch = null;
+        lastBatchBytes = Math.min(LARGEST_BATCH_BYTES, sealed.writerIndex());
+        queue(sealed);
+    }
+
+    @Override
+    public final void flush() {
+        if (unflushed && !awaitsRoom() && !network.holdsBack(this)) {
+            writeAll();
+        }
+    }
+
+    private void writeAll() {
+        unflushed = false;
+        if (batch != null) {
+            sealBatch();
+        }
+        writeQueued();
+    }
+
+    @Override
+    public final long queuedBytes() {
+        return (batch == null ? 0 : batch.readableBytes()) + sealedBytes();
+    }
+
+    @Override
+    public final void pauseReading(boolean pause) {
+        if (paused == pause) {
+            return;
+        }
+        paused = pause;
+        if (endReason == null) {
+            onPauseChanged();
+        }
+        if (!pause && (unread != null || endReason != null)) {
+            network.reportSoon(this);
+        }
+    }
+
+    @Override
+    public final boolean isOpen() {
+        return openReported && !closedLocally && !closeReported;
+    }
+
+    @Override
+    public final InetSocketAddress remoteAddress() {
+        return remoteAddress;
+    }
+
+    @Override
+    public final void close() {
+        if (!closedLocally) {
+            closedLocally = true;
+            end("closed by this side");
+        }
+    }
+
+    @Override
+    public final void attach(Object newAttachment) {
+        attachment = newAttachment;
+    }
+
+    @Override
+    public final Object attachment() {
+        return attachment;
+    }
+
+    final long createdNanos() {
+        return createdNanos;
+    }
+
+    final boolean isPaused() {
+        return paused;
+    }
+
+    final boolean hasEnded() {
+        return endReason != null;
+    }
+
+    final void onConnected() {
+        connected = true;
+        network.reportSoon(this);
+    }
+
+    /** The bytes are only lent. Whole frames go to the handler where they lie, and the rest is copied. */
+    final void onBytes(ByteBuf bytes) {
+        if (closedLocally || closeReported) {
+            return;
+        }
+        keepUnread();
+        if (unread == null) {
+            unread = bytes;
+            unreadIsLent = true;
+        } else {
+            unread.writeBytes(bytes);
+        }
+        network.reportNow(this);
+        keepUnread();
+    }
+
+    private void keepUnread() {
+        if (unreadIsLent) {
+            unreadIsLent = false;
+            unread = network.buffers().take(unread.readableBytes()).writeBytes(unread);
+        }
+    }
+
+    final void end(Throwable cause) {
+        end(cause.getMessage() == null ? cause.toString() : cause.getMessage());
+    }
+
+    /** The first reason given is the one that the handler hears. */
+    final void end(String reason) {
+        if (endReason == null) {
+            endReason = reason;
+            pushToSocket();
+        }
+        network.reportSoon(this);
+    }
+
+    /** Does what was asked of the socket: at once, or when an isolation that held it back is over. */
+    final void pushToSocket() {
+        if (network.holdsBack(this)) {
+            return;
+        }
+        if (unflushed) {
+            writeAll();
+        }
+        if (endReason != null) {
+            closeSocket();
+        }
+    }
+
+    /** Tells the handler, in order, whatever it has not heard yet. */
+    final void report() {
+        if (connected && !openReported && !closedLocally && !closeReported) {
+            openReported = true;
+            handler.onOpen(this);
+        }
+        if (unread != null) {
+            reportFrames();
+        }
+        // What the peer sent before it closed is still owed to a handler that has paused.
+        if (endReason != null && !closeReported && unread == null) {
+            closeReported = true;
+            network.forget(this);
+            // A listener never hears of a stranger whose handshake failed.
+            if (openReported || !accepted) {
+                handler.onClose(this, endReason);
+            }
+        }
+    }
+
+    private void reportFrames() {
+        int prefixBytes = Framing.prefixBytes(wire);
+        DirectBuffer view = network.buffers().incomingView();
+        while (isOpen() && !paused && unread.isReadable(Math.max(prefixBytes, 1))) {
+            int length = Framing.peekLength(wire, unread);
+            if (!Framing.allows(wire, length)) {
+                end("the peer announced a frame of " + Integer.toUnsignedString(length) + " bytes");
+                closedLocally = true;
+            } else if (unread.isReadable(prefixBytes + length)) {
+                Framing.expose(unread, unread.readerIndex(), prefixBytes + length, view);
+                unread.skipBytes(prefixBytes + length);
+                handler.onFrame(this, view, prefixBytes, length);
+            } else {
+                break;
+            }
+        }
+        if (unread == null) {
+            return; // The handler closed the whole network.
+        }
+        boolean onlyATornFrameIsLeft = endReason != null && !paused;
+        if (!unread.isReadable() || !isOpen() || onlyATornFrameIsLeft) {
+            dropUnread();
+        } else if (!unreadIsLent && unread.readerIndex() >= unread.readableBytes()) {
+            unread.discardReadBytes();
+        }
+    }
+
+    /** Drops the connection and its buffers without telling the handler. */
+    final void abandon() {
+        closeReported = true;
+        unflushed = false;
+        dropUnread();
+        if (batch != null) {
+            batch.release();
+            batch = null;
+        }
+        closeSocket();
+    }
+
+    private void dropUnread() {
+        if (unread != null && !unreadIsLent) {
+            network.buffers().giveBack(unread);
+        }
+        unread = null;
+        unreadIsLent = false;
+    }
+}

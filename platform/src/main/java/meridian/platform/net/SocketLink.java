@@ -1,0 +1,225 @@
+package meridian.platform.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
+
+/**
+ * A link that reads and writes its Linux socket itself, and uses Netty only for the system calls. Among thousands of
+ * links, each of the dozen objects of a Netty channel would be a cache miss for every message (journal/034).
+ */
+final class SocketLink extends FramedLink implements EpollIoHandle {
+    private static final int PEER_IS_GONE = EpollIoOps.EPOLLRDHUP.value() | EpollIoOps.EPOLLERR.value();
+
+    private Socket socket;
+    private IoRegistration registration;
+    private Future<?> connectTimeout;
+    private boolean awaitsRoom;
+    private long sealedBytes;
+    /** The queue's head is kept apart, since it is nearly always the only one. */
+    private ByteBuf writing;
+
+    private Queue<ByteBuf> behind;
+
+    SocketLink(
+            NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+        super(network, wire, handler, remoteAddress, accepted);
+    }
+
+    void takeOver(Socket connected) {
+        try {
+            register(connected);
+            watch();
+            onConnected();
+        } catch (IOException | RuntimeException e) {
+            end(e);
+        }
+    }
+
+    @Override
+    void startConnecting() {
+        try {
+            InetSocketAddress address = resolved(remoteAddress());
+            register(Socket.newSocketStream());
+            socket.connect(address);
+            connectTimeout = network.loop()
+                    .schedule(
+                            () -> end("connection timed out: " + address),
+                            NettyNetwork.CONNECT_TIMEOUT_MILLIS,
+                            TimeUnit.MILLISECONDS);
+            registration.submit(EpollIoOps.EPOLLOUT);
+        } catch (IOException | RuntimeException e) {
+            end(e); // Having no file descriptor left is a runtime exception.
+        }
+    }
+
+    private static InetSocketAddress resolved(InetSocketAddress address) throws UnknownHostException {
+        InetSocketAddress found =
+                address.isUnresolved() ? new InetSocketAddress(address.getHostString(), address.getPort()) : address;
+        if (found.isUnresolved()) {
+            throw new UnknownHostException("unknown host " + address.getHostString());
+        }
+        return found;
+    }
+
+    private void register(Socket opened) throws IOException {
+        socket = opened;
+        socket.setTcpNoDelay(true);
+        registration = network.loop().register(this).syncUninterruptibly().getNow();
+    }
+
+    private void watch() {
+        int events = PEER_IS_GONE
+                | (isPaused() ? 0 : EpollIoOps.EPOLLIN.value())
+                | (awaitsRoom ? EpollIoOps.EPOLLOUT.value() : 0);
+        registration.submit(EpollIoOps.valueOf(events));
+    }
+
+    @Override
+    public FileDescriptor fd() {
+        return socket;
+    }
+
+    @Override
+    public void handle(IoRegistration from, IoEvent event) {
+        int events = ((EpollIoEvent) event).ops().value();
+        try {
+            if (connectTimeout != null) {
+                finishConnecting();
+                return;
+            }
+            if ((events & ~EpollIoOps.EPOLLOUT.value()) != 0) {
+                read((events & PEER_IS_GONE) != 0);
+            }
+            if (awaitsRoom && (events & EpollIoOps.EPOLLOUT.value()) != 0 && !network.holdsBack(this)) {
+                writeQueued();
+                flush();
+            }
+        } catch (IOException e) {
+            end(e);
+        }
+    }
+
+    private void finishConnecting() throws IOException {
+        if (socket.finishConnect()) {
+            connectTimeout.cancel(false);
+            connectTimeout = null;
+            watch();
+            onConnected();
+        }
+    }
+
+    /** Once the peer is gone, what it sent is read to the end even during a pause, or epoll would report it for ever. */
+    private void read(boolean peerIsGone) throws IOException {
+        ByteBuf bytes = network.buffers().forReading();
+        for (int reads = 0;
+                reads < NettyNetwork.READS_PER_POLL && !hasEnded() && (peerIsGone || !isPaused());
+                reads++) {
+            int length = socket.recvAddress(bytes.memoryAddress(), 0, Buffers.LARGEST_READ_BYTES);
+            if (length < 0) {
+                end("closed by the peer");
+            } else if (length > 0) {
+                onBytes(bytes.setIndex(0, length));
+            }
+            if (length < Buffers.LARGEST_READ_BYTES && !peerIsGone) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    void queue(ByteBuf sealed) {
+        sealedBytes += sealed.readableBytes();
+        if (writing == null) {
+            writing = sealed;
+            return;
+        }
+        if (behind == null) {
+            behind = new ArrayDeque<>();
+        }
+        behind.add(sealed);
+    }
+
+    @Override
+    void writeQueued() {
+        try {
+            while (writing != null && writeSome()) {
+                dropWriting();
+            }
+        } catch (IOException e) {
+            // Nothing may follow the gap. The link ends once the peer's last words have been read.
+            CloseHelper.quietClose(socket::shutdown);
+            dropQueued();
+        }
+        if (awaitsRoom != (writing != null)) {
+            awaitsRoom = writing != null;
+            watch();
+        }
+    }
+
+    /** Returns whether the buffer is now empty. */
+    private boolean writeSome() throws IOException {
+        int written = socket.sendAddress(writing.memoryAddress(), writing.readerIndex(), writing.writerIndex());
+        sealedBytes -= written;
+        return !writing.skipBytes(written).isReadable();
+    }
+
+    private void dropWriting() {
+        network.buffers().giveBack(writing);
+        writing = behind == null ? null : behind.poll();
+    }
+
+    private void dropQueued() {
+        while (writing != null) {
+            dropWriting();
+        }
+        sealedBytes = 0;
+    }
+
+    @Override
+    long sealedBytes() {
+        return sealedBytes;
+    }
+
+    @Override
+    boolean awaitsRoom() {
+        return awaitsRoom;
+    }
+
+    @Override
+    void onPauseChanged() {
+        if (registration != null && connectTimeout == null) {
+            watch();
+        }
+    }
+
+    @Override
+    void closeSocket() {
+        dropQueued();
+        awaitsRoom = false;
+        if (connectTimeout != null) {
+            connectTimeout.cancel(false);
+            connectTimeout = null;
+        }
+        if (registration != null) {
+            registration.cancel();
+            registration = null;
+        }
+        if (socket != null) {
+            CloseHelper.quietClose(socket::close);
+        }
+    }
+}
