@@ -1,7 +1,10 @@
 package meridian.gateway;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import meridian.gateway.clients.FrontDesk;
+import meridian.gateway.clients.Reception;
 import meridian.gateway.venue.VenueFeed;
 import meridian.gateway.venue.VenueRole;
 import meridian.platform.Node;
@@ -13,15 +16,15 @@ import meridian.replica.RoleFactory;
 import meridian.stream.ingress.SequencerClient;
 
 /**
- * Order entry, in two duties. The {@link FrontDesk} has the clients' sockets and its own way into the sequence, so a
- * request never waits for the core. The {@link VenueRole}, on the replica's thread, passes it the certified responses of
- * its sessions. A node needs an instance of its own.
+ * Order entry. Each {@link FrontDesk} is a thread with some of the clients' sockets and its own way into the sequence, so
+ * a request never waits for the core. The {@link VenueRole}, on the replica's thread, passes each the certified responses
+ * of its sessions. A node needs an instance of its own.
  */
 public final class Gateway implements RoleFactory {
-    /** Outlives the roles, of which a replica opens a new one each time it is rebuilt. */
-    private FrontDesk desk;
+    private record Desk(FrontDesk duty, Network network) {}
 
-    private Network deskNetwork;
+    /** They outlive the roles, of which a replica opens a new one each time it is rebuilt. */
+    private final List<Desk> desks = new ArrayList<>();
 
     @Override
     public Set<Channel> channels() {
@@ -35,14 +38,25 @@ public final class Gateway implements RoleFactory {
 
     @Override
     public Role open(ReplicaContext replica) {
-        if (desk == null) {
-            Node node = replica.node();
-            deskNetwork = node.newNetwork();
-            desk = new FrontDesk(node, deskNetwork, new SequencerClient(node, deskNetwork));
-            node.run("clients", deskNetwork, desk);
+        if (desks.isEmpty()) {
+            openDesks(replica.node());
         }
-        VenueFeed feed = new VenueFeed(replica.network(), deskNetwork);
-        desk.follow(feed);
-        return new VenueRole(replica, feed);
+        List<VenueFeed> feeds = new ArrayList<>();
+        for (Desk desk : desks) {
+            VenueFeed feed = new VenueFeed(replica.network(), desk.network());
+            desk.duty().follow(feed);
+            feeds.add(feed);
+        }
+        return new VenueRole(replica, feeds);
+    }
+
+    private void openDesks(Node node) {
+        Reception reception = new Reception(node);
+        for (int number = 1; number <= reception.deskCount(); number++) {
+            Network network = node.newNetwork();
+            FrontDesk desk = reception.openDesk(network, new SequencerClient(node, network));
+            desks.add(new Desk(desk, network));
+            node.run("clients-" + number, network, desk);
+        }
     }
 }

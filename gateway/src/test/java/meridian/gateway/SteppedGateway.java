@@ -4,11 +4,13 @@ import java.io.Reader;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import meridian.core.Core;
 import meridian.gateway.clients.FrontDesk;
+import meridian.gateway.clients.Reception;
 import meridian.gateway.venue.VenueFeed;
 import meridian.gateway.venue.VenueRole;
 import meridian.platform.Clock;
@@ -46,7 +48,7 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     private final AdminRegistry admin;
     private final SimulatedNetwork network;
     private final Ingress ingress;
-    private final FrontDesk desk;
+    private final Map<FrontDesk, SimulatedNetwork> desks = new LinkedHashMap<>();
     private final Core core = new Core(this::onOutput);
     private final Map<Integer, List<DirectBuffer>> responses = new HashMap<>();
     private final List<Runnable> waitingReplays = new ArrayList<>();
@@ -60,7 +62,11 @@ final class SteppedGateway implements Node, ReplicaContext, History {
         admin = new AdminRegistry(config, venue, false);
         network = venue.newNetwork(config.host());
         ingress = venue.sequence.new Entrance(config.id(), this::reachesSequencers);
-        desk = new FrontDesk(this, network, venue.sequence.new Entrance(config.id(), this::reachesSequencers));
+        Reception reception = new Reception(this);
+        while (desks.size() < reception.deskCount()) {
+            SimulatedNetwork own = desks.isEmpty() ? network : venue.newNetwork(config.host());
+            desks.put(reception.openDesk(own, venue.sequence.new Entrance(config.id(), this::reachesSequencers)), own);
+        }
         follow();
         openRole();
     }
@@ -74,9 +80,13 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     }
 
     void openRole() {
-        VenueFeed feed = new VenueFeed(network, network);
-        desk.follow(feed);
-        role = new VenueRole(this, feed);
+        List<VenueFeed> feeds = new ArrayList<>();
+        desks.forEach((desk, own) -> {
+            VenueFeed feed = new VenueFeed(network, own);
+            desk.follow(feed);
+            feeds.add(feed);
+        });
+        role = new VenueRole(this, feeds);
     }
 
     void closeRole() {
@@ -86,7 +96,7 @@ final class SteppedGateway implements Node, ReplicaContext, History {
 
     void kill() {
         frozen = true;
-        network.close();
+        desks.values().forEach(SimulatedNetwork::close);
     }
 
     void step(long nowNanos) {
@@ -109,8 +119,10 @@ final class SteppedGateway implements Node, ReplicaContext, History {
             role.poll(nowNanos);
         }
         ingress.poll(nowNanos);
-        network.poll(0);
-        desk.doWork(nowNanos);
+        desks.forEach((desk, own) -> {
+            own.poll(0);
+            desk.doWork(nowNanos);
+        });
     }
 
     private boolean reachesSequencers() {

@@ -61,9 +61,14 @@ final class SteppedVenue implements Clock {
     }
 
     SteppedVenue(long connectionsPerGateway) {
+        this(connectionsPerGateway, 1);
+    }
+
+    SteppedVenue(long connectionsPerGateway, int desks) {
         cluster = new ClusterLayout(Path.of("unused"))
                 .nodes(NodeRole.GATEWAY, 3)
                 .set(Setting.GATEWAY_CONNECTIONS, connectionsPerGateway)
+                .set(Setting.GATEWAY_DESKS, desks)
                 .basePort(1_000)
                 .build();
         openForTrading();

@@ -25,6 +25,11 @@ final class GuardedNetwork implements Network {
     }
 
     @Override
+    public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return network.listenWithOthers(address, wire, new Guard(handler));
+    }
+
+    @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
         return network.connect(address, wire, new Guard(handler));
     }

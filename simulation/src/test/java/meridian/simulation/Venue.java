@@ -38,14 +38,14 @@ final class Venue implements AutoCloseable {
         });
         oversleepNanos = scheduler.microseconds(15_000, 60_000);
         latencyNanos = scheduler.microseconds(100, 5_000);
-        cluster = drawCluster();
+        cluster = drawCluster(seed);
         log = new SimulatedLog(scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
         machines = cluster.nodes().stream().map(node -> new Machine(this, node)).toList();
         clients = new Clients(scheduler, oracle, trace, newProcess("the clients", newHost(0)), cluster);
     }
 
     /** A megabyte is a kilobyte here. */
-    private ClusterConfig drawCluster() {
+    private ClusterConfig drawCluster(long seed) {
         int feeds = scheduler.oneIn(3) ? 2 : 0;
         return new ClusterLayout(directory)
                 .basePort(1_000)
@@ -64,6 +64,7 @@ final class Venue implements AutoCloseable {
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, scheduler.between(50, 300))
                 .set(Setting.RETAIN_MESSAGES, scheduler.oneIn(4) ? Long.MAX_VALUE : scheduler.between(0, 200))
                 .set(Setting.GATEWAY_TIMEOUT_MS, 2_000)
+                .set(Setting.GATEWAY_DESKS, 1 + (seed & 1))
                 .build();
     }
 

@@ -1,6 +1,7 @@
 package meridian.simulator;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +17,18 @@ public final class Fabric {
         byte[] onFrame(Wire wire, InetSocketAddress server, boolean fromServer, byte[] frame);
     }
 
-    record Listener(SimulatedNetwork network, LinkHandler handler, List<SimulatedLink> backlog) {}
+    record Listener(
+            SimulatedNetwork network, InetSocketAddress address, LinkHandler handler, List<SimulatedLink> backlog) {}
 
     final Clock clock;
     final Tap tap;
-    final Map<InetSocketAddress, Listener> listeners = new HashMap<>();
 
     /** What a link holds unread, in each direction. */
     int socketBytes = 16 << 10;
 
+    private final Map<InetSocketAddress, List<Listener>> listeners = new HashMap<>();
     private int dialled;
+    private int answered;
 
     public Fabric(Clock clock) {
         this(clock, (wire, server, fromServer, frame) -> frame);
@@ -38,6 +41,16 @@ public final class Fabric {
 
     public void setSocketBytes(int bytes) {
         socketBytes = bytes;
+    }
+
+    List<Listener> listeners(InetSocketAddress address) {
+        return listeners.computeIfAbsent(address, unheard -> new ArrayList<>());
+    }
+
+    /** Null if nobody listens there. */
+    Listener whoAnswers(InetSocketAddress address) {
+        List<Listener> sharing = listeners(address);
+        return sharing.isEmpty() ? null : sharing.get(answered++ % sharing.size());
     }
 
     int nextEphemeralPort() {

@@ -71,7 +71,7 @@ final class SimulatedLink implements Link {
 
     /** False while the server is out of reach. */
     private boolean dial() {
-        Fabric.Listener listener = network.fabric.listeners.get(server);
+        Fabric.Listener listener = network.fabric.whoAnswers(server);
         if (network.host.isIsolated() || (listener != null && !network.host.talksWith(listener.network().host))) {
             return false;
         }

@@ -26,10 +26,16 @@ public final class SimulatedNetwork implements Network {
 
     @Override
     public AutoCloseable listen(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        Fabric.Listener listener = new Fabric.Listener(this, handler, new ArrayList<>());
-        if (fabric.listeners.putIfAbsent(address, listener) != null) {
+        if (!fabric.listeners(address).isEmpty()) {
             throw new IllegalStateException(address + " is taken");
         }
+        return listenWithOthers(address, wire, handler);
+    }
+
+    @Override
+    public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        Fabric.Listener listener = new Fabric.Listener(this, address, handler, new ArrayList<>());
+        fabric.listeners(address).add(listener);
         listeners.add(listener);
         return () -> stopListening(listener);
     }
@@ -90,7 +96,7 @@ public final class SimulatedNetwork implements Network {
 
     private void stopListening(Fabric.Listener listener) {
         listeners.remove(listener);
-        fabric.listeners.values().removeIf(other -> other == listener);
+        fabric.listeners(listener.address()).removeIf(other -> other == listener);
         listener.backlog().forEach(SimulatedLink::shut);
     }
 }

@@ -22,7 +22,7 @@ final class Connections {
     private static final int MAX_NEWCOMERS = 8_192;
 
     private final Queue<Connection> newest = new ArrayDeque<>();
-    private final GatewayStatus status;
+    private final DeskStatus status;
     private final BooleanSupplier roomForMore;
     private final ArrayList<Connection> all = new ArrayList<>();
     private final List<Connection> unflushed = new ArrayList<>();
@@ -33,7 +33,7 @@ final class Connections {
     /** A round runs downwards, so that new connections, and those moved to fill a gap, are behind it. */
     private int unvisited;
 
-    Connections(GatewayStatus status, BooleanSupplier roomForMore, long nowNanos) {
+    Connections(DeskStatus status, BooleanSupplier roomForMore, long nowNanos) {
         this.roomForMore = roomForMore;
         this.status = status;
         this.nowNanos = nowNanos;

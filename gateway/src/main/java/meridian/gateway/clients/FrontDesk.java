@@ -1,15 +1,13 @@
 package meridian.gateway.clients;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.gateway.venue.VenueFeed;
 import meridian.platform.Duty;
 import meridian.platform.Node;
-import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.soup.Notice;
@@ -18,23 +16,22 @@ import meridian.protocol.soup.OrderEntry;
 import meridian.stream.ingress.Ingress;
 import org.agrona.CloseHelper;
 
-/** The duty that has the clients' sockets: requests go from here into the sequence, and responses back out. */
+/** A duty that has clients' sockets: requests go from here into the sequence, and responses back out. */
 public final class FrontDesk implements Duty {
     /** A client that wrote to us just as such a stall began is about to run out of patience. */
     private static final long STALL_NANOS = OrderEntry.PATIENCE_NANOS - MILLISECONDS.toNanos(100);
     /** Some transports free a port only in the poll after its listener is closed. */
     private static final long RELISTEN_NANOS = MILLISECONDS.toNanos(20);
 
-    private static final long DRAIN_GRACE_NANOS = SECONDS.toNanos(20);
-
     private static final long SETTLING_NANOS = MILLISECONDS.toNanos(500);
     private static final long SHEDDING_NANOS = SECONDS.toNanos(1);
     private static final Notice STOPPING = new Notice(Code.DRAINING, 0, "this gateway is being stopped; go to another");
     private static final Notice BEHIND = new Notice(Code.CUT_OFF, 0, "this gateway is far behind; go to another");
 
+    private final Reception reception;
     private final Node node;
     private final Network network;
-    private final GatewayStatus status;
+    private final DeskStatus status;
     private final Connections connections;
     private final Intake intake;
     private final Health health;
@@ -54,18 +51,19 @@ public final class FrontDesk implements Duty {
     private long steppedNanos;
     private long unlistenedNanos;
 
-    public FrontDesk(Node node, Network network, Ingress ingress) {
-        this.node = node;
+    FrontDesk(Reception reception, Network network, Ingress ingress, DeskStatus status, OutcomeTimer timer) {
+        this.reception = reception;
+        this.status = status;
+        node = reception.node();
         this.network = network;
         long nowNanos = node.clock().nanoTime();
-        status = new GatewayStatus(node.admin());
+
         connections = new Connections(status, this::hasRoomForMore, nowNanos);
-        intake = new Intake(ingress, new OutcomeTimer(node.admin(), node.clock()), nowNanos);
-        health = new Health(new PeerGateways(node, network), intake, nowNanos);
-        maxConnections = node.cluster().get(Setting.GATEWAY_CONNECTIONS);
+        intake = new Intake(ingress, timer, nowNanos);
+        health = new Health(new PeerGateways(reception, network), intake, nowNanos);
+        maxConnections = reception.connectionsPerDesk();
         steppedNanos = nowNanos;
         unlistenedNanos = nowNanos - RELISTEN_NANOS;
-        node.admin().action("drain", this::drain);
     }
 
     /** For any thread. */
@@ -117,7 +115,7 @@ public final class FrontDesk implements Duty {
             stopListening();
         } else if (listener == null && nowNanos - unlistenedNanos >= RELISTEN_NANOS) {
             packets = new ClientPackets(connections, sessions);
-            listener = network.listen(node.config().serviceAddress(), Wire.SOUP, packets);
+            listener = reception.listen(network, node.config().serviceAddress(), Wire.SOUP, packets);
         }
         connections.step(visitor);
         intake.timer().publishEachSecond(nowNanos);
@@ -169,7 +167,7 @@ public final class FrontDesk implements Duty {
         }
         VenueFeed feed = newestFeed;
         if (sessions == null && feed != null && !feed.isClosed()) {
-            sessions = new Sessions(node, feed, intake, connections, this::justWoke);
+            sessions = new Sessions(reception, feed, intake, connections, this::justWoke);
         }
     }
 
@@ -210,19 +208,16 @@ public final class FrontDesk implements Duty {
         return (listener != null || isFull()) && health.works() ? null : "waiting for the sequence";
     }
 
-    /** {@code drain?seconds=2} returns when every client has gone; {@code drain?on=false} lets them come back. */
-    private Object drain(Map<String, String> parameters) throws Exception {
-        if ("false".equals(parameters.get("on"))) {
-            drain = null;
-            return Map.of("draining", false);
+    /** For any thread. The result completes when every client has gone. */
+    synchronized CompletableFuture<Void> drain(long spreadNanos) {
+        if (drain == null) {
+            drain = new Drain(STOPPING, node.clock().nanoTime(), spreadNanos, SETTLING_NANOS);
         }
-        long spreadNanos = (long) (Double.parseDouble(parameters.getOrDefault("seconds", "1")) * SECONDS.toNanos(1));
-        Drain draining = drain;
-        if (draining == null) {
-            drain = draining = new Drain(STOPPING, node.clock().nanoTime(), spreadNanos, SETTLING_NANOS);
-            node.admin().event("drain", 0, "clients are being sent to other gateways");
-        }
-        draining.finished().get(spreadNanos + DRAIN_GRACE_NANOS, NANOSECONDS);
-        return Map.of("draining", true, "sessions", 0);
+        return drain.finished();
+    }
+
+    /** For any thread. */
+    synchronized void stopDraining() {
+        drain = null;
     }
 }

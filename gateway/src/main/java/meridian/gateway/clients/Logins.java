@@ -31,7 +31,6 @@ final class Logins {
     private static final long STALE_NANOS = SECONDS.toNanos(2);
 
     private static final long RECHECK_NANOS = MILLISECONDS.toNanos(5);
-    private static final int TOKEN_COUNTER_BITS = 22;
 
     interface Freshness {
         /** Whether this thread has been away for so long that clients may have given up on it. */
@@ -42,6 +41,7 @@ final class Logins {
 
     private record Submitted(LoginAttempt attempt, int replacedEpoch, long token) {}
 
+    private final Reception reception;
     private final Node node;
     private final VenueFeed feed;
     private final Intake intake;
@@ -54,14 +54,12 @@ final class Logins {
     /** Kept even if the client leaves, since its login may yet be sequenced and must then be ended. */
     private final Int2ObjectHashMap<List<Submitted>> submitted = new Int2ObjectHashMap<>();
 
-    private long tokenCounter;
-
-    Logins(Node node, VenueFeed feed, Intake intake, Freshness freshness) {
-        this.node = node;
+    Logins(Reception reception, VenueFeed feed, Intake intake, Freshness freshness) {
+        this.reception = reception;
+        node = reception.node();
         this.feed = feed;
         this.intake = intake;
         this.freshness = freshness;
-        tokenCounter = node.clock().nanoTime(); // Unlike that of the replica's previous life.
     }
 
     void begin(LoginAttempt attempt) {
@@ -175,10 +173,8 @@ final class Logins {
     }
 
     private void submit(LoginAttempt attempt, int replacedEpoch) {
-        int gatewayId = node.config().id();
-        long counter = tokenCounter++ & ((1 << TOKEN_COUNTER_BITS) - 1);
-        long token = (long) node.incarnation() << Integer.SIZE | (long) gatewayId << TOKEN_COUNTER_BITS | counter;
-        intake.login(attempt.sessionId(), replacedEpoch, gatewayId, node.incarnation(), token);
+        long token = reception.nextLoginToken();
+        intake.login(attempt.sessionId(), replacedEpoch, node.config().id(), node.incarnation(), token);
         submitted
                 .computeIfAbsent(attempt.sessionId(), sessionId -> new ArrayList<>(1))
                 .add(new Submitted(attempt, replacedEpoch, token));

@@ -3,7 +3,11 @@ package meridian.gateway.clients;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static meridian.gateway.clients.DeskStatus.sum;
 
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import meridian.platform.Admin;
 import meridian.platform.Clock;
 import org.HdrHistogram.Histogram;
@@ -30,15 +34,33 @@ final class OutcomeTimer {
     private volatile long slow;
     private volatile long late;
 
-    OutcomeTimer(Admin admin, Clock clock) {
+    OutcomeTimer(Clock clock) {
         this.clock = clock;
         publishedNanos = clock.nanoTime();
-        admin.gauge("latency_p50_us", "Median time to an outcome in the last second; 0 if none came", () -> p50);
-        admin.gauge("latency_p99_us", "99th percentile of the time to an outcome in the last second", () -> p99);
-        admin.gauge("latency_max_us", "The longest time to an outcome in the last second", () -> max);
-        admin.counter("outcomes_timed", "Outcomes that were timed: one at a time for each session", () -> timed);
-        admin.counter("outcomes_slow", "Timed outcomes that took over 50 ms", () -> slow);
-        admin.counter("outcomes_late", "Timed outcomes that took over 2 s", () -> late);
+    }
+
+    /** Percentiles are those of the gateway's slowest desk. */
+    static void report(Admin admin, List<OutcomeTimer> desks) {
+        admin.gauge(
+                "latency_p50_us",
+                "Median time to an outcome in the last second; 0 if none came",
+                worst(desks, desk -> desk.p50));
+        admin.gauge(
+                "latency_p99_us",
+                "99th percentile of the time to an outcome in the last second",
+                worst(desks, desk -> desk.p99));
+        admin.gauge(
+                "latency_max_us", "The longest time to an outcome in the last second", worst(desks, desk -> desk.max));
+        admin.counter(
+                "outcomes_timed",
+                "Outcomes that were timed: one at a time for each session",
+                sum(desks, desk -> desk.timed));
+        admin.counter("outcomes_slow", "Timed outcomes that took over 50 ms", sum(desks, desk -> desk.slow));
+        admin.counter("outcomes_late", "Timed outcomes that took over 2 s", sum(desks, desk -> desk.late));
+    }
+
+    private static LongSupplier worst(List<OutcomeTimer> desks, ToLongFunction<OutcomeTimer> figure) {
+        return () -> desks.stream().mapToLong(figure).max().orElseThrow();
     }
 
     long start() {

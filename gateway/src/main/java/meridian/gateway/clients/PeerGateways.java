@@ -17,7 +17,7 @@ import meridian.platform.net.Wire;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Gateways tell each other how they are doing, since from inside, being cut off looks just like an outage. */
+/** Gateways tell each other how they are doing, since from inside, being cut off looks just like an outage. Each hears one desk of every other, whichever takes its call. */
 final class PeerGateways {
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final long HEARD_LATELY_NANOS = MILLISECONDS.toNanos(400);
@@ -36,15 +36,15 @@ final class PeerGateways {
     private final UnsafeBuffer report = new UnsafeBuffer(new byte[REPORT_BYTES]);
     private long reportedNanos;
 
-    PeerGateways(Node node, Network network) {
-        this.node = node;
+    PeerGateways(Reception reception, Network network) {
+        node = reception.node();
         this.network = network;
         reportedNanos = node.clock().nanoTime() - REPORT_INTERVAL_NANOS;
         peers = node.cluster().nodes(NodeRole.GATEWAY).stream()
                 .filter(gateway -> gateway.id() != node.config().id())
                 .map(gateway -> new Peer(gateway.extraAddress()))
                 .toList();
-        network.listen(node.config().extraAddress(), Wire.PEER, new Audience());
+        reception.listen(network, node.config().extraAddress(), Wire.PEER, new Audience());
     }
 
     void poll(long nowNanos, Condition condition, long venueNanos) {

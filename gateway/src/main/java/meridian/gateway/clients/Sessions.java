@@ -3,7 +3,6 @@ package meridian.gateway.clients;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.gateway.venue.VenueFeed;
-import meridian.platform.Node;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -25,11 +24,11 @@ final class Sessions implements VenueFeed.Responses {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
 
-    Sessions(Node node, VenueFeed feed, Intake intake, Connections connections, Logins.Freshness freshness) {
+    Sessions(Reception reception, VenueFeed feed, Intake intake, Connections connections, Logins.Freshness freshness) {
         this.feed = feed;
         this.intake = intake;
         this.connections = connections;
-        logins = new Logins(node, feed, intake, freshness);
+        logins = new Logins(reception, feed, intake, freshness);
     }
 
     VenueFeed feed() {

@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 
 /**
- * All that the gateway's two threads share, for one life of the replica's core. The public methods are the desk's. Its
+ * All that a desk and the replica's thread share, for one life of the replica's core. The public methods are the desk's. Its
  * questions are answered on its own thread, from {@link #poll}, in order with the responses: so after it has been told a
  * session's epoch it cannot have missed the login that raises it.
  */
@@ -56,7 +56,7 @@ public final class VenueFeed {
     private final Queue<DeskBatch> filled = new OneToOneConcurrentArrayQueue<>(BATCHES);
     private final Queue<DeskBatch> emptied = new OneToOneConcurrentArrayQueue<>(BATCHES);
     /** Holds at most a few questions for each connection. */
-    private final Queue<Consumer<VenueRole>> questions = new ConcurrentLinkedQueue<>();
+    private final Queue<Consumer<DeskService>> questions = new ConcurrentLinkedQueue<>();
 
     private DeskBatch filling = new DeskBatch();
     private volatile Progress progress;
@@ -71,20 +71,20 @@ public final class VenueFeed {
     }
 
     public void authenticate(int sessionId, String password, long firstResponse, Verdict verdict) {
-        ask(role -> role.authenticate(sessionId, password, firstResponse, verdict));
+        ask(service -> service.authenticate(sessionId, password, firstResponse, verdict));
     }
 
     /** Ends one watch. */
     public void unwatch(int sessionId) {
-        ask(role -> role.unwatch(sessionId));
+        ask(service -> service.unwatch(sessionId));
     }
 
     /** Replays some responses, then answers 0, or the oldest number retained if {@code from} no longer is. */
     public void replay(int sessionId, long from, LongConsumer answer) {
-        ask(role -> role.replay(sessionId, from, answer));
+        ask(service -> service.replay(sessionId, from, answer));
     }
 
-    private void ask(Consumer<VenueRole> question) {
+    private void ask(Consumer<DeskService> question) {
         questions.add(question);
         replicaNetwork.wakeUp();
     }
@@ -107,7 +107,7 @@ public final class VenueFeed {
         return closed;
     }
 
-    Consumer<VenueRole> nextQuestion() {
+    Consumer<DeskService> nextQuestion() {
         return questions.poll();
     }
 

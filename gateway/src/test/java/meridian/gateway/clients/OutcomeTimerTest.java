@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import meridian.platform.Clock;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -13,11 +14,12 @@ import org.junit.jupiter.api.Test;
 class OutcomeTimerTest implements Clock {
     private final AdminRegistry admin =
             new AdminRegistry(new NodeConfig(1, "gateway", NodeRole.GATEWAY, "", 0, Path.of("")), this, false);
-    private final OutcomeTimer timer = new OutcomeTimer(admin, this);
+    private final OutcomeTimer timer = new OutcomeTimer(this);
     private long nowNanos;
 
     @Test
     void percentilesCoverOneSecondAndCountsCoverAll() {
+        OutcomeTimer.report(admin, List.of(new OutcomeTimer(this), timer));
         for (int request = 0; request < 98; request++) {
             outcomeAfter(200);
         }

@@ -18,8 +18,9 @@ record Sizing(Workload workload, int cores) {
     /** Under a process's 20,000 open files. */
     private static final int MAX_SESSIONS_PER_PROCESS = 16_000;
 
-    private static final int RATE_PER_GATEWAY = 50_000;
-    private static final int CORES_PER_GATEWAY = 4;
+    private static final int RATE_PER_DESK = 30_000;
+    private static final int CORES_PER_DESK = 3;
+    private static final int DESKS_PER_GATEWAY = 4;
     /** About half of what its thread can carry: queues in the generator would be charged to the venue. */
     private static final int RATE_PER_LOAD_SHARE = 25_000;
 
@@ -36,7 +37,8 @@ record Sizing(Workload workload, int cores) {
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
 
     int loadShares() {
-        return Math.min(workload.sessions(), processes(RATE_PER_LOAD_SHARE, CORES_PER_LOAD_SHARE));
+        int forSessions = ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS);
+        return Math.min(workload.sessions(), Math.max(forSessions, threads(RATE_PER_LOAD_SHARE, CORES_PER_LOAD_SHARE)));
     }
 
     /** As many as its open files allow: every further JVM would compile the same code again, on the venue's cores. */
@@ -44,11 +46,15 @@ record Sizing(Workload workload, int cores) {
         return Math.max(1, MAX_SESSIONS_PER_PROCESS / ceilDiv(workload.sessions(), shares));
     }
 
-    /** Enough that the others can take the sessions of one that fails. */
+    /** Enough that the others can take the sessions of one that fails. Any more would each run a core for nothing. */
     int gateways() {
         int fewest = ceilDiv(workload.sessions(), MAX_SESSIONS_PER_PROCESS) + 1;
         int allowed = workload.replicas() == 0 ? Integer.MAX_VALUE : workload.replicas() - WITNESSES - OTHER_REPLICAS;
-        return Math.max(fewest, Math.min(allowed, processes(RATE_PER_GATEWAY, CORES_PER_GATEWAY)));
+        return Math.max(fewest, Math.min(allowed, ceilDiv(desks(), DESKS_PER_GATEWAY)));
+    }
+
+    private int desks() {
+        return Math.max(1, threads(RATE_PER_DESK, CORES_PER_DESK));
     }
 
     ClusterLayout layout(Path directory, int gateways) {
@@ -60,6 +66,7 @@ record Sizing(Workload workload, int cores) {
         ClusterLayout layout = LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, gateways)
                 .nodes(NodeRole.MATCHING, matching)
+                .set(Setting.GATEWAY_DESKS, Math.min(DESKS_PER_GATEWAY, ceilDiv(desks(), gateways)))
                 .set(Setting.RETAIN_MESSAGES, retainedMessages())
                 .set(Setting.WARM_UP_MS, needsWarmUp() ? Setting.WARM_UP_MS.defaultValue() : 0);
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;
@@ -96,9 +103,8 @@ record Sizing(Workload workload, int cores) {
         return RETAINED_MESSAGES + (long) unread;
     }
 
-    private int processes(int rateEach, int coresEach) {
-        int forRate = Math.min(ceilDiv(workload.highestRate(), rateEach), cores / coresEach);
-        return Math.max(forRate, ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS));
+    private int threads(int rateEach, int coresEach) {
+        return Math.min(ceilDiv(workload.highestRate(), rateEach), cores / coresEach);
     }
 
     private static int ceilDiv(double total, int each) {

@@ -230,6 +230,11 @@ final class ScriptedVenue implements Clock, Network {
     }
 
     @Override
+    public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
         return sockets.connect(address, wire, handler);
     }

@@ -105,9 +105,18 @@ public final class NettyNetwork implements Network {
 
     @Override
     public AutoCloseable listen(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return listen(address, false, wire, handler);
+    }
+
+    @Override
+    public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return listen(address, true, wire, handler);
+    }
+
+    private AutoCloseable listen(InetSocketAddress address, boolean shared, Wire wire, LinkHandler handler) {
         ServerChannel listener;
         try {
-            listener = transport.bind(address);
+            listener = transport.bind(address, shared);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }

@@ -10,6 +10,9 @@ public interface Network extends AutoCloseable {
     /** Accepts links until the result is closed, which leaves accepted links open. Throws if the port is taken. */
     AutoCloseable listen(InetSocketAddress address, Wire wire, LinkHandler handler);
 
+    /** Like {@link #listen}, but other networks of this process may do the same, and each link goes to one of them. */
+    AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler);
+
     /** Returns at once. The handler then hears {@code onOpen}, or {@code onClose} if the attempt fails. */
     Link connect(InetSocketAddress address, Wire wire, LinkHandler handler);
 

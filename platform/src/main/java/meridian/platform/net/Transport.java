@@ -30,10 +30,11 @@ enum Transport {
         }
 
         @Override
-        ServerChannel bind(InetSocketAddress address) throws IOException {
+        ServerChannel bind(InetSocketAddress address, boolean shared) throws IOException {
             Socket socket = Socket.newSocketStream();
             try {
                 socket.setReuseAddress(true);
+                socket.setReusePort(shared);
                 socket.bind(address);
                 socket.listen(ACCEPT_BACKLOG);
             } catch (IOException e) {
@@ -56,10 +57,13 @@ enum Transport {
         }
 
         @Override
-        ServerChannel bind(InetSocketAddress address) throws IOException {
+        ServerChannel bind(InetSocketAddress address, boolean shared) throws IOException {
             ServerSocketChannel socket = ServerSocketChannel.open();
             try {
                 socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+                if (shared) {
+                    socket.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+                }
                 socket.bind(address, ACCEPT_BACKLOG);
             } catch (IOException e) {
                 socket.close();
@@ -92,5 +96,5 @@ enum Transport {
     abstract Channel newChannel();
 
     /** Binds on the calling thread, so that a taken port is reported before any event loop runs. */
-    abstract ServerChannel bind(InetSocketAddress address) throws IOException;
+    abstract ServerChannel bind(InetSocketAddress address, boolean shared) throws IOException;
 }

@@ -1,0 +1,61 @@
+package meridian.gateway.clients;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import meridian.platform.Admin;
+import meridian.protocol.soup.Notice.Code;
+
+/** A desk's figures, published for the admin port's threads. */
+final class DeskStatus {
+    private final AtomicLongArray closings = new AtomicLongArray(Code.values().length);
+
+    private volatile int sessions;
+    private volatile int connections;
+    private volatile int inFlight;
+    private volatile long requests;
+    private volatile String notReady = "not listening yet";
+
+    /** Reports all of a gateway's desks as one. */
+    static void report(Admin admin, List<DeskStatus> desks) {
+        admin.gauge("sessions", "Sessions logged in here", sum(desks, desk -> desk.sessions));
+        admin.gauge("connections", "Client connections, logged in or not", sum(desks, desk -> desk.connections));
+        admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
+        admin.counter("requests", "Requests offered to the sequence", sum(desks, desk -> desk.requests));
+        for (Code code : Code.values()) {
+            if (code.closes()) {
+                String label = code.name().toLowerCase(Locale.ROOT);
+                admin.counter(
+                        "closed_" + label,
+                        "Connections closed with the notice " + label,
+                        sum(desks, desk -> desk.closings.get(code.ordinal())));
+            }
+        }
+        admin.readiness(
+                "clients",
+                () -> desks.stream()
+                        .map(desk -> desk.notReady)
+                        .filter(Objects::nonNull)
+                        .findFirst());
+    }
+
+    static <T> LongSupplier sum(List<T> desks, ToLongFunction<T> figure) {
+        return () -> desks.stream().mapToLong(figure).sum();
+    }
+
+    void countClosing(Code code) {
+        closings.incrementAndGet(code.ordinal());
+    }
+
+    /** @param whyNotReady null if it is */
+    void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
+        sessions = sessionCount;
+        connections = connectionCount;
+        inFlight = intake.inFlight();
+        requests = intake.requests();
+        notReady = whyNotReady;
+    }
+}
