@@ -43,8 +43,7 @@ class SimulationTest {
         Map<String, Integer> runsWith = new ConcurrentSkipListMap<>();
         Map<Long, Simulation.Outcome> failures = new ConcurrentSkipListMap<>();
         ExecutorService threads = Executors.newFixedThreadPool(THREADS);
-        List<Callable<Object>> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-                .mapToObj(seed -> Executors.callable(() -> {
+        List<Callable<Object>> runs = seeds().mapToObj(seed -> Executors.callable(() -> {
                     Simulation.Outcome outcome = Simulation.run(seed);
                     outcome.events().forEach(kind -> runsWith.merge(kind, 1, Integer::sum));
                     if (SEEDS == 1) {
@@ -63,7 +62,7 @@ class SimulationTest {
         } finally {
             threads.shutdown();
         }
-        System.out.println(SEEDS + " seeds; runs with each event: " + runsWith);
+        System.out.println(seeds().count() + " seeds; runs with each event: " + runsWith);
         if (!failures.isEmpty()) {
             String list = failures.values().stream().map(Object::toString).collect(Collectors.joining("\n"));
             fail(
@@ -73,6 +72,13 @@ class SimulationTest {
         if (SEEDS >= 400) {
             assertThat(runsWith.keySet()).containsAll(MUST_HAPPEN);
         }
+    }
+
+    /** A third of the seeds run negated as well, which gives each gateway two desks. */
+    private static LongStream seeds() {
+        return LongStream.concat(
+                LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS),
+                LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 3).map(seed -> -seed));
     }
 
     @Test

@@ -64,7 +64,7 @@ final class Venue implements AutoCloseable {
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, scheduler.between(50, 300))
                 .set(Setting.RETAIN_MESSAGES, scheduler.oneIn(4) ? Long.MAX_VALUE : scheduler.between(0, 200))
                 .set(Setting.GATEWAY_TIMEOUT_MS, 2_000)
-                .set(Setting.GATEWAY_DESKS, 1 + (seed & 1))
+                .set(Setting.GATEWAY_DESKS, seed < 0 ? 2 : 1)
                 .build();
     }
 
