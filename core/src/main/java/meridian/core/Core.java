@@ -9,6 +9,7 @@ import meridian.core.rules.RuleVersions;
 import meridian.core.snapshot.Snapshot;
 import meridian.core.state.State;
 import meridian.core.store.Damage;
+import meridian.core.store.SpareSlabs;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Trading;
 import meridian.core.view.ExchangeView;
@@ -89,6 +90,16 @@ public final class Core extends ExchangeView implements RecordHandler {
     /** Returns a faster way in for many records at a time. The handler must pass each on to this core. */
     public ReadAhead readingAhead(RecordHandler handler) {
         return new ReadAhead(state, handler);
+    }
+
+    /** Whether it would like {@link SpareSlabs#delivery}, so that growing need not wait for fresh memory. */
+    public boolean wantsSpareSlabs() {
+        return state.store.spares.areLow();
+    }
+
+    /** It is optional, and changes no result. */
+    public void receive(SpareSlabs delivery) {
+        state.store.spares.receive(delivery);
     }
 
     /** The number of the last record applied, or 0. */

@@ -2,10 +2,14 @@ package meridian.core;
 
 import meridian.core.state.Prefetch;
 import meridian.core.state.State;
+import meridian.core.wire.CancelRequest;
+import meridian.core.wire.Input;
+import meridian.core.wire.OrderRequest;
+import meridian.core.wire.ReplaceRequest;
+import meridian.core.wire.Request;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
-import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.Side;
@@ -18,20 +22,20 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class ReadAhead implements RecordHandler {
     private static final int RECORDS = 128;
-    private static final int SLOT_BYTES = 64;
-    private static final int HEADER = MessageHeaderDecoder.ENCODED_LENGTH;
+    private static final int SLOT_BYTES = Request.MAX_LENGTH;
 
     private final RecordHandler next;
     private final Prefetch prefetch;
-    private final UnsafeBuffer payloads = new UnsafeBuffer(new byte[RECORDS * SLOT_BYTES]);
+    private final byte[] slots = new byte[RECORDS * SLOT_BYTES];
+    private final UnsafeBuffer payloads = new UnsafeBuffer(slots);
     private final long[] sequences = new long[RECORDS];
     private final long[] timesNanos = new long[RECORDS];
     private final int[] sessions = new int[RECORDS];
     private final int[] lengths = new int[RECORDS];
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final NewOrderDecoder order = new NewOrderDecoder();
-    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
-    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
+    private final Request header = new Request(slots);
+    private final OrderRequest order = new OrderRequest(slots);
+    private final CancelRequest cancel = new CancelRequest(slots);
+    private final ReplaceRequest replace = new ReplaceRequest(slots);
     private int held;
 
     ReadAhead(State state, RecordHandler next) {
@@ -53,7 +57,7 @@ public final class ReadAhead implements RecordHandler {
             next.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             return;
         }
-        payloads.putBytes(held * SLOT_BYTES, payload, offset, length);
+        Input.copy(payload, offset, length, slots, held * SLOT_BYTES);
         sequences[held] = sequence;
         timesNanos[held] = timeNanos;
         sessions[held] = writerId;
@@ -84,17 +88,19 @@ public final class ReadAhead implements RecordHandler {
 
     /** A short or malformed request is read together with what its slot held before, which gives a harmless hint. */
     private void expect(int session, int slot) {
-        switch (header.wrap(payloads, slot).templateId()) {
+        header.moveTo(slot);
+        switch (header.templateId()) {
             case NewOrderDecoder.TEMPLATE_ID -> {
-                order.wrap(payloads, slot + HEADER, 0, 0);
+                order.moveTo(slot);
                 prefetch.expectOrder(
-                        session, order.instrumentId(), order.sideRaw() == Side.Sell.value(), order.price());
+                        session, order.clientOrderId(), order.instrumentId(), order.side() == Side.Sell, order.price());
             }
-            case CancelOrderDecoder.TEMPLATE_ID ->
-                prefetch.expectCancel(
-                        session, cancel.wrap(payloads, slot + HEADER, 0, 0).orderRef());
+            case CancelOrderDecoder.TEMPLATE_ID -> {
+                cancel.moveTo(slot);
+                prefetch.expectCancel(session, cancel.orderRef());
+            }
             case ReplaceOrderDecoder.TEMPLATE_ID -> {
-                replace.wrap(payloads, slot + HEADER, 0, 0);
+                replace.moveTo(slot);
                 prefetch.expectReplace(session, replace.orderRef(), replace.price());
             }
             default -> {}

@@ -6,12 +6,16 @@ import meridian.core.admin.Markets;
 import meridian.core.admin.Members;
 import meridian.core.admin.RuleSwitch;
 import meridian.core.admin.Treasury;
-import meridian.core.state.Sessions;
+import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
 import meridian.core.trading.Cancels;
 import meridian.core.trading.OrderEntry;
 import meridian.core.trading.Trading;
+import meridian.core.wire.CancelRequest;
 import meridian.core.wire.Input;
+import meridian.core.wire.OrderRequest;
+import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
@@ -44,19 +48,23 @@ final class Requests {
     /** Returns null once it has sent the outcome, and otherwise the reason to reject the request. */
     @FunctionalInterface
     private interface Handler {
-        RejectReason on(int session, long clientOrderId);
+        RejectReason on(long clientOrderId);
     }
 
     private final Template[] templates = new Template[IndexPriceDecoder.TEMPLATE_ID + 1];
     private final Input input;
-    private final Sessions sessions;
+    /** The sender, and then the order that it places or names. */
+    private final Ticket ticket;
+
+    private final Session session;
     private final Responses responses;
     private final RuleSwitch ruleSwitch;
     private final ActivateDecoder activate;
 
     Requests(Input input, State state, Trading trading, Administration admin, Responses responses) {
         this.input = input;
-        this.sessions = state.sessions;
+        this.ticket = new Ticket(state);
+        this.session = ticket.session;
         this.responses = responses;
         this.ruleSwitch = admin.ruleSwitch();
         this.activate = input.bind(new ActivateDecoder()::wrap);
@@ -69,20 +77,20 @@ final class Requests {
                 withDone(input.bind(new IndexPriceDecoder()::wrap), trading.indexPrices()::onIndexPrice));
     }
 
-    void onRequest(int session) {
-        if (!sessions.exists(session)) {
+    void onRequest(int sessionId) {
+        if (!session.find(sessionId)) {
             return;
         }
-        long clientOrderId = sessions.nextClientOrderId(session);
-        RejectReason refusal = dispatch(session, clientOrderId);
+        long clientOrderId = session.nextClientOrderId();
+        RejectReason refusal = dispatch(clientOrderId);
         if (refusal != null) {
             long detail = refusal == RejectReason.ReplicaLacksRules ? ruleSwitch.lackingNode(activate) : 0;
             responses.rejected(session, clientOrderId, refusal, detail);
         }
-        sessions.countRequest(session);
+        session.countRequest();
     }
 
-    private RejectReason dispatch(int session, long clientOrderId) {
+    private RejectReason dispatch(long clientOrderId) {
         if (!input.isWellFramed()) {
             return RejectReason.Malformed;
         }
@@ -93,42 +101,42 @@ final class Requests {
         if (!input.holds(template.shortestBlock())) {
             return RejectReason.Malformed;
         }
-        if ((template.senders() & bit(sessions.kind(session))) == 0) {
+        if ((template.senders() & bit(session.kind())) == 0) {
             return RejectReason.NotPermitted;
         }
         if (!input.isZeroFrom(template.longestBlock())) {
             return RejectReason.FeatureNotActive;
         }
-        return template.handler().on(session, clientOrderId);
+        return template.handler().on(clientOrderId);
     }
 
     private void routeTraders(OrderEntry entry, Cancels cancels) {
         int traders = bit(SessionKind.Trader);
-        NewOrderDecoder newOrder = input.bind(new NewOrderDecoder()::wrap);
-        CancelOrderDecoder cancel = input.bind(new CancelOrderDecoder()::wrap);
-        ReplaceOrderDecoder replace = input.bind(new ReplaceOrderDecoder()::wrap);
+        OrderRequest newOrder = input.bindRequest(OrderRequest::new);
+        CancelRequest cancel = input.bindRequest(CancelRequest::new);
+        ReplaceRequest replace = input.bindRequest(ReplaceRequest::new);
         MassCancelDecoder massCancel = input.bind(new MassCancelDecoder()::wrap);
 
         templates[NewOrderDecoder.TEMPLATE_ID] =
-                new Template(DISPLAY_OFFSET, NewOrderDecoder.BLOCK_LENGTH, traders, (session, id) -> {
-                    input.zeroIfAbsent(DISPLAY_OFFSET, NewOrderDecoder.displayQuantityEncodingLength());
-                    return entry.onNewOrder(session, id, newOrder);
+                new Template(DISPLAY_OFFSET, NewOrderDecoder.BLOCK_LENGTH, traders, id -> {
+                    input.zeroIfAbsent(DISPLAY_OFFSET);
+                    return entry.onNewOrder(ticket, id, newOrder);
                 });
         route(
                 CancelOrderDecoder.TEMPLATE_ID,
                 CancelOrderDecoder.BLOCK_LENGTH,
                 traders,
-                (session, id) -> cancels.onCancel(session, id, cancel));
+                id -> cancels.onCancel(ticket, id, cancel));
         route(
                 ReplaceOrderDecoder.TEMPLATE_ID,
                 ReplaceOrderDecoder.BLOCK_LENGTH,
                 traders,
-                (session, id) -> entry.onReplace(session, id, replace));
+                id -> entry.onReplace(ticket, id, replace));
         route(
                 MassCancelDecoder.TEMPLATE_ID,
                 MassCancelDecoder.BLOCK_LENGTH,
                 traders,
-                (session, id) -> cancels.onMassCancel(session, id, massCancel));
+                id -> cancels.onMassCancel(session, id, massCancel));
     }
 
     private void routeOperators(Administration admin) {
@@ -207,7 +215,7 @@ final class Requests {
     }
 
     private <D> Handler withDone(D decoder, Function<D, RejectReason> handler) {
-        return (session, clientOrderId) -> {
+        return clientOrderId -> {
             RejectReason refusal = handler.apply(decoder);
             if (refusal == null) {
                 responses.done(session, clientOrderId);

@@ -49,6 +49,7 @@ public final class Replica implements Duty {
     private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
 
     private final Node node;
+    private final SlabSupply slabSupply;
     private final long startNanos;
     private final Network network;
     private final StreamTail tail;
@@ -93,6 +94,7 @@ public final class Replica implements Duty {
 
     public Replica(Node node, Network network, StreamTail tail, Ingress ingress, RoleFactory roles) {
         this.node = node;
+        this.slabSupply = new SlabSupply(node.background());
         this.network = network;
         this.tail = tail;
         this.ingress = ingress;
@@ -208,6 +210,7 @@ public final class Replica implements Duty {
 
         urgent = (witness || roles.onOrderPath()) && progress.trading(nowNanos);
         follower.scrub(nowNanos);
+        slabSupply.poll(follower.core());
         if (snapshotting != null) {
             snapshotting.poll(nowNanos, follower);
         } else if (standIn != null) {

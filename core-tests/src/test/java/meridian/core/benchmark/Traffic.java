@@ -162,7 +162,8 @@ final class Traffic {
         order.side = side(trader);
         order.price = passivePrice(order.side);
         order.quantity = quantity();
-        NewOrderEncoder request = sender.order(book(trader), order.side, order.price, order.quantity);
+        NewOrderEncoder request = sender.order(book(trader), order.side, order.price, order.quantity)
+                .clientOrderId(order.orderRef);
         if (!shape.shared() && random.nextInt(5) == 0) {
             request.timeInForce(TimeInForce.PostOnly);
         }
@@ -184,7 +185,7 @@ final class Traffic {
         } else if (!shape.shared() && kind < 0.009) {
             request.orderType(OrderType.Market).price(0);
         }
-        requests[trader]++;
+        request.clientOrderId(++requests[trader]);
         sender.request(FIRST_SESSION + trader);
     }
 

@@ -2,8 +2,10 @@ package meridian.core.admin;
 
 import static meridian.core.admin.Markets.within;
 
+import meridian.core.state.Account;
 import meridian.core.state.Accounts;
 import meridian.core.state.Logins;
+import meridian.core.state.Session;
 import meridian.core.state.Sessions;
 import meridian.core.state.State;
 import meridian.core.trading.Cancels;
@@ -29,6 +31,8 @@ public final class Members {
     private final Accounts accounts;
     private final Sessions sessions;
     private final Logins logins;
+    private final Account account;
+    private final Session session;
     private final Cancels cancels;
     private final Responses responses;
     private final byte[] credential = new byte[Credential.LENGTH];
@@ -37,6 +41,8 @@ public final class Members {
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
+        this.account = new Account(accounts);
+        this.session = new Session(sessions);
         this.cancels = cancels;
         this.responses = responses;
     }
@@ -51,13 +57,13 @@ public final class Members {
         if (request.clearingSessionId() != 0 && !sessions.isClearing(request.clearingSessionId())) {
             return RejectReason.UnknownSession;
         }
-        accounts.open(request.accountId(), request.clearingSessionId(), request.maxOpenOrders());
+        account.open(request.accountId(), request.clearingSessionId(), request.maxOpenOrders());
         return null;
     }
 
     public RejectReason onOpenSession(OpenSessionDecoder request) {
-        int session = request.sessionId();
-        boolean valid = within(session, 1, Sessions.MAX_ID)
+        int sessionId = request.sessionId();
+        boolean valid = within(sessionId, 1, Sessions.MAX_ID)
                 && Input.isValid(request.kind(), SessionKind.SBE_UNKNOWN)
                 && Input.isValid(request.cancelOnDisconnect(), Flag.SBE_UNKNOWN)
                 && within(request.ordersPerSecond(), 0, Sessions.MAX_ORDERS_PER_SECOND)
@@ -65,31 +71,31 @@ public final class Members {
         if (!valid) {
             return RejectReason.InvalidField;
         }
-        if (sessions.exists(session)) {
+        if (sessions.exists(sessionId)) {
             return RejectReason.AlreadyExists;
         }
         boolean trader = request.kind() == SessionKind.Trader;
-        int account = trader ? request.accountId() : 0;
-        if (trader && !accounts.exists(account)) {
+        int accountId = trader ? request.accountId() : 0;
+        if (trader && !account.find(accountId)) {
             return RejectReason.UnknownAccount;
         }
-        if (trader && accounts.firstSession(account) == 0) {
-            accounts.setFirstSession(account, session);
+        if (trader && account.firstSession() == 0) {
+            account.setFirstSession(sessionId);
         }
-        sessions.open(
-                session,
+        session.open(
+                sessionId,
                 request.kind(),
-                account,
+                accountId,
                 request.cancelOnDisconnect() == Flag.Yes,
                 request.ordersPerSecond(),
                 request.burst());
         request.getCredential(credential, 0, credential.length);
-        logins.setCredential(session, credential);
+        logins.setCredential(sessionId, credential);
         return null;
     }
 
     void openFirstOperator(GenesisDecoder genesis) {
-        sessions.open(FIRST_OPERATOR, SessionKind.Operator, 0, false, 0, 1);
+        session.open(FIRST_OPERATOR, SessionKind.Operator, 0, false, 0, 1);
         genesis.getCredential(credential, 0, credential.length);
         logins.setCredential(FIRST_OPERATOR, credential);
     }
@@ -104,34 +110,34 @@ public final class Members {
     }
 
     public RejectReason onBlockAccount(BlockAccountDecoder request) {
-        if (!accounts.exists(request.accountId())) {
+        if (!account.find(request.accountId())) {
             return RejectReason.UnknownAccount;
         }
         if (!Input.isValid(request.blocked(), Flag.SBE_UNKNOWN)) {
             return RejectReason.InvalidField;
         }
-        accounts.setBlocked(request.accountId(), request.blocked() == Flag.Yes);
+        account.setBlocked(request.blocked() == Flag.Yes);
         if (request.blocked() == Flag.Yes) {
             cancels.ofAccount(request.accountId(), CancelReason.AccountBlocked);
         }
         return null;
     }
 
-    public void onLogin(int session, LoginDecoder login) {
-        if (sessions.exists(session)) {
-            onLogout(session);
-            logins.logIn(session, login.gatewayId(), login.gatewayIncarnation());
-            responses.loggedIn(session, logins.epoch(session), login.token());
+    public void onLogin(int sessionId, LoginDecoder login) {
+        if (session.find(sessionId)) {
+            onLogout(sessionId);
+            logins.logIn(sessionId, login.gatewayId(), login.gatewayIncarnation());
+            responses.loggedIn(session, logins.epoch(sessionId), login.token());
         }
     }
 
-    public void onLogout(int session) {
-        if (sessions.exists(session) && logins.isLoggedIn(logins.check(session))) {
-            if (sessions.cancelsOnDisconnect(session)) {
+    public void onLogout(int sessionId) {
+        if (session.find(sessionId) && logins.isLoggedIn(logins.check(sessionId))) {
+            if (session.cancelsOnDisconnect()) {
                 cancels.ofSession(session, CancelReason.Disconnected);
             }
-            logins.logOut(session);
-            responses.loggedOut(session, logins.epoch(session));
+            logins.logOut(sessionId);
+            responses.loggedOut(session, logins.epoch(sessionId));
         }
     }
 }

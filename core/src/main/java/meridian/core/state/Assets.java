@@ -11,8 +11,7 @@ public final class Assets extends DenseTable {
     /** All perpetuals settle in this asset. */
     public static final int MARGIN_ASSET = 1;
 
-    private static final int WIDTH = 8;
-    private static final Layout LAYOUT = new Layout("asset", WIDTH);
+    private static final Layout LAYOUT = new Layout("asset", 8);
     private static final Column LISTED = LAYOUT.unsigned("listed", Layout.FLAG_BITS);
     private static final Column DECIMALS = LAYOUT.unsigned("decimals", Byte.SIZE);
     private static final Column SUPPLY = LAYOUT.number("supply");
@@ -21,11 +20,6 @@ public final class Assets extends DenseTable {
 
     Assets(Store store) {
         super(store, LAYOUT);
-    }
-
-    @Override
-    protected int width() {
-        return WIDTH;
     }
 
     public void list(ListAssetDecoder request) {

@@ -3,17 +3,19 @@ package meridian.core.state;
 import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import meridian.protocol.sbe.Side;
 
-/** Resting orders in price-time priority. Every order that comes out of here has been checked. */
+/** Resting orders in price-time priority. An order is returned as its row, for the caller's cursor to check. */
 public final class Books {
     private final Orders orders;
     private final Levels levels;
+    private final Level level;
 
     Books(State state) {
         this.orders = state.orders;
         this.levels = state.levels;
+        this.level = new Level(levels);
     }
 
     /** Whether an order on this side at this price would meet a resting one. */
@@ -28,114 +30,115 @@ public final class Books {
         if (best == 0) {
             return NONE;
         }
-        return firstAt(levels.occupied(Ladder.rung(instrument, side, best)));
+        invariant(level.find(Ladder.rung(instrument, side, best)), "the best price has a level");
+        return level.first();
     }
 
     /** The order next in priority, or {@code NONE}. */
-    public int behind(int order) {
-        int next = orders.next(Orders.QUEUE, order);
-        return next == NONE ? firstBehindLevelOf(order) : orders.check(next);
+    public int behind(Order order) {
+        return order.behind() == NONE ? firstBehindLevelOf(order) : order.behind();
     }
 
-    public int firstBehindLevelOf(int order) {
-        return firstAt(levels.behind(levels.check(orders.level(order))));
+    public int firstBehindLevelOf(Order order) {
+        return firstAt(levels.behind(levels.check(order.level())));
     }
 
     /** The shown total at a resting order's price. */
-    public long levelQuantity(int order) {
-        return levels.quantity(levels.check(orders.level(order)));
+    public long levelQuantity(Order order) {
+        return level.moveTo(order.level()).quantity();
     }
 
     /** Puts an order at the back of its level, just before the feed says so. Returns the level's new quantity. */
-    public long add(Instrument instrument, int order, long shownQuantity) {
-        orders.setShown(order, shownQuantity);
-        orders.setJoined(order, instrument.lastFeedNumber() + 1);
+    public long add(Instrument instrument, Order order, long shownQuantity) {
+        order.setShown(shownQuantity);
+        order.setJoined(instrument.lastFeedNumber() + 1);
         return enqueue(instrument, order);
     }
 
-    long enqueue(Instrument instrument, int order) {
-        int level = levelFor(instrument, orders.side(order), orders.price(order));
-        int last = levels.last(level);
-        if (last == NONE) {
-            levels.setFirst(level, order);
+    long enqueue(Instrument instrument, Order order) {
+        long rung = Ladder.rung(instrument, order.side(), order.price());
+        if (!level.find(rung)) {
+            openLevel(instrument, order, rung);
         }
-        orders.link(Orders.QUEUE, last, order);
-        orders.link(Orders.QUEUE, order, NONE);
-        levels.setLast(level, order);
-        orders.setLevel(order, level);
-        return levels.addQuantity(level, orders.shown(order));
+        int last = level.last();
+        order.joinLevel(level.row(), last);
+        if (last == NONE) {
+            level.setFirst(order.row());
+        } else {
+            orders.set(last, Order.QUEUE.next(), order.row());
+        }
+        level.setLast(order.row());
+        return level.addQuantity(order.shown());
     }
 
     /** Takes some of what an order shows; one that then shows nothing leaves the book. Returns the level's new quantity. */
-    public long reduce(Instrument instrument, int order, long quantity) {
-        int level = levels.check(orders.level(order));
-        long levelQuantity = levels.addQuantity(level, -quantity);
-        long shown = orders.shown(order) - quantity;
-        orders.setShown(order, shown);
+    public long reduce(Instrument instrument, Order order, long quantity) {
+        long levelQuantity = level.moveTo(order.level()).addQuantity(-quantity);
+        long shown = order.shown() - quantity;
+        order.setShown(shown);
         if (shown == 0) {
-            dequeue(instrument, order, level);
+            dequeue(instrument, order);
         }
         return levelQuantity;
     }
 
-    public void forEachOrder(Instrument instrument, Side side, IntConsumer visitor) {
-        forEachOrder(instrument, side, 0, Integer.MAX_VALUE, visitor);
-    }
-
     /** Visits whole levels behind a price (0 for all) until it has seen enough. Returns the last price, or 0 at the end. */
-    public long forEachOrder(Instrument instrument, Side side, long behindPrice, int enough, IntConsumer visitor) {
-        int order = behindPrice == 0
+    public long forEachOrder(Instrument instrument, Side side, long behindPrice, int enough, Consumer<Order> visitor) {
+        int row = behindPrice == 0
                 ? first(instrument, side)
                 : firstAt(levels.behindRung(Ladder.rung(instrument, side, behindPrice)));
+        Order order = new Order(orders);
         long price = behindPrice;
-        for (int seen = 0; order != NONE; order = behind(order)) {
-            if (seen++ >= enough && orders.price(order) != price) {
+        long joined = 0;
+        for (int seen = 0; row != NONE; row = behind(order)) {
+            if (order.moveTo(row).price() != price && seen >= enough) {
                 return price;
             }
-            price = orders.price(order);
-            int ahead = orders.previous(Orders.QUEUE, order);
-            invariant(ahead == NONE || orders.joined(ahead) < orders.joined(order), "a queue is in order of joining");
+            invariant(order.ahead() == NONE || joined < order.joined(), "a queue is in order of joining");
+            price = order.price();
+            joined = order.joined();
+            seen++;
             visitor.accept(order);
         }
         return 0;
     }
 
-    private int levelFor(Instrument instrument, Side side, long price) {
-        long rung = Ladder.rung(instrument, side, price);
-        int level = levels.find(rung);
-        if (level != NONE) {
-            return level;
+    private void openLevel(Instrument instrument, Order order, long rung) {
+        long best = instrument.bestPrice(order.side());
+        if (best == 0 || Sides.reaches(order.side(), order.price(), best)) {
+            instrument.setBestPrice(order.side(), order.price());
         }
-        long best = instrument.bestPrice(side);
-        if (best == 0 || Sides.reaches(side, price, best)) {
-            instrument.setBestPrice(side, price);
-        }
-        return levels.open(rung);
+        level.moveTo(levels.open(rung));
     }
 
-    private void dequeue(Instrument instrument, int order, int level) {
-        int ahead = orders.previous(Orders.QUEUE, order);
-        int behind = orders.next(Orders.QUEUE, order);
-        orders.link(Orders.QUEUE, ahead, behind);
-        orders.setLevel(order, NONE);
-        if (ahead == NONE && behind == NONE) {
-            closeLevel(instrument, orders.side(order), orders.price(order), level);
-        } else if (ahead == NONE) {
-            levels.setFirst(level, behind);
-        } else if (behind == NONE) {
-            levels.setLast(level, ahead);
+    private void dequeue(Instrument instrument, Order order) {
+        int ahead = order.ahead();
+        int behind = order.behind();
+        order.leaveLevel();
+        if (ahead == NONE) {
+            level.setFirst(behind);
+        } else {
+            orders.set(ahead, Order.QUEUE.next(), behind);
+        }
+        if (behind == NONE) {
+            level.setLast(ahead);
+        } else {
+            orders.set(behind, Order.QUEUE.previous(), ahead);
+        }
+        if ((ahead | behind) == NONE) {
+            closeLevel(instrument, order.side(), order.price());
         }
     }
 
-    private void closeLevel(Instrument instrument, Side side, long price, int level) {
+    private void closeLevel(Instrument instrument, Side side, long price) {
         if (price == instrument.bestPrice(side)) {
-            int next = levels.behind(level);
+            int next = levels.behind(level.row());
             instrument.setBestPrice(side, next == NONE ? 0 : Ladder.price(instrument, side, levels.key(next)));
         }
-        levels.close(level);
+        levels.close(level.row());
     }
 
-    private int firstAt(int level) {
-        return level == NONE ? NONE : orders.check(levels.first(level));
+    private int firstAt(int row) {
+        return row == NONE ? NONE : level.moveTo(row).first();
     }
 }

@@ -9,8 +9,7 @@ import meridian.core.store.Store;
 public final class Fences extends DenseTable {
     public static final int KEPT = 16;
 
-    private static final int WIDTH = 8;
-    private static final Layout LAYOUT = new Layout("fence", WIDTH);
+    private static final Layout LAYOUT = new Layout("fence", 8);
     private static final Column NODE = LAYOUT.unsigned("nodeId", Layout.SHORT_ID_BITS);
     private static final Column FIRST_DIVERGENT = LAYOUT.number("firstDivergentSequence");
     private static final Column SEQUENCE = LAYOUT.number("sequence");
@@ -18,11 +17,6 @@ public final class Fences extends DenseTable {
 
     Fences(Store store) {
         super(store, LAYOUT);
-    }
-
-    @Override
-    protected int width() {
-        return WIDTH;
     }
 
     public void record(int node, long firstDivergentSequence, Venue venue) {

@@ -1,67 +1,68 @@
 package meridian.core.state;
 
-import meridian.core.store.Directory;
+import meridian.core.store.AccountTable;
+import meridian.core.store.Numbers;
 
-/** The part of a {@link Prefetch} that fetches what accounts own: their balances, positions and lists of orders. */
+/** The part of a {@link Prefetch} that fetches balances and positions. The side and the kind of book take no branch. */
 final class HoldingsPrefetch {
-    private static final int FIRST_LINE = 0;
-
     private final State state;
-    private final int[] accounts;
-    /** Each of these holds directory entries, and then the rows that they lead to. */
-    private final int[] owned;
+    private final Numbers balanceKeys;
+    private final Numbers positionKeys;
+    /** The positions that may be added or removed. */
+    private final Numbers entryKeys;
 
-    private final int[] balances;
-    private final int[] positions;
-    private int accountCount;
-    private int restingCount;
-    private int balanceCount;
-    private int positionCount;
+    private final Numbers balances;
+    private final Numbers positions;
 
     HoldingsPrefetch(State state, int capacity) {
         this.state = state;
-        accounts = new int[capacity];
-        owned = new int[capacity];
-        balances = new int[2 * capacity];
-        positions = new int[capacity];
+        balanceKeys = new Numbers(3 * capacity);
+        positionKeys = new Numbers(capacity);
+        entryKeys = new Numbers(capacity);
+        balances = new Numbers(capacity);
+        positions = new Numbers(capacity);
     }
 
-    void expectResting(int account, Instrument instrument, int sells) {
-        expectRelease(account, instrument, sells);
-        restingCount = accountCount;
-    }
-
-    /** Without branches, since the side and the kind of book are coin tosses. */
-    void expectRelease(int account, Instrument instrument, int sells) {
-        int perpetual = instrument.isPerpetual() ? 1 : 0;
+    void expectOrder(int account, Instrument instrument, int sells) {
+        int perpetual = perpetual(instrument);
         int quote = instrument.quoteAsset();
         int asset = quote + (sells & ~perpetual) * (instrument.baseAsset() - quote);
-        int entry = Directory.entry(account, instrument.id());
-        accounts[accountCount] = account;
-        owned[accountCount++] = entry;
-        balances[balanceCount++] = Directory.entry(account, asset & Assets.MAX_ID);
-        positions[positionCount] = entry;
-        positionCount += perpetual;
+        balanceKeys.add(AccountTable.key(account, asset));
+        positionKeys.addIf(perpetual, AccountTable.key(account, instrument.id()));
+        entryKeys.addIf(perpetual, AccountTable.key(account, instrument.id()));
+    }
+
+    void expectRelease(int account, Instrument instrument, int holding) {
+        int perpetual = perpetual(instrument);
+        positions.addIf(perpetual, holding);
+        balances.addIf(1 - perpetual, holding);
+        entryKeys.addIf(perpetual, AccountTable.key(account, instrument.id()));
+    }
+
+    /** For an order whose holding is expected already. */
+    void expectRiskCheck(int account, Instrument instrument) {
+        balanceKeys.addIf(perpetual(instrument), AccountTable.key(account, Assets.MARGIN_ASSET));
     }
 
     void expectTrade(int account, Instrument instrument) {
-        expectRelease(account, instrument, 1);
-        balances[balanceCount++] = Directory.entry(account, instrument.quoteAsset());
+        balanceKeys.add(AccountTable.key(account, instrument.quoteAsset()));
+        balanceKeys.addIf(1 - perpetual(instrument), AccountTable.key(account, instrument.baseAsset()));
     }
 
     void run() {
-        Directory firstOwned = state.openOrders.firstOwned;
-        state.accounts.touch(accounts, accountCount, FIRST_LINE);
-        firstOwned.touchSets(owned, accountCount);
-        firstOwned.peek(owned, accountCount, owned);
-        state.positions.directory().peek(positions, positionCount, positions);
-        state.balances.directory().peek(balances, balanceCount, balances);
-        state.orders.touch(owned, restingCount, FIRST_LINE);
-        state.positions.touch(positions, positionCount, FIRST_LINE);
-        state.balances.touch(balances, balanceCount, FIRST_LINE);
-        accountCount = 0;
-        restingCount = 0;
-        balanceCount = 0;
-        positionCount = 0;
+        state.positions.touchDirectory(entryKeys);
+        state.positions.touch(positions, 0);
+        state.balances.touch(balances, 0);
+        state.positions.touchRecords(positionKeys);
+        state.balances.touchRecords(balanceKeys);
+        balanceKeys.clear();
+        positionKeys.clear();
+        entryKeys.clear();
+        balances.clear();
+        positions.clear();
+    }
+
+    private static int perpetual(Instrument instrument) {
+        return instrument.isPerpetual() ? 1 : 0;
     }
 }

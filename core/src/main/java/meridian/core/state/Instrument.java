@@ -4,23 +4,23 @@ import static meridian.core.state.Instruments.*;
 
 import meridian.core.rules.RuleVersions;
 import meridian.core.rules.Rules;
-import meridian.core.store.Column;
+import meridian.core.store.Cursor;
 import meridian.core.view.Listing;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
 /** One instrument's terms and prices. */
-public final class Instrument {
+public final class Instrument extends Cursor {
     public static final long BPS = 10_000;
 
     private final Instruments table;
-    private final int id;
     private final Funding funding;
 
     Instrument(Instruments table, int id) {
+        super(table, Instruments.WIDTH);
+        moveTo(id, Instruments.WIDTH);
         this.table = table;
-        this.id = id;
         this.funding = new Funding(table, id);
     }
 
@@ -29,7 +29,16 @@ public final class Instrument {
     }
 
     public int id() {
-        return id;
+        return row();
+    }
+
+    Instrument checked() {
+        recheck(Instruments.WIDTH);
+        return this;
+    }
+
+    long touchWhole() {
+        return touch(Instruments.WIDTH);
     }
 
     public boolean isPerpetual() {
@@ -42,6 +51,11 @@ public final class Instrument {
 
     public int quoteAsset() {
         return (int) get(QUOTE_ASSET);
+    }
+
+    /** What an order on this side of a spot book sets aside. */
+    public int heldAsset(Side side) {
+        return side == Side.Buy ? quoteAsset() : baseAsset();
     }
 
     public long tickSize() {
@@ -109,7 +123,7 @@ public final class Instrument {
     }
 
     public void setStatus(InstrumentStatus status) {
-        table.set(id, STATUS, status.value());
+        set(STATUS, status.value());
     }
 
     public Rules rules() {
@@ -117,7 +131,7 @@ public final class Instrument {
     }
 
     public void setRules(Rules rules) {
-        table.set(id, RULES, rules.version());
+        set(RULES, rules.version());
     }
 
     public long lastFeedNumber() {
@@ -126,7 +140,7 @@ public final class Instrument {
 
     public long nextFeedNumber() {
         long number = lastFeedNumber() + 1;
-        table.set(id, FEED_MESSAGES, number);
+        set(FEED_MESSAGES, number);
         return number;
     }
 
@@ -142,9 +156,9 @@ public final class Instrument {
     public void setReferencePrice(long price) {
         long tick = tickSize();
         long reach = price * bandBps() / BPS;
-        table.set(id, REFERENCE_PRICE, price);
-        table.set(id, LOWER_EDGE, clampPrice((price - reach + tick - 1) / tick * tick));
-        table.set(id, UPPER_EDGE, clampPrice((price + reach) / tick * tick));
+        set(REFERENCE_PRICE, price);
+        set(LOWER_EDGE, clampPrice((price - reach + tick - 1) / tick * tick));
+        set(UPPER_EDGE, clampPrice((price + reach) / tick * tick));
     }
 
     /** The most aggressive price that an order on this side may have. */
@@ -157,8 +171,8 @@ public final class Instrument {
     }
 
     public void setIndexPrice(long price, long nowNanos) {
-        table.set(id, INDEX_PRICE, price);
-        table.set(id, INDEX_TIME, nowNanos);
+        set(INDEX_PRICE, price);
+        set(INDEX_TIME, nowNanos);
     }
 
     public boolean hasStaleIndex(long nowNanos) {
@@ -178,8 +192,17 @@ public final class Instrument {
         return side == Side.Buy ? get(BEST_BID) : get(BEST_ASK);
     }
 
+    /** The best price on the other side from an order that sells (1) or buys (0), found without a branch. */
+    long bestPriceFacing(int sells) {
+        return get(BEST_ASK) + sells * (get(BEST_BID) - get(BEST_ASK));
+    }
+
     void setBestPrice(Side side, long price) {
-        table.set(id, side == Side.Buy ? BEST_BID : BEST_ASK, price);
+        if (side == Side.Buy) {
+            set(BEST_BID, price);
+        } else {
+            set(BEST_ASK, price);
+        }
     }
 
     /** The mark around which the margin check's shortcut was last worked out. */
@@ -192,8 +215,8 @@ public final class Instrument {
     }
 
     public void anchor() {
-        table.set(id, ANCHOR_PRICE, referencePrice());
-        table.set(id, ANCHOR_FUNDING_INDEX, fundingIndex());
+        set(ANCHOR_PRICE, referencePrice());
+        set(ANCHOR_FUNDING_INDEX, fundingIndex());
     }
 
     int firstIceberg() {
@@ -201,7 +224,7 @@ public final class Instrument {
     }
 
     void setFirstIceberg(int order) {
-        table.set(id, FIRST_ICEBERG, order);
+        set(FIRST_ICEBERG, order);
     }
 
     public boolean isWindingUp() {
@@ -214,18 +237,18 @@ public final class Instrument {
     }
 
     public void setSettledAccounts(int account) {
-        table.set(id, SETTLED_ACCOUNTS, account);
+        set(SETTLED_ACCOUNTS, account);
     }
 
     public void finishWindingUp() {
-        table.set(id, WOUND_UP, 1);
+        set(WOUND_UP, 1);
     }
 
     public Listing listing() {
         return new Listing(
-                id,
+                id(),
                 InstrumentKind.get((short) get(KIND)),
-                Symbols.text(table.getBytes(id, SYMBOL)),
+                Symbols.text(table.getBytes(id(), SYMBOL)),
                 baseAsset(),
                 quoteAsset(),
                 (int) get(PRICE_DECIMALS),
@@ -246,9 +269,5 @@ public final class Instrument {
                 (int) get(FUNDING_INTERVAL),
                 (int) get(INDEX_TIMEOUT),
                 get(MULTIPLIER));
-    }
-
-    private long get(Column column) {
-        return table.get(id, column);
     }
 }

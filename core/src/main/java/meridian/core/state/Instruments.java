@@ -1,17 +1,20 @@
 package meridian.core.state;
 
+import static meridian.core.store.Invariant.invariant;
+
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
+import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 
-/** The table of instruments. There are few enough for each to have an object that reads its row. */
+/** The table of instruments. There are few enough for each to have a cursor that stays on its row. */
 public final class Instruments extends DenseTable {
     public static final int MAX_ID = 1023;
 
-    private static final int WIDTH = 32;
+    static final int WIDTH = 32;
     static final Layout LAYOUT = new Layout("instrument", WIDTH);
 
     // The listing, which never changes.
@@ -70,25 +73,34 @@ public final class Instruments extends DenseTable {
         super(store, LAYOUT);
     }
 
-    @Override
-    protected int width() {
-        return WIDTH;
-    }
-
     /** Returns the checked instrument, or null if that ID is not listed. */
     public Instrument find(int id) {
-        return exists(id) ? byId[id] : null;
+        Instrument instrument = id >= 0 && id <= MAX_ID ? byId[id] : null;
+        invariant(instrument == null ? !exists(id) : instrument.checked().id() == id, "an instrument has its cursor");
+        return instrument;
     }
 
     /** Unchecked, but safe to work out a rung from. */
     Instrument peek(int id) {
-        Instrument instrument = byId[id];
+        Instrument instrument = byId[id & MAX_ID];
         return instrument == null || instrument.tickSize() == 0 ? null : instrument;
     }
 
     /** Returns the checked instrument that another record names. */
     public Instrument listed(int id) {
-        return byId[check(id, id)];
+        Instrument instrument = find(id);
+        invariant(instrument != null, "a record names a listed instrument");
+        return instrument;
+    }
+
+    /** Starts bringing these instruments into the cache. They need not exist. */
+    void touchWhole(Numbers ids) {
+        long sum = 0;
+        for (int index = 0; index < ids.size; index++) {
+            Instrument instrument = byId[ids.values[index] & MAX_ID];
+            sum += instrument == null ? 0 : instrument.touchWhole();
+        }
+        touched = sum;
     }
 
     public Instrument list(ListInstrumentDecoder listing, long multiplier, long baseAtoms, Venue venue) {

@@ -27,8 +27,7 @@ final class Ladder extends KeyedTable {
     private static final int RANK_BITS = SIDE_TIERS * TIER_BITS;
     private static final String WHOLE = "the ladder's tiers agree";
 
-    private static final int WIDTH = 4;
-    private static final Layout LAYOUT = Layout.chained("ladder", WIDTH);
+    private static final Layout LAYOUT = Layout.chained("ladder", 4);
     private static final Column MASK = LAYOUT.derived("mask", Long.SIZE);
 
     Ladder(Store store) {
@@ -37,15 +36,14 @@ final class Ladder extends KeyedTable {
         set(insert(key(TIERS - 1, 0)), MASK, Long.MIN_VALUE);
     }
 
-    @Override
-    protected int width() {
-        return WIDTH;
+    static long rung(Instrument instrument, Side side, long price) {
+        return rung(instrument, side == Side.Sell ? 1 : 0, price);
     }
 
-    static long rung(Instrument instrument, Side side, long price) {
+    /** @param sells 1 or 0 */
+    static long rung(Instrument instrument, int sells, long price) {
         long ticks = price / instrument.tickSize();
-        long book = 2L * instrument.id() << RANK_BITS;
-        return side == Side.Sell ? book + ticks : book + (2L << RANK_BITS) - ticks;
+        return (2L * (instrument.id() + 1 - sells) << RANK_BITS) + (2 * sells - 1) * ticks;
     }
 
     static long price(Instrument instrument, Side side, long rung) {

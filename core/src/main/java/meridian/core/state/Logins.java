@@ -8,8 +8,7 @@ import meridian.protocol.Credential;
 
 /** The seldom used half of each session. */
 public final class Logins extends DenseTable {
-    private static final int WIDTH = 16;
-    private static final Layout LAYOUT = new Layout("login", WIDTH);
+    private static final Layout LAYOUT = new Layout("login", 16);
     private static final Column OPENED = LAYOUT.unsigned("opened", Layout.FLAG_BITS);
     private static final Column LOGGED_IN = LAYOUT.unsigned("loggedIn", Layout.FLAG_BITS);
     private static final Column EPOCH = LAYOUT.signed("epoch", Integer.SIZE);
@@ -23,11 +22,6 @@ public final class Logins extends DenseTable {
 
     Logins(Store store) {
         super(store, LAYOUT);
-    }
-
-    @Override
-    protected int width() {
-        return WIDTH;
     }
 
     public void setCredential(int session, byte[] credential) {

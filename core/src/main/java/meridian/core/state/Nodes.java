@@ -12,8 +12,7 @@ public final class Nodes extends DenseTable {
     public static final int MAX_ID = 1023;
 
     private static final long LIVE_NANOS = 5_000_000_000L;
-    private static final int WIDTH = 4;
-    private static final Layout LAYOUT = new Layout("node", WIDTH);
+    private static final Layout LAYOUT = new Layout("node", 4);
     private static final Column WITNESS = LAYOUT.unsigned("witness", Layout.FLAG_BITS);
     private static final Column ANNOUNCED = LAYOUT.unsigned("announced", Layout.FLAG_BITS);
     private static final Column INCARNATION = LAYOUT.signed("incarnation", Integer.SIZE);
@@ -23,11 +22,6 @@ public final class Nodes extends DenseTable {
 
     Nodes(Store store) {
         super(store, LAYOUT);
-    }
-
-    @Override
-    protected int width() {
-        return WIDTH;
     }
 
     public static boolean inRange(int node) {

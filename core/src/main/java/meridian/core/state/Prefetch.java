@@ -1,9 +1,7 @@
 package meridian.core.state;
 
-import static meridian.core.store.Table.NONE;
-
 import meridian.core.store.Chains;
-import meridian.protocol.sbe.Side;
+import meridian.core.store.Numbers;
 
 /**
  * Brings into the cache what a few coming requests will need, and changes nothing.
@@ -14,65 +12,57 @@ import meridian.protocol.sbe.Side;
  * in a tight loop. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
-    private static final int FIRST_LINE = 0;
-    private static final int SECOND_LINE = 8;
-    private static final int LINKS = 4;
     /** How many of the orders that a taker will meet are fetched for it. */
-    private static final int MAKERS = 2;
-    /** In place of a new price, for an order that a taker will meet. */
-    private static final long TRADES = -1;
+    private static final int MAKERS = 3;
 
-    private final State state;
-    private final Chains byReference;
-    private final Chains byRung;
+    private final Instruments instruments;
+    private final Orders orders;
+    private final Levels levels;
+    private final OwnersPrefetch owners;
     private final HoldingsPrefetch holdings;
 
-    // New orders.
-    private final int[] placingSessions;
-    private final int[] instruments;
+    // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
+    private final long[] prices;
     private final int[] sells;
-    private final long[] placingPrices;
-    private int placing;
 
-    // The orders that cancels, replaces and takers will change. Only a replace has a new price.
-    private final int[] endingSessions;
-    private final int[] references;
-    private final long[] newPrices;
-    private final int[] orders;
-    private int ending;
+    // The places of new orders, and of cancels and replaces.
+    private final Numbers placing;
+    private final Numbers changing;
 
-    // Where orders will come to rest.
-    private final int[] rungs;
-    private int resting;
+    private final Numbers books;
+    /** The rows of the orders that are named by a request, and then of those that a taker will meet. */
+    private final Numbers changed;
 
-    private final int[] levels;
-    private final int[] rows;
+    private final Numbers restingLevels;
+    private final Numbers takenLevels;
+    private final Numbers leftLevels;
+    private final Numbers neighbours;
 
     public Prefetch(State state, int requests) {
-        int capacity = (1 + MAKERS) * requests;
-        this.state = state;
-        byReference = state.openOrders.byReference;
-        byRung = state.levels.chains();
-        holdings = new HoldingsPrefetch(state, capacity);
-        placingSessions = new int[requests];
-        instruments = new int[requests];
+        int capacity = MAKERS * requests;
+        instruments = state.instruments;
+        orders = state.orders;
+        levels = state.levels;
+        owners = new OwnersPrefetch(state, capacity);
+        holdings = new HoldingsPrefetch(state, requests + capacity);
+        prices = new long[requests];
         sells = new int[requests];
-        placingPrices = new long[requests];
-        endingSessions = new int[capacity];
-        references = new int[capacity];
-        newPrices = new long[capacity];
-        orders = new int[capacity];
-        rungs = new int[requests];
-        levels = new int[capacity];
-        rows = new int[LINKS * capacity];
+        placing = new Numbers(requests);
+        changing = new Numbers(requests);
+        books = new Numbers(capacity);
+        changed = new Numbers(capacity);
+        restingLevels = new Numbers(requests);
+        takenLevels = new Numbers(requests);
+        leftLevels = new Numbers(capacity);
+        neighbours = new Numbers(2 * capacity);
     }
 
-    /** A market order has the price 0. */
-    public void expectOrder(int session, int instrument, boolean selling, long price) {
-        placingSessions[placing] = session;
-        instruments[placing] = instrument & Instruments.MAX_ID;
-        sells[placing] = selling ? 1 : 0;
-        placingPrices[placing++] = price;
+    public void expectOrder(int session, long orderRef, int instrument, boolean selling, long price) {
+        int place = owners.expect(session, orderRef);
+        placing.add(place);
+        books.add(instrument);
+        sells[place] = selling ? 1 : 0;
+        prices[place] = price;
     }
 
     public void expectCancel(int session, long orderRef) {
@@ -80,114 +70,116 @@ public final class Prefetch {
     }
 
     public void expectReplace(int session, long orderRef, long price) {
-        references[ending] = OpenOrders.hash(session, orderRef);
-        newPrices[ending++] = price;
+        int place = owners.expect(session, orderRef);
+        changing.add(place);
+        prices[place] = price;
     }
 
     public void run() {
-        if (placing + ending > 1) {
-            state.sessions.touch(placingSessions, placing, FIRST_LINE);
-            touchReferredOrders();
+        if (placing.size + changing.size > 1) {
+            instruments.touchWhole(books);
+            owners.run();
             listPlaced();
-            touchAroundOrders();
-            byRung.peekHeads(rungs, resting, levels);
-            state.levels.touch(levels, resting, FIRST_LINE);
-            holdings.run();
+            listNamed();
+            listMakers();
+            touchAroundChanged();
+            listChanges();
+            owners.run();
             touchQueueEnds();
+            holdings.run();
         }
-        placing = 0;
-        ending = 0;
-        resting = 0;
-    }
-
-    private void touchReferredOrders() {
-        byReference.peekHeads(references, ending, orders);
-        state.orders.touch(orders, ending, FIRST_LINE);
-        for (int index = 0; index < ending; index++) {
-            orders[index] = byReference.peekFrom(orders[index], references[index]);
-        }
+        owners.clear();
+        placing.clear();
+        changing.clear();
+        books.clear();
     }
 
     private void listPlaced() {
-        Sessions sessions = state.sessions;
-        int count = 0;
-        for (int index = 0; index < placing; index++) {
-            int session = placingSessions[index];
-            Instrument instrument = state.instruments.peek(instruments[index]);
-            if (instrument != null && sessions.isAllocated(session)) {
-                references[count++] = OpenOrders.hash(session, sessions.nextClientOrderId(session));
-                listOrder(sessions.account(session), instrument, sells[index], placingPrices[index]);
-            }
-        }
-        byReference.peekHeads(references, count, rows);
-    }
-
-    private void listOrder(int account, Instrument instrument, int sells, long price) {
-        Side side = Sides.of(sells);
-        long best = instrument.bestPrice(Sides.opposite(side));
-        if (best != 0 && (price == 0 || Sides.reaches(side, price, best))) {
-            holdings.expectTrade(account, instrument);
-            listMakers(Chains.hash(Ladder.rung(instrument, Sides.opposite(side), best)));
-        } else {
-            holdings.expectResting(account, instrument, sells);
-            rungs[resting++] = Chains.hash(Ladder.rung(instrument, side, price));
-        }
-    }
-
-    private void listMakers(int rung) {
-        int level = byRung.peekFrom(byRung.peekHead(rung), rung);
-        int order = state.levels.isAllocated(level) ? state.levels.first(level) : NONE;
-        for (int met = 0; met < MAKERS && order != NONE && state.orders.isAllocated(order); met++) {
-            orders[ending] = order;
-            newPrices[ending++] = TRADES;
-            order = met + 1 < MAKERS ? state.orders.next(Orders.QUEUE, order) : NONE;
-        }
-    }
-
-    private void touchAroundOrders() {
-        Orders table = state.orders;
-        table.touch(orders, ending, SECOND_LINE);
-        int found = 0;
-        for (int index = 0; index < ending; index++) {
-            int order = orders[index];
-            Instrument instrument = table.isAllocated(order) ? state.instruments.peek(table.instrument(order)) : null;
+        for (int index = 0; index < placing.size; index++) {
+            int place = placing.values[index];
+            Instrument instrument = instruments.peek(books.values[index]);
             if (instrument != null) {
-                listAround(order, found++);
-                listChange(order, instrument, newPrices[index]);
+                holdings.expectOrder(owners.account(place), instrument, sells[place]);
+                listArrival(owners.account(place), instrument, sells[place], prices[place]);
             }
         }
-        table.touch(rows, LINKS * found, FIRST_LINE);
-        state.levels.touch(levels, found, FIRST_LINE);
-        state.sessions.touch(endingSessions, found, FIRST_LINE);
     }
 
-    private void listAround(int order, int index) {
-        Orders table = state.orders;
-        endingSessions[index] = table.session(order);
-        levels[index] = table.level(order);
-        rows[LINKS * index] = table.previous(Orders.QUEUE, order);
-        rows[LINKS * index + 1] = table.next(Orders.QUEUE, order);
-        rows[LINKS * index + 2] = table.previous(Orders.OWNED, order);
-        rows[LINKS * index + 3] = table.next(Orders.OWNED, order);
-    }
-
-    private void listChange(int order, Instrument instrument, long newPrice) {
-        Orders table = state.orders;
-        if (newPrice == TRADES) {
-            holdings.expectTrade(table.account(order), instrument);
-            return;
+    private void listArrival(int account, Instrument instrument, int sells, long price) {
+        long best = instrument.bestPriceFacing(sells);
+        if (best != 0 && (price == 0 || (price - best) * (1 - 2 * sells) >= 0)) {
+            holdings.expectTrade(account, instrument);
+            takenLevels.add(Chains.hash(Ladder.rung(instrument, 1 - sells, best)));
+        } else {
+            restingLevels.add(Chains.hash(Ladder.rung(instrument, sells, price)));
         }
-        holdings.expectRelease(table.account(order), instrument, table.side(order) == Side.Sell ? 1 : 0);
-        if (newPrice != 0) {
-            rungs[resting++] = Chains.hash(Ladder.rung(instrument, table.side(order), newPrice));
+    }
+
+    private void listNamed() {
+        changed.clear();
+        for (int index = 0; index < changing.size; index++) {
+            changed.add(owners.order(changing.values[index]));
+        }
+        owners.clear();
+    }
+
+    private void listMakers() {
+        levels.chains().touchRows(takenLevels);
+        int from = changed.size;
+        for (int index = 0; index < takenLevels.size; index++) {
+            changed.add((int) levels.peek(takenLevels.values[index], Level.FIRST));
+        }
+        for (int end = from + MAKERS * takenLevels.size; changed.size < end; from++) {
+            changed.add((int) orders.peek(changed.values[from], Order.QUEUE.next()));
+        }
+        takenLevels.clear();
+    }
+
+    private void touchAroundChanged() {
+        orders.touch(changed, 0);
+        orders.touch(changed, 1);
+        books.clear();
+        for (int index = 0; index < changed.size; index++) {
+            int order = changed.values[index];
+            books.add((int) orders.peek(order, Order.INSTRUMENT));
+            leftLevels.add((int) orders.peek(order, Order.LEVEL));
+            neighbours.add((int) orders.peek(order, Order.QUEUE.previous()));
+            neighbours.add((int) orders.peek(order, Order.QUEUE.next()));
+        }
+        instruments.touchWhole(books);
+        orders.touch(neighbours, 0);
+        levels.touch(leftLevels, 0);
+        neighbours.clear();
+        leftLevels.clear();
+    }
+
+    private void listChanges() {
+        for (int index = 0; index < changed.size; index++) {
+            int order = changed.values[index];
+            Instrument instrument = instruments.peek(books.values[index]);
+            if (instrument == null) {
+                continue;
+            }
+            int account = (int) orders.peek(order, Order.ACCOUNT);
+            holdings.expectRelease(account, instrument, (int) orders.peek(order, Order.HOLDING));
+            if (index >= changing.size) {
+                owners.expect((int) orders.peek(order, Order.SESSION), orders.peek(order, Order.ORDER_REF));
+                holdings.expectTrade(account, instrument);
+            } else if (prices[changing.values[index]] != 0) {
+                int sells = (int) orders.peek(order, Order.SELLS);
+                holdings.expectRiskCheck(account, instrument);
+                restingLevels.add(Chains.hash(Ladder.rung(instrument, sells, prices[changing.values[index]])));
+            }
         }
     }
 
     private void touchQueueEnds() {
-        for (int index = 0; index < resting; index++) {
-            int level = byRung.peekFrom(levels[index], rungs[index]);
-            rows[index] = state.levels.isAllocated(level) ? state.levels.last(level) : NONE;
+        levels.chains().touchRows(restingLevels);
+        for (int index = 0; index < restingLevels.size; index++) {
+            neighbours.add((int) levels.peek(restingLevels.values[index], Level.LAST));
         }
-        state.orders.touch(rows, resting, FIRST_LINE);
+        orders.touch(neighbours, 0);
+        neighbours.clear();
+        restingLevels.clear();
     }
 }

@@ -5,7 +5,7 @@ import meridian.core.store.Store;
 /** Everything that can affect the future. */
 public final class State {
     public final Store store = new Store();
-    public final Venue venue = store.add(new Venue(store));
+    public final Venue venue = new Venue(store);
     public final Nodes nodes = store.add(new Nodes(store));
     public final Fences fences = store.add(new Fences(store));
     public final Assets assets = store.add(new Assets(store));
@@ -18,5 +18,5 @@ public final class State {
     final Levels levels = store.add(new Levels(store));
     public final Orders orders = store.add(new Orders(this));
     public final Books books = new Books(this);
-    public final OpenOrders openOrders = new OpenOrders(this);
+    public final OpenOrders openOrders = new OpenOrders(store, orders);
 }

@@ -3,12 +3,13 @@ package meridian.core.state;
 import meridian.core.rules.RuleVersions;
 import meridian.core.rules.Rules;
 import meridian.core.store.Column;
+import meridian.core.store.Cursor;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
 /** The one record of venue-wide state, and the number and time of the record being applied. */
-public final class Venue extends DenseTable {
+public final class Venue extends Cursor {
     private static final int ROW = 1;
     private static final int WIDTH = 16;
     private static final Layout LAYOUT = new Layout("venue", WIDTH);
@@ -27,20 +28,32 @@ public final class Venue extends DenseTable {
     private long sequence;
     private long nowNanos;
 
+    private static final class OneRow extends DenseTable {
+        private Venue venue;
+
+        OneRow(Store store) {
+            super(store, LAYOUT);
+        }
+
+        @Override
+        protected void derive(int row) {
+            venue.onRestored();
+        }
+    }
+
     Venue(Store store) {
-        super(store, LAYOUT);
-        insert(ROW);
+        this(store.add(new OneRow(store)));
     }
 
-    @Override
-    protected int width() {
-        return WIDTH;
+    private Venue(OneRow table) {
+        super(table, WIDTH);
+        table.venue = this;
+        moveTo(table.insert(ROW), WIDTH);
     }
 
-    @Override
-    protected void derive(int row) {
-        sequence = get(ROW, SEQUENCE);
-        nowNanos = get(ROW, TIME);
+    private void onRestored() {
+        sequence = get(SEQUENCE);
+        nowNanos = get(TIME);
         if (started()) {
             RuleVersions.get(rules());
         }
@@ -57,12 +70,12 @@ public final class Venue extends DenseTable {
     }
 
     public void finishRecord() {
-        set(ROW, SEQUENCE, sequence);
-        set(ROW, TIME, nowNanos);
+        set(SEQUENCE, sequence);
+        set(TIME, nowNanos);
     }
 
     public Venue checked() {
-        check(ROW);
+        recheck(WIDTH);
         return this;
     }
 
@@ -75,76 +88,76 @@ public final class Venue extends DenseTable {
     }
 
     public long lastSequence() {
-        return get(ROW, SEQUENCE);
+        return get(SEQUENCE);
     }
 
     public long lastTimeNanos() {
-        return get(ROW, TIME);
+        return get(TIME);
     }
 
     public boolean started() {
-        return is(ROW, RULES);
+        return is(RULES);
     }
 
     public int rules() {
-        return getInt(ROW, RULES);
+        return getInt(RULES);
     }
 
     public void setRules(Rules rules) {
-        set(ROW, RULES, rules.version());
+        set(RULES, rules.version());
     }
 
     public long nextExecutionId() {
-        return add(ROW, EXECUTIONS, 1);
+        return add(EXECUTIONS, 1);
     }
 
     public long insuranceFund() {
-        return get(ROW, INSURANCE_FUND);
+        return get(INSURANCE_FUND);
     }
 
     public void addInsurance(long amount) {
-        add(ROW, INSURANCE_FUND, amount);
+        add(INSURANCE_FUND, amount);
     }
 
     public long witnessesChangedAt() {
-        return get(ROW, WITNESSES_CHANGED_AT);
+        return get(WITNESSES_CHANGED_AT);
     }
 
     public void noteWitnessChange() {
-        set(ROW, WITNESSES_CHANGED_AT, sequence);
+        set(WITNESSES_CHANGED_AT, sequence);
     }
 
     public long lastMarker() {
-        return get(ROW, LAST_MARKER);
+        return get(LAST_MARKER);
     }
 
     public long lastMarkerTimeNanos() {
-        return get(ROW, LAST_MARKER_TIME);
+        return get(LAST_MARKER_TIME);
     }
 
     public void noteMarker() {
-        set(ROW, LAST_MARKER, sequence);
-        set(ROW, LAST_MARKER_TIME, nowNanos);
+        set(LAST_MARKER, sequence);
+        set(LAST_MARKER_TIME, nowNanos);
     }
 
     public long lastSwitchSequence() {
-        return get(ROW, LAST_SWITCH);
+        return get(LAST_SWITCH);
     }
 
     public int lastSwitchRules() {
-        return getInt(ROW, LAST_SWITCH_RULES);
+        return getInt(LAST_SWITCH_RULES);
     }
 
     public void noteSwitch(Rules rules) {
-        set(ROW, LAST_SWITCH, sequence);
-        set(ROW, LAST_SWITCH_RULES, rules.version());
+        set(LAST_SWITCH, sequence);
+        set(LAST_SWITCH_RULES, rules.version());
     }
 
     public long fenceCount() {
-        return get(ROW, FENCES);
+        return get(FENCES);
     }
 
     public long nextFenceNumber() {
-        return add(ROW, FENCES, 1);
+        return add(FENCES, 1);
     }
 }

@@ -1,31 +1,23 @@
 package meridian.core.store;
 
-import static meridian.core.store.Directory.account;
-import static meridian.core.store.Directory.entry;
-import static meridian.core.store.Directory.id;
-
 import java.util.function.IntConsumer;
 
-/** Records that an account has one of for each asset or instrument that it uses. */
+/** Records that an account has one of for each asset or instrument that it uses. Row {@link #NONE} stays blank. */
 public abstract class AccountTable extends PooledTable {
-    private final Directory directory = new Directory();
+    private final Directory directory;
     private final DenseTable accounts;
-    private final int[] wanted = new int[1 << Layout.SHORT_ID_BITS];
+    private final Numbers wanted = new Numbers(1 << Layout.SHORT_ID_BITS);
 
     protected AccountTable(Store store, Layout layout, DenseTable accounts) {
         super(store, layout);
+        this.directory = new Directory(store);
         this.accounts = accounts;
+        allocate(NONE);
     }
 
-    /** Returns the checked row, or {@link #NONE}. */
-    public final int find(int account, int id) {
-        int row = directory.get(account, id);
-        return row == NONE ? NONE : check(row, entry(account, id));
-    }
-
-    public final int findOrAdd(int account, int id) {
-        int row = find(account, id);
-        return row == NONE ? insert(entry(account, id)) : row;
+    /** The key of an account's record for an asset or instrument. */
+    public static int key(int account, int id) {
+        return account << Layout.SHORT_ID_BITS | id;
     }
 
     /** The lowest ID above this one for which the account has a record, or 0. */
@@ -33,30 +25,45 @@ public abstract class AccountTable extends PooledTable {
         return directory.nextId(account, id);
     }
 
-    public final Directory directory() {
-        return directory;
-    }
-
     /** Lets the cache misses of a visit to all of the account's records overlap. */
     public final void touchAll(int account) {
-        int count = 0;
+        wanted.clear();
         for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
-            wanted[count++] = entry(account, id);
+            wanted.add(key(account, id));
         }
-        directory.peek(wanted, count, wanted);
-        touch(wanted, count, SEAL);
+        touchRecords(wanted);
     }
 
-    /** All of its fields must be 0 by now. */
-    protected final void remove(int row) {
-        directory.put(account(key(row)), id(key(row)), NONE);
-        recycle(row, 0);
+    /** Starts bringing the records with these keys into the cache, and replaces each key with its row. */
+    public final void touchRecords(Numbers keys) {
+        for (int index = 0; index < keys.size; index++) {
+            keys.values[index] = directory.peek(account(keys.values[index]), id(keys.values[index]));
+        }
+        touch(keys, 0);
+    }
+
+    /** Starts bringing into the cache what it takes to add or remove the records with these keys. */
+    public final void touchDirectory(Numbers keys) {
+        long sum = 0;
+        for (int index = 0; index < keys.size; index++) {
+            sum += directory.touch(account(keys.values[index]), id(keys.values[index]));
+        }
+        touched = sum;
+    }
+
+    /** The record's row, not yet checked, or {@link #NONE}. */
+    final int locate(int account, int id) {
+        return directory.get(account, id);
+    }
+
+    final void enter(long key, int row) {
+        directory.put(account(key), id(key), row);
     }
 
     @Override
     protected final int insert(long key) {
         int row = take(key);
-        directory.put(account(key), id(key), row);
+        enter(key, row);
         return row;
     }
 
@@ -64,7 +71,7 @@ public abstract class AccountTable extends PooledTable {
     public final void forEach(IntConsumer visitor) {
         accounts.forEach(account -> {
             for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
-                visitor.accept(find(account, id));
+                visitor.accept(check(locate(account, id), key(account, id)));
             }
         });
     }
@@ -72,5 +79,13 @@ public abstract class AccountTable extends PooledTable {
     @Override
     final String describeKey(long key) {
         return account(key) + "/" + id(key);
+    }
+
+    private static int account(long key) {
+        return (int) (key >>> Layout.SHORT_ID_BITS);
+    }
+
+    private static int id(long key) {
+        return (int) key & (1 << Layout.SHORT_ID_BITS) - 1;
     }
 }

@@ -12,15 +12,14 @@ import static meridian.core.store.Table.NONE;
  */
 public final class Chains {
     /** The word of a row that holds its key's hash in the upper half, and the next row in the lower. */
-    static final int LINK = Table.FIRST_FIELD;
+    static final int LINK = Words.FIRST_FIELD;
 
-    private static final int BUCKETS_PER_ROW = 4;
+    private static final int BUCKETS_PER_ROW = 8;
     private static final int LINE_BITS = 4;
     private static final int LINE_BUCKETS = 1 << LINE_BITS;
 
     private final Table table;
-    private final int width;
-    private final RowPages heads = new RowPages(0);
+    private final Slabs heads;
     private int buckets = LINE_BUCKETS;
     /** The highest power of two that is at most that. */
     private int half = LINE_BUCKETS;
@@ -30,7 +29,7 @@ public final class Chains {
     /** The table's layout must be {@link Layout#chained}. */
     public Chains(Table table) {
         this.table = table;
-        this.width = table.width();
+        this.heads = new Slabs(table.store);
     }
 
     public static int hash(long key) {
@@ -39,18 +38,16 @@ public final class Chains {
         return line << LINE_BITS | (int) key & LINE_BUCKETS - 1;
     }
 
-    /** The first row that may have a key with this hash, or {@code NONE}. The caller checks each row before going on. */
+    /**
+     * The first row that may have a key with this hash, or {@code NONE}. The caller checks each row before going on, and
+     * needs a second opinion before it believes that a key is absent.
+     */
     public int first(int hash) {
-        int bucket = bucket(hash);
-        int row = heads.get(bucket);
-        invariant(
-                row == NONE || table.isAllocated(row) && bucket(hashOf(row)) == bucket,
-                "a bucket leads to its own chain");
-        return row;
+        return heads.getInt(bucket(hash));
     }
 
     public int next(int row) {
-        return (int) table.word(row * width, LINK);
+        return (int) table.word(row, LINK);
     }
 
     public void add(int row, int hash) {
@@ -63,8 +60,8 @@ public final class Chains {
 
     public void remove(int row) {
         int bucket = bucket(hashOf(row));
-        if (heads.get(bucket) == row) {
-            heads.set(bucket, next(row));
+        if (heads.getInt(bucket) == row) {
+            heads.setInt(bucket, next(row));
         } else {
             int ahead = ahead(row);
             link(ahead, hashOf(ahead), next(row));
@@ -72,26 +69,18 @@ public final class Chains {
         rows--;
     }
 
-    /** Finds the heads of many chains at once, so that the cache misses overlap. It checks nothing. */
-    public void peekHeads(int[] hashes, int count, int[] found) {
-        for (int index = 0; index < count; index++) {
-            found[index] = peekHead(hashes[index]);
+    /** Replaces each hash with the head of its chain, which is mostly its row, and starts bringing that into the cache. */
+    public void touchRows(Numbers hashes) {
+        for (int index = 0; index < hashes.size; index++) {
+            hashes.values[index] = first(hashes.values[index]);
         }
-    }
-
-    public int peekHead(int hash) {
-        return heads.get(bucket(hash));
-    }
-
-    /** A guess at the row with this hash, from the head of its chain. It checks nothing. */
-    public int peekFrom(int head, int hash) {
-        return head == NONE || !table.isAllocated(head) || hashOf(head) == hash ? head : next(head);
+        table.touch(hashes, 0);
     }
 
     private void push(int row, int hash) {
         int bucket = bucket(hash);
-        link(row, hash, heads.get(bucket));
-        heads.set(bucket, row);
+        link(row, hash, heads.getInt(bucket));
+        heads.setInt(bucket, row);
     }
 
     private int ahead(int row) {
@@ -106,11 +95,13 @@ public final class Chains {
     /** Adds a bucket, and moves to it those rows of its older twin that now belong there. */
     private void split() {
         int twin = buckets - half;
+        int twinBits = half - 1;
         int row = first(twin);
         half = Integer.highestOneBit(++buckets);
-        heads.set(twin, NONE);
+        heads.setInt(twin, NONE);
         while (row != NONE) {
             int next = next(table.check(row));
+            invariant((hashOf(row) & twinBits) == twin, "a bucket leads to its own chain");
             push(row, hashOf(row));
             row = next;
         }
@@ -123,10 +114,10 @@ public final class Chains {
     }
 
     private int hashOf(int row) {
-        return (int) (table.word(row * width, LINK) >>> Integer.SIZE);
+        return (int) (table.word(row, LINK) >>> Integer.SIZE);
     }
 
     private void link(int row, int hash, int next) {
-        table.setWord(row * width, LINK, (long) hash << Integer.SIZE | Integer.toUnsignedLong(next));
+        table.setWord(row, LINK, (long) hash << Integer.SIZE | Integer.toUnsignedLong(next));
     }
 }

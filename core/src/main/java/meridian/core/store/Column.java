@@ -1,23 +1,30 @@
 package meridian.core.store;
 
+import static meridian.core.store.Invariant.invariant;
+
 /**
  * Where one field lives in a row. It is a record because the compiler trusts a record's fields to be constant, so that
  * reading a static column costs a load, a shift and a mask.
  *
  * @param width of the row, in words
+ * @param ones as many one bits as the field has
+ * @param signBits the bits of a {@code long} that the field lacks if it is signed, and otherwise 0
  * @param weight the field's multiplier in the state hash, or 0 if it is derived from other state
  */
-public record Column(String name, int width, int word, int shift, int bits, boolean signed, long weight) {
-    long read(long packed) {
-        return signed ? packed << -(shift + bits) >> -bits : packed >>> shift & -1L >>> -bits;
+public record Column(String name, int width, int word, int shift, long ones, int signBits, long weight) {
+    long read(long[] slab, long start) {
+        return narrow(Words.load(slab, start, word) >>> shift);
     }
 
-    boolean fits(long value) {
-        return read(value << shift) == value;
+    /** Moves the seal too. Returns what the change weighs in the state hash, before the factor of the record's key. */
+    long write(long[] slab, long start, long value) {
+        long before = read(slab, start);
+        invariant(narrow(value) == value, "a value fits its column");
+        Words.add(slab, start, word, (signBits == 0 ? value - before : (value & ones) - (before & ones)) << shift);
+        return (value - before) * weight;
     }
 
-    /** What must be added to the word to give the field this value. */
-    long difference(long packed, long value) {
-        return (value & -1L >>> -bits) - (packed >>> shift & -1L >>> -bits) << shift;
+    private long narrow(long value) {
+        return (value & ones) << signBits >> signBits;
     }
 }

@@ -14,10 +14,9 @@ public abstract class DenseTable extends Table {
     }
 
     @Override
-    protected final int insert(long key) {
-        int id = Math.toIntExact(key);
-        allocate(id);
-        setWord(address(check(id)), KEY, id);
+    public final int insert(long key) {
+        int id = allocate(Math.toIntExact(key));
+        setWord(check(id), Words.KEY, id);
         return id;
     }
 

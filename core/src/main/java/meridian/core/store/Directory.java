@@ -4,97 +4,49 @@ import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
 /**
- * Maps an account and an asset or instrument ID to a row. Entries are grouped by that ID, so the busy instruments' share
- * stays in the cache. A bit set for each account lists its entries, and is a second opinion on any that seem absent.
- *
- * <p>Two directories that are consulted together can be {@link #twin}s, whose entries and bits lie side by side.
+ * Maps an account and an asset or instrument ID to a row. A slab holds one ID's entries for a range of accounts, so the
+ * busy instruments' share stays in the cache, and IDs that are not in use take no room. A bit set for each account lists
+ * its entries, and is a second opinion on any that seem absent.
  */
-public final class Directory {
-    private static final int LANES = 2;
-    private static final int IDS = 1 << Layout.SHORT_ID_BITS;
-    private static final int ACCOUNTS = 1 << Layout.ID_BITS;
-    private static final int PAGE_BITS = RowPages.PAGE_BITS - Layout.SHORT_ID_BITS - 1;
-    private static final int PAGE_ACCOUNTS = 1 << PAGE_BITS;
-    private static final int SET_PAGE_BITS = 8;
-    private static final int SET_PAGE_ACCOUNTS = 1 << SET_PAGE_BITS;
-    private static final int SET_WORDS = IDS / Long.SIZE;
+final class Directory {
+    private static final int RANGE_BITS = Slabs.BITS + 1;
+    private static final int SET_WORDS = (1 << Layout.SHORT_ID_BITS) / Long.SIZE;
 
-    private final RowPages rows;
-    private final long[][] sets;
-    private final int lane;
-    /** Keeps the compiler from dropping loads that only fill the cache. */
-    private long touched;
+    private final Slabs rows;
+    private final Slabs sets;
 
-    public Directory() {
-        // There is no ID 0, so each page has places to spare.
-        this(new RowPages(LANES * PAGE_ACCOUNTS), new long[ACCOUNTS / SET_PAGE_ACCOUNTS][], 0);
+    Directory(Store store) {
+        rows = new Slabs(store);
+        sets = new Slabs(store);
     }
 
-    private Directory(RowPages rows, long[][] sets, int lane) {
-        this.rows = rows;
-        this.sets = sets;
-        this.lane = lane;
+    /** Without the second opinion. It takes any numbers at all. */
+    int peek(int account, int id) {
+        return rows.getInt(place(account, id));
     }
 
-    /** An empty directory in the same cache lines. There is room for one. */
-    public Directory twin() {
-        return new Directory(rows, sets, 1);
+    /** Reads all that a change to the entry would, and returns nothing of use. */
+    long touch(int account, int id) {
+        return peek(account, id) + sets.getLong(setPlace(account, id));
     }
 
-    /** An account and an ID in one number. */
-    public static int entry(int account, int id) {
-        return account << Layout.SHORT_ID_BITS | id;
-    }
-
-    static int account(long entry) {
-        return (int) (entry >>> Layout.SHORT_ID_BITS);
-    }
-
-    static int id(long entry) {
-        return (int) entry & (IDS - 1);
-    }
-
-    /** Without the second opinion. */
-    public int peek(int account, int id) {
-        return rows.get(place(account, id));
-    }
-
-    /** Looks many entries up at once, so that their cache misses overlap. */
-    public void peek(int[] entries, int count, int[] rows) {
-        for (int index = 0; index < count; index++) {
-            rows[index] = peek(account(entries[index]), id(entries[index]));
-        }
-    }
-
-    /** Starts bringing into the cache what it takes to add or remove these entries. */
-    public void touchSets(int[] entries, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += setWord(account(entries[index]), id(entries[index]) / Long.SIZE);
-        }
-        touched = sum;
-    }
-
-    public int get(int account, int id) {
+    int get(int account, int id) {
         int row = peek(account, id);
-        if (row == NONE) {
-            invariant((setWord(account, id / Long.SIZE) & 1L << id) == 0, "a directory loses no entry");
-        }
+        invariant(row != NONE || (sets.getLong(setPlace(account, id)) & 1L << id) == 0, "a directory loses no entry");
         return row;
     }
 
-    public void put(int account, int id, int row) {
-        if ((peek(account, id) == NONE) != (row == NONE)) {
-            setPage(account)[setPlace(account, id / Long.SIZE)] ^= 1L << id;
-        }
-        rows.set(place(account, id), row);
+    void put(int account, int id, int row) {
+        long others = sets.getLong(setPlace(account, id)) & ~(1L << id);
+        sets.setLong(setPlace(account, id), row == NONE ? others : others | 1L << id);
+        rows.setInt(place(account, id), row);
     }
 
     /** The lowest ID above this one for which the account has an entry, or 0. */
-    public int nextId(int account, int id) {
+    int nextId(int account, int id) {
         long wanted = -2L << id;
         for (int word = id / Long.SIZE; word < SET_WORDS; word++) {
-            long found = setWord(account, word) & wanted;
+            long found = sets.getLong(account * SET_WORDS + word) & wanted;
             if (found != 0) {
                 return word * Long.SIZE + Long.numberOfTrailingZeros(found);
             }
@@ -103,25 +55,11 @@ public final class Directory {
         return 0;
     }
 
-    private int place(int account, int id) {
-        int withinPage = (id - 1) * PAGE_ACCOUNTS + (account & PAGE_ACCOUNTS - 1);
-        return (account >>> PAGE_BITS << RowPages.PAGE_BITS) + LANES * withinPage + lane;
+    private static int place(int account, int id) {
+        return (account >>> RANGE_BITS << Layout.SHORT_ID_BITS | id) << RANGE_BITS | account & (1 << RANGE_BITS) - 1;
     }
 
-    private long[] setPage(int account) {
-        if (sets[account >>> SET_PAGE_BITS] == null) {
-            sets[account >>> SET_PAGE_BITS] = new long[LANES * SET_PAGE_ACCOUNTS * SET_WORDS];
-        }
-        return sets[account >>> SET_PAGE_BITS];
-    }
-
-    private long setWord(int account, int word) {
-        long[] page = sets[account >>> SET_PAGE_BITS];
-        return page == null ? 0 : page[setPlace(account, word)];
-    }
-
-    /** Grouped by ranges of IDs, so that ranges which are not in use take no room in the cache. */
-    private int setPlace(int account, int word) {
-        return LANES * (word * SET_PAGE_ACCOUNTS + (account & SET_PAGE_ACCOUNTS - 1)) + lane;
+    private static int setPlace(int account, int id) {
+        return account * SET_WORDS + (id >>> Integer.numberOfTrailingZeros(Long.SIZE));
     }
 }

@@ -33,7 +33,7 @@ public abstract class KeyedTable extends PooledTable {
 
     protected final void remove(int row) {
         chains.remove(row);
-        recycle(row, 0);
+        recycle(row);
     }
 
     @Override

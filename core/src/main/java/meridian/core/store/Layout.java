@@ -30,10 +30,10 @@ public final class Layout {
     private final IntArrayList usedBits = new IntArrayList();
 
     public Layout(String name, int width) {
-        invariant(width >= 4 && width <= Slabs.MAX_WIDTH && Integer.bitCount(width) == 1, "rows can be aligned");
+        invariant(width >= 4 && width <= Words.MAX_WIDTH && Integer.bitCount(width) == 1, "rows can be aligned");
         this.name = name;
         this.width = width;
-        for (int word = 0; word < Table.FIRST_FIELD; word++) {
+        for (int word = 0; word < Words.FIRST_FIELD; word++) {
             usedBits.addInt(Long.SIZE);
         }
     }
@@ -84,7 +84,7 @@ public final class Layout {
             usedBits.addInt(0);
         }
         int shift = usedBits.setInt(word, usedBits.getInt(word) + bits);
-        return new Column(column, width, word, shift, bits, signed, weight);
+        return new Column(column, width, word, shift, -1L >>> -bits, signed ? Long.SIZE - bits : 0, weight);
     }
 
     String name() {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 
 /** All the tables, and the hash of their logical content. */
 public final class Store {
+    public final SpareSlabs spares = new SpareSlabs();
     long hash;
 
     private final List<Table> tables = new ArrayList<>();

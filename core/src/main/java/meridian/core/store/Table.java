@@ -8,29 +8,27 @@ import java.util.function.IntConsumer;
 import meridian.core.DamagedStateException;
 
 /**
- * Records of one kind, as rows of 64-bit words. A record is known by its row number.
+ * Records of one kind, as rows of 64-bit words. A record is known by its row number, and those that
+ * every request needs are used through a {@link Cursor}.
  *
  * <p>Every write keeps two sums up to date. The row's <i>seal</i> covers all of its words, and is checked whenever the
  * row is looked up. The <i>state hash</i> is the sum, over all logical fields, of value × column weight × a factor drawn
  * from the record's key. Both move by the difference that a write makes and are never recomputed from the row, so
  * writing to a damaged row leaves it visibly damaged.
  */
-public abstract class Table extends Slabs {
+public abstract class Table extends Rows {
     /** No row. */
     public static final int NONE = 0;
 
-    static final int KEY = 1;
-    static final int FIRST_FIELD = 2;
-
-    private final Store store;
+    final Store store;
     private final String name;
     private final Column[] columns;
 
     Table(Store store, Layout layout) {
+        super(store, layout.width());
         this.store = store;
         this.name = layout.name();
         this.columns = layout.logicalColumns();
-        invariant(width() == layout.width(), "a table is as wide as its layout");
     }
 
     /** Visits the records in an order that depends only on logical content. */
@@ -51,7 +49,7 @@ public abstract class Table extends Slabs {
     protected void derive(int row) {}
 
     public final long get(int row, Column column) {
-        return column.read(word(row * column.width(), column.word()));
+        return column.read(slab(row, column.width()), start(row, column.width()));
     }
 
     protected final int getInt(int row, Column column) {
@@ -63,12 +61,11 @@ public abstract class Table extends Slabs {
     }
 
     public final void set(int row, Column column, long value) {
-        int address = row * column.width();
-        long before = word(address, column.word());
-        invariant(column.fits(value), "a value fits its column");
-        addToWord(address, column.word(), column.difference(before, value));
+        long[] slab = slab(row, column.width());
+        long start = start(row, column.width());
+        long weight = column.write(slab, start, value);
         if (column.weight() != 0) {
-            store.hash += (value - column.read(before)) * column.weight() * keyFactor(word(address, KEY));
+            store.hash += weight * keyFactor(Words.load(slab, start, Words.KEY));
         }
     }
 
@@ -112,7 +109,7 @@ public abstract class Table extends Slabs {
         return row;
     }
 
-    private DamagedStateException damaged(int row) {
+    final DamagedStateException damaged(int row) {
         return new DamagedStateException(
                 (isAllocated(row) ? label(row) : name + " row " + row) + " does not match its seal");
     }
@@ -121,13 +118,9 @@ public abstract class Table extends Slabs {
     public final long hash(int row) {
         long sum = 0;
         for (Column column : columns) {
-            sum += weigh(row, column);
+            sum += get(row, column) * column.weight();
         }
         return sum * keyFactor(key(row));
-    }
-
-    protected final long weigh(int row, Column column) {
-        return get(row, column) * column.weight();
     }
 
     /** A record whose logical fields are all 0 means the same as no record. */
@@ -142,7 +135,7 @@ public abstract class Table extends Slabs {
 
     /** Is 0 for an unused row. */
     public final long key(int row) {
-        return word(address(row), KEY);
+        return word(row, Words.KEY);
     }
 
     public final String name() {
@@ -161,15 +154,10 @@ public abstract class Table extends Slabs {
         return Long.toString(key);
     }
 
-    /** Empties a checked row, whose logical fields {@link #weigh} this much together. */
-    final void erase(int row, long weight) {
-        store.hash -= weight * keyFactor(key(row));
-        clear(row);
-    }
-
     /** Flips a field's lowest bit as failing memory would, with no word to the seal or the hash. */
     final void damage(int row, Column column) {
-        slab(address(row))[start(address(row)) + column.word()] ^= 1L << column.shift();
+        Words.store(
+                slab(row, width), start(row, width), column.word(), word(row, column.word()) ^ 1L << column.shift());
     }
 
     /** Odd, as are the columns' weights, so that no change to a single field can vanish. */

@@ -1,21 +1,22 @@
 package meridian.core.trading;
 
-import static meridian.core.store.Table.NONE;
+import static meridian.core.state.OpenOrders.ALL_INSTRUMENTS;
 
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import meridian.core.rules.Rules;
-import meridian.core.state.Accounts;
+import meridian.core.state.Account;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.OpenOrders;
-import meridian.core.state.Orders;
+import meridian.core.state.Order;
 import meridian.core.state.Selection;
-import meridian.core.state.Sessions;
+import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
+import meridian.core.wire.CancelRequest;
 import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
-import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.MassCancelDecoder;
@@ -23,50 +24,46 @@ import meridian.protocol.sbe.RejectReason;
 
 /** Ends orders, one or many. */
 public final class Cancels {
-    private static final int ALL_INSTRUMENTS = 0;
-
-    private final Accounts accounts;
-    private final Sessions sessions;
     private final Instruments instruments;
-    private final Orders orders;
     private final OpenOrders openOrders;
     private final Books books;
     private final Risk risk;
     private final Output output;
-    private final Selection selection = new Selection();
 
-    private final IntPredicate everyOrder = order -> true;
-    private final IntPredicate fromSession;
-    private final IntPredicate restingReduceOnly;
+    private final Account owner;
+    private final Ticket selected;
+    private final Selection selection;
+    private final Predicate<Order> everyOrder = order -> true;
+    private final Predicate<Order> restingReduceOnly = order -> order.isReduceOnly() && order.isResting();
+    private final Predicate<Order> fromSession;
     private int selectedSession;
 
     Cancels(State state, Risk risk, Output output) {
-        this.accounts = state.accounts;
-        this.sessions = state.sessions;
         this.instruments = state.instruments;
-        this.orders = state.orders;
         this.openOrders = state.openOrders;
         this.books = state.books;
         this.risk = risk;
         this.output = output;
-        this.fromSession = order -> orders.session(order) == selectedSession;
-        this.restingReduceOnly = order -> orders.isReduceOnly(order) && orders.isResting(order);
+        this.owner = new Account(state.accounts);
+        this.selected = new Ticket(state);
+        this.selection = new Selection(state.orders);
+        this.fromSession = order -> order.session() == selectedSession;
     }
 
-    public RejectReason onCancel(int session, long clientOrderId, CancelOrderDecoder request) {
-        int order = openOrders.find(session, request.orderRef());
-        if (order == NONE) {
+    /** The ticket holds only the sender's session so far. */
+    public RejectReason onCancel(Ticket ticket, long clientOrderId, CancelRequest request) {
+        ticket.account.moveTo(ticket.session.account());
+        if (!ticket.pickUpOwn(request.orderRef())) {
             return RejectReason.UnknownOrder;
         }
-        Instrument instrument = instruments.listed(orders.instrument(order));
-        if (instrument.status() == InstrumentStatus.Halted) {
+        if (ticket.instrument().status() == InstrumentStatus.Halted) {
             return RejectReason.InstrumentNotOpen;
         }
-        cancel(instrument, order, clientOrderId, CancelReason.Requested);
+        cancel(ticket, clientOrderId, CancelReason.Requested);
         return null;
     }
 
-    public RejectReason onMassCancel(int session, long clientOrderId, MassCancelDecoder request) {
+    public RejectReason onMassCancel(Session session, long clientOrderId, MassCancelDecoder request) {
         if (request.instrumentId() != ALL_INSTRUMENTS) {
             Instrument instrument = instruments.find(request.instrumentId());
             if (instrument == null) {
@@ -81,7 +78,7 @@ public final class Cancels {
         return null;
     }
 
-    public void ofSession(int session, CancelReason reason) {
+    public void ofSession(Session session, CancelReason reason) {
         ofSession(session, ALL_INSTRUMENTS, reason);
     }
 
@@ -90,54 +87,65 @@ public final class Cancels {
     }
 
     void ofAccount(int account, int instrument, CancelReason reason) {
-        openOrders.selectOwned(account, instrument, selection.of(everyOrder));
-        cancelSelection(reason);
+        cancelOwned(account, instrument, everyOrder, reason);
     }
 
     /** Cancels the orders that would have no meaning under those rules. */
     public void unfitFor(Rules rules, Instrument instrument) {
-        openOrders.selectIcebergs(instrument, selection.of(order -> !rules.allowsDisplay(orders.display(order))));
+        openOrders.selectIcebergs(instrument, selection.of(order -> !rules.allowsDisplay(order.display())));
         cancelSelection(CancelReason.RulesChanged);
     }
 
-    void trim(int account, Instrument perpetual) {
-        if (risk.needsTrimming(account, perpetual)) {
-            openOrders.selectOwned(account, perpetual.id(), selection.of(restingReduceOnly));
-            cancelSelection(CancelReason.ReduceOnly);
+    /** Follows a fill of the ticket's order, which may be finished by now. */
+    void trim(Ticket filled) {
+        if (Risk.needsTrimming(filled.position)) {
+            cancelOwned(filled.account.id(), filled.instrument().id(), restingReduceOnly, CancelReason.ReduceOnly);
         }
     }
 
-    void cancel(Instrument instrument, int order, long clientOrderId, CancelReason reason) {
-        output.responses().cancelled(order, clientOrderId, reason);
-        if (orders.isResting(order)) {
-            withdraw(instrument, order, orders.shown(order));
+    /** Cancels any open order, unasked by its session. */
+    void cancel(int row, CancelReason reason) {
+        selected.pickUp(row);
+        cancel(selected, Responses.UNSOLICITED, reason);
+    }
+
+    void cancel(Ticket ticket, long clientOrderId, CancelReason reason) {
+        output.responses().cancelled(ticket, clientOrderId, reason);
+        if (ticket.order.isResting()) {
+            withdraw(ticket, ticket.order.shown());
         }
-        discard(instrument, order);
+        discard(ticket);
     }
 
     /** Takes some or all of what an order shows off the book. */
-    void withdraw(Instrument instrument, int order, long quantity) {
-        output.feed().reduced(instrument, order, quantity, books.reduce(instrument, order, quantity));
+    void withdraw(Ticket ticket, long quantity) {
+        long levelQuantity = books.reduce(ticket.instrument(), ticket.order, quantity);
+        output.feed().reduced(ticket.instrument(), ticket.order, quantity, levelQuantity);
     }
 
     /** Ends an order that is not on the book, without a word. */
-    void discard(Instrument instrument, int order) {
-        accounts.check(orders.account(order));
-        risk.setOpen(instrument, order, 0);
-        orders.remove(order);
+    void discard(Ticket ticket) {
+        risk.setOpen(ticket, 0);
+        ticket.finish();
     }
 
-    private int ofSession(int session, int instrument, CancelReason reason) {
-        selectedSession = session;
-        openOrders.selectOwned(sessions.account(session), instrument, selection.of(fromSession));
+    private int ofSession(Session session, int instrument, CancelReason reason) {
+        selectedSession = session.id();
+        return cancelOwned(session.account(), instrument, fromSession, reason);
+    }
+
+    private int cancelOwned(int account, int instrument, Predicate<Order> wanted, CancelReason reason) {
+        // A session that is no trader's has no account.
+        if (owner.find(account)) {
+            openOrders.selectOwned(owner, instrument, selection.of(wanted));
+        }
         return cancelSelection(reason);
     }
 
     private int cancelSelection(CancelReason reason) {
         int count = selection.size();
         for (int left = count; left > 0; left--) {
-            int order = selection.takeOldest();
-            cancel(instruments.listed(orders.instrument(order)), order, Responses.UNSOLICITED, reason);
+            cancel(selection.takeOldest(), reason);
         }
         return count;
     }

@@ -6,7 +6,6 @@ import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
-import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
@@ -51,7 +50,7 @@ public final class Delisting {
     private void cancelSomeOrders(Instrument instrument) {
         int order = firstOrder(instrument);
         for (int count = 0; count < ORDERS_PER_TICK && order != NONE; count++) {
-            cancels.cancel(instrument, order, Responses.UNSOLICITED, CancelReason.Delisted);
+            cancels.cancel(order, CancelReason.Delisted);
             order = firstOrder(instrument);
         }
     }
@@ -64,7 +63,7 @@ public final class Delisting {
     private void settleSomeAccounts(Instrument perpetual) {
         int last = perpetual.settledAccounts() + ACCOUNTS_PER_TICK;
         for (int account = perpetual.settledAccounts() + 1; account <= last; account++) {
-            long size = state.positions.size(state.positions.find(account, perpetual.id()));
+            long size = state.positions.size(account, perpetual.id());
             if (size != 0) {
                 execution.begin(perpetual.referencePrice(), Math.abs(size));
                 settlement.impose(perpetual, account, Sides.closing(size), execution, Liquidity.Settlement);

@@ -5,6 +5,7 @@ import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
 import meridian.core.wire.Output;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -24,6 +25,7 @@ public final class Liquidations {
     private final Cancels cancels;
     private final Output output;
     private final Execution execution;
+    private final Ticket closing;
 
     Liquidations(
             State state,
@@ -41,6 +43,7 @@ public final class Liquidations {
         this.cancels = cancels;
         this.output = output;
         this.execution = new Execution(state.venue);
+        this.closing = new Ticket(state);
     }
 
     public void onLiquidate(LiquidateDecoder proposal) {
@@ -49,41 +52,43 @@ public final class Liquidations {
         if (perpetual == null || !isDue(account, perpetual, proposal.liquidationCount())) {
             return;
         }
-        state.accounts.countLiquidation(account);
+        closing.account.countLiquidation();
         cancels.ofAccount(account, CancelReason.Liquidation);
         long sizeBefore = size(account, perpetual);
-        long penalty = margin.isBelowMaintenance(account) ? close(account, perpetual, proposal) : 0;
+        long penalty = margin.isBelowMaintenance(closing.account) ? close(account, perpetual, proposal) : 0;
         long insurancePaid = coverDeficit(account);
         long closed = Math.abs(sizeBefore - size(account, perpetual));
-        output.responses().liquidated(state.accounts.firstSession(account), perpetual, closed, penalty, insurancePaid);
+        output.responses()
+                .liquidated(
+                        closing.session.moveTo(closing.account.firstSession()),
+                        perpetual,
+                        closed,
+                        penalty,
+                        insurancePaid);
     }
 
     private boolean isDue(int account, Instrument perpetual, long liquidationCount) {
-        return state.accounts.exists(account)
-                && state.accounts.liquidationCount(account) == liquidationCount
+        return closing.account.find(account)
+                && closing.account.liquidationCount() == liquidationCount
                 && size(account, perpetual) != 0
                 && perpetual.status() == InstrumentStatus.Open
                 && !perpetual.hasStaleIndex(state.venue.nowNanos())
-                && margin.isBelowMaintenance(account);
+                && margin.isBelowMaintenance(closing.account);
     }
 
     /** Returns the penalty. */
     private long close(int account, Instrument perpetual, LiquidateDecoder proposal) {
         long size = size(account, perpetual);
         long limit = closingPrice(perpetual, size, roomBps(account, perpetual));
-        int order = state.orders.create(state.venue.sequence(), account, perpetual, Sides.closing(size), limit);
-        risk.setOpen(perpetual, order, Math.abs(size));
-        matching.sweep(perpetual, order, Liquidity.Liquidation);
-        long notionalOnBook = perpetual.notional(state.orders.filledValue(order), 1);
+        closing.impose(account, perpetual, Sides.closing(size), limit);
+        risk.setOpen(closing, Math.abs(size));
+        matching.sweep(closing, Liquidity.Liquidation);
+        long notionalOnBook = perpetual.notional(closing.order.filledValue(), 1);
 
-        if (state.orders.open(order) > 0 && margin.exact(account).equity() < 0) {
-            deleverage(
-                    perpetual,
-                    order,
-                    closingPrice(perpetual, size, Math.min(0, roomBps(account, perpetual))),
-                    proposal);
+        if (closing.order.open() > 0 && margin.exact(account).equity() < 0) {
+            deleverage(perpetual, closingPrice(perpetual, size, Math.min(0, roomBps(account, perpetual))), proposal);
         }
-        cancels.discard(perpetual, order);
+        cancels.discard(closing);
 
         long fee = Instrument.fee(notionalOnBook, perpetual.liquidationFeeBps());
         long penalty = Math.min(fee, Math.max(0, margin.exact(account).equity()));
@@ -91,17 +96,17 @@ public final class Liquidations {
         return penalty;
     }
 
-    private void deleverage(Instrument perpetual, int order, long price, LiquidateDecoder proposal) {
-        Side side = Sides.opposite(state.orders.side(order));
-        for (int index = 0; index < LiquidateDecoder.counterpartiesLength() && state.orders.open(order) > 0; index++) {
+    private void deleverage(Instrument perpetual, long price, LiquidateDecoder proposal) {
+        Side side = Sides.opposite(closing.order.side());
+        for (int index = 0; index < LiquidateDecoder.counterpartiesLength() && closing.order.open() > 0; index++) {
             int counterparty = proposal.counterparties(index);
             long size = state.accounts.exists(counterparty) ? size(counterparty, perpetual) : 0;
             if (size != 0 && Sides.closing(size) == side) {
                 cancels.ofAccount(counterparty, perpetual.id(), CancelReason.Deleveraging);
-                execution.begin(price, Math.min(Math.abs(size), state.orders.open(order)));
+                execution.begin(price, Math.min(Math.abs(size), closing.order.open()));
                 output.feed().traded(perpetual, execution, 0, side, 0);
                 settlement.impose(perpetual, counterparty, side, execution, Liquidity.Deleveraging);
-                settlement.settle(perpetual, order, execution, Liquidity.Deleveraging);
+                settlement.settle(closing, execution, Liquidity.Deleveraging);
             }
         }
     }
@@ -136,6 +141,6 @@ public final class Liquidations {
     }
 
     private long size(int account, Instrument perpetual) {
-        return state.positions.size(state.positions.find(account, perpetual.id()));
+        return state.positions.size(account, perpetual.id());
     }
 }

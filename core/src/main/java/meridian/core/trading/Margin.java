@@ -1,12 +1,14 @@
 package meridian.core.trading;
 
-import meridian.core.state.Accounts;
+import meridian.core.state.Account;
 import meridian.core.state.Assets;
 import meridian.core.state.Balances;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
+import meridian.core.state.Position;
 import meridian.core.state.Positions;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -21,7 +23,8 @@ import meridian.protocol.sbe.Side;
 public final class Margin {
     private static final long CORRIDOR_DIVISOR = 100;
 
-    private final Accounts accounts;
+    private final Account asked;
+    private final Position visited;
     private final Balances balances;
     private final Positions positions;
     private final Instruments instruments;
@@ -58,7 +61,8 @@ public final class Margin {
     }
 
     public Margin(State state) {
-        this.accounts = state.accounts;
+        this.asked = new Account(state.accounts);
+        this.visited = new Position(state.positions);
         this.balances = state.balances;
         this.positions = state.positions;
         this.instruments = state.instruments;
@@ -73,54 +77,57 @@ public final class Margin {
         totals.gross = 0;
         for (int id = positions.nextId(account, 0); id != 0; id = positions.nextId(account, id)) {
             Instrument perpetual = instruments.listed(id);
-            int position = positions.find(account, id);
-            long value = perpetual.notional(perpetual.referencePrice(), Math.abs(positions.size(position)));
-            totals.unrealised = Math.addExact(totals.unrealised, positions.unrealised(position, perpetual));
-            totals.initial += initial(perpetual, positions.exposure(position, 0, 0));
+            Position position = visited.find(account, id);
+            long value = perpetual.notional(perpetual.referencePrice(), Math.abs(position.size()));
+            totals.unrealised = Math.addExact(totals.unrealised, position.unrealised(perpetual));
+            totals.initial += initial(perpetual, position.exposure(0, 0));
             totals.maintenance += ceilBps(value, perpetual.maintenanceMarginBps());
             totals.gross += value;
         }
         return totals;
     }
 
-    public boolean isBelowMaintenance(int account) {
-        return !surelyCovers(account, cash(account)) && exact(account).equity() < totals.maintenance();
+    public boolean isBelowMaintenance(Account account) {
+        return !surelyCovers(account, cash(account.id())) && exact(account.id()).equity() < totals.maintenance();
     }
 
     /** Whether at least this much of the asset is free. */
     public boolean hasFree(int account, int asset, long amount) {
-        long unheld = balances.unheld(account, asset);
+        return hasFree(asked.moveTo(account), asset, balances.unheld(account, asset), amount);
+    }
+
+    boolean hasFree(Account account, int asset, long unheld, long amount) {
         return amount <= unheld
                 && (asset != Assets.MARGIN_ASSET
                         || surelyCovers(account, unheld - amount)
-                        || exact(account).free() >= amount);
+                        || exact(account.id()).free() >= amount);
     }
 
     /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
-    boolean affords(int account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
+    boolean affords(Account account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
         long moreMargin = (exposureAfter - exposureBefore) * worstUnitMargin(perpetual);
-        if (surelyCovers(account, Math.subtractExact(cash(account), loss + moreMargin))) {
+        if (surelyCovers(account, Math.subtractExact(cash(account.id()), loss + moreMargin))) {
             return true;
         }
-        long equity = Math.subtractExact(exact(account).equity(), loss);
+        long equity = Math.subtractExact(exact(account.id()).equity(), loss);
         return exposureAfter > exposureBefore
                 ? equity >= totals.initial() - initial(perpetual, exposureBefore) + initial(perpetual, exposureAfter)
                 : equity >= 0;
     }
 
-    void addOpen(int account, Instrument perpetual, Side side, long change, boolean reduceOnly) {
-        int position = positions.findOrAdd(account, perpetual.id());
-        long exposureBefore = positions.exposure(position, 0, 0);
-        positions.addOpen(position, side, change, reduceOnly);
-        accounts.addWorstCase(
-                account, (positions.exposure(position, 0, 0) - exposureBefore) * worstUnitMargin(perpetual));
-        positions.removeIfFlat(position);
+    void addOpen(Ticket ticket, Side side, long change, boolean reduceOnly) {
+        Position position = ticket.position;
+        long exposureBefore = position.exposure(0, 0);
+        position.addOpen(side, change, reduceOnly);
+        ticket.account.addWorstCase((position.exposure(0, 0) - exposureBefore) * worstUnitMargin(ticket.instrument()));
     }
 
-    void move(int account, Instrument perpetual, int position, long size, long cost) {
+    void move(Ticket ticket, long size, long cost) {
+        Instrument perpetual = ticket.instrument();
+        Position position = ticket.position;
         long before = worstCase(perpetual, position);
-        positions.move(position, size, cost, perpetual.fundingIndex());
-        accounts.addWorstCase(account, Math.subtractExact(worstCase(perpetual, position), before));
+        position.move(size, cost, perpetual.fundingIndex());
+        ticket.account.addWorstCase(Math.subtractExact(worstCase(perpetual, position), before));
     }
 
     void onNewMark(Instrument perpetual) {
@@ -142,27 +149,28 @@ public final class Margin {
         return balances.unheld(account, Assets.MARGIN_ASSET);
     }
 
-    private boolean surelyCovers(int account, long cash) {
-        if (accounts.worstCaseEra(account) != era) {
+    private boolean surelyCovers(Account account, long cash) {
+        if (account.worstCaseEra() != era) {
             renewWorstCase(account);
         }
-        return cash >= accounts.worstCase(account);
+        return cash >= account.worstCase();
     }
 
-    private void renewWorstCase(int account) {
+    private void renewWorstCase(Account account) {
+        positions.touchAll(account.id());
         long sum = 0;
-        for (int id = positions.nextId(account, 0); id != 0; id = positions.nextId(account, id)) {
-            sum = Math.addExact(sum, worstCase(instruments.listed(id), positions.find(account, id)));
+        for (int id = positions.nextId(account.id(), 0); id != 0; id = positions.nextId(account.id(), id)) {
+            sum = Math.addExact(sum, worstCase(instruments.listed(id), visited.find(account.id(), id)));
         }
-        accounts.setWorstCase(account, sum, era);
+        account.setWorstCase(sum, era);
     }
 
-    private long worstCase(Instrument perpetual, int position) {
+    private long worstCase(Instrument perpetual, Position position) {
         long anchor = perpetual.anchorPrice();
-        long worstMark = anchor - Long.signum(positions.size(position)) * (anchor / CORRIDOR_DIVISOR);
+        long worstMark = anchor - Long.signum(position.size()) * (anchor / CORRIDOR_DIVISOR);
         return Math.subtractExact(
-                positions.exposure(position, 0, 0) * worstUnitMargin(perpetual),
-                positions.unrealisedAt(position, perpetual, worstMark, perpetual.anchorFundingIndex()));
+                position.exposure(0, 0) * worstUnitMargin(perpetual),
+                position.unrealisedAt(perpetual, worstMark, perpetual.anchorFundingIndex()));
     }
 
     private static long worstUnitMargin(Instrument perpetual) {

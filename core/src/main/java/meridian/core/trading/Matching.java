@@ -6,9 +6,10 @@ import meridian.core.state.Books;
 import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
 import meridian.core.state.OpenOrders;
-import meridian.core.state.Orders;
+import meridian.core.state.Order;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
 import meridian.core.wire.Feed;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
@@ -22,22 +23,22 @@ final class Matching {
     /** Bounds the work of one record. */
     private static final int MAX_MEETINGS = 1_000;
 
-    private final Orders orders;
     private final OpenOrders openOrders;
     private final Books books;
     private final Settlement settlement;
     private final Cancels cancels;
     private final Feed feed;
     private final Execution execution;
+    private final Ticket resting;
 
     Matching(State state, Settlement settlement, Cancels cancels, Feed feed) {
-        this.orders = state.orders;
         this.openOrders = state.openOrders;
         this.books = state.books;
         this.settlement = settlement;
         this.cancels = cancels;
         this.feed = feed;
         this.execution = new Execution(state.venue);
+        this.resting = new Ticket(state);
     }
 
     static boolean mayRest(TimeInForce timeInForce) {
@@ -45,34 +46,34 @@ final class Matching {
     }
 
     /** Trades what it can of a trader's order, and rests or cancels the remainder. */
-    void match(Instrument instrument, int incoming) {
-        CancelReason stopped = sweep(instrument, incoming, Liquidity.Taker);
-        if (orders.open(incoming) == 0) {
-            orders.remove(incoming);
-        } else if (stopped == null && mayRest(orders.timeInForce(incoming))) {
-            rest(instrument, incoming);
+    void match(Ticket incoming) {
+        CancelReason stopped = sweep(incoming, Liquidity.Taker);
+        if (incoming.order.open() == 0) {
+            incoming.finish();
+        } else if (stopped == null && mayRest(incoming.order.timeInForce())) {
+            rest(incoming);
         } else {
-            cancels.cancel(
-                    instrument, incoming, Responses.UNSOLICITED, stopped == null ? CancelReason.Unfilled : stopped);
+            cancels.cancel(incoming, Responses.UNSOLICITED, stopped == null ? CancelReason.Unfilled : stopped);
         }
     }
 
     /** Returns why the order must be cancelled, or null if it is filled or no longer crosses. */
-    CancelReason sweep(Instrument instrument, int incoming, Liquidity liquidity) {
-        Side side = orders.side(incoming);
-        long limit = orders.price(incoming);
-        for (int met = 0; books.crosses(instrument, side, limit) && orders.open(incoming) > 0; met++) {
-            if (met == MAX_MEETINGS && orders.timeInForce(incoming) != TimeInForce.FillOrKill) {
+    CancelReason sweep(Ticket incoming, Liquidity liquidity) {
+        Instrument instrument = incoming.instrument();
+        Side side = incoming.order.side();
+        long limit = incoming.order.price();
+        for (int met = 0; books.crosses(instrument, side, limit) && incoming.order.open() > 0; met++) {
+            if (met == MAX_MEETINGS && incoming.order.timeInForce() != TimeInForce.FillOrKill) {
                 return CancelReason.MatchLimit;
             }
-            int resting = books.first(instrument, Sides.opposite(side));
-            if (orders.account(resting) != orders.account(incoming)) {
-                execute(instrument, resting, incoming, liquidity);
+            resting.pickUp(instrument, books.first(instrument, Sides.opposite(side)));
+            if (resting.order.account() != incoming.order.account()) {
+                execute(incoming, liquidity);
                 continue;
             }
-            SelfTradeRule rule = orders.selfTradeRule(incoming);
+            SelfTradeRule rule = incoming.order.selfTradeRule();
             if (rule != SelfTradeRule.CancelIncoming) {
-                cancels.cancel(instrument, resting, Responses.UNSOLICITED, CancelReason.SelfTrade);
+                cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.SelfTrade);
             }
             if (rule != SelfTradeRule.CancelResting) {
                 return CancelReason.SelfTrade;
@@ -83,50 +84,55 @@ final class Matching {
 
     /** Counts only what is sure to be there: trimming may take reduce-only orders away in the middle of a sweep. */
     boolean wouldFill(Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule) {
+        Order order = resting.order;
         long found = 0;
-        int resting = books.first(instrument, Sides.opposite(side));
+        int row = books.first(instrument, Sides.opposite(side));
         for (int met = 0;
-                met < MAX_MEETINGS && resting != NONE && Sides.reaches(side, limit, orders.price(resting));
+                met < MAX_MEETINGS
+                        && row != NONE
+                        && Sides.reaches(side, limit, order.moveTo(row).price());
                 met++) {
-            boolean own = orders.account(resting) == account;
+            boolean own = order.account() == account;
             if (own && rule != SelfTradeRule.CancelResting) {
                 return false;
             }
-            found += own || orders.isReduceOnly(resting) ? 0 : orders.shown(resting);
+            found += own || order.isReduceOnly() ? 0 : order.shown();
             if (found >= quantity) {
                 return true;
             }
-            resting = books.behind(resting);
+            row = books.behind(order);
         }
         return false;
     }
 
-    private void execute(Instrument instrument, int resting, int incoming, Liquidity liquidity) {
-        int makerAccount = orders.account(resting);
-        execution.begin(orders.price(resting), Math.min(orders.open(incoming), orders.shown(resting)));
-        long levelQuantity = books.reduce(instrument, resting, execution.quantity());
-        feed.traded(instrument, execution, orders.id(resting), orders.side(resting), levelQuantity);
-        settlement.settle(instrument, resting, execution, Liquidity.Maker);
-        settlement.settle(instrument, incoming, execution, liquidity);
+    private void execute(Ticket incoming, Liquidity liquidity) {
+        Instrument instrument = incoming.instrument();
+        execution.begin(resting.order.price(), Math.min(incoming.order.open(), resting.order.shown()));
+        long levelQuantity = books.reduce(instrument, resting.order, execution.quantity());
+        feed.traded(instrument, execution, resting.order.id(), resting.order.side(), levelQuantity);
+        settlement.settle(resting, execution, Liquidity.Maker);
+        settlement.settle(incoming, execution, liquidity);
 
-        if (orders.open(resting) == 0) {
-            orders.remove(resting);
-        } else if (!orders.isResting(resting)) {
-            rest(instrument, resting);
+        if (resting.order.open() == 0) {
+            resting.finish();
+        } else if (!resting.order.isResting()) {
+            rest(resting);
         }
         if (instrument.isPerpetual()) {
-            cancels.trim(makerAccount, instrument);
-            cancels.trim(orders.account(incoming), instrument);
+            cancels.trim(resting);
+            cancels.trim(incoming);
         } else if (execution.price() != instrument.referencePrice()) {
             instrument.setReferencePrice(execution.price());
         }
     }
 
-    private void rest(Instrument instrument, int order) {
-        if (!orders.isEnrolled(order)) {
-            openOrders.add(order);
+    private void rest(Ticket ticket) {
+        Instrument instrument = ticket.instrument();
+        Order order = ticket.order;
+        if (!order.isEnrolled()) {
+            openOrders.add(ticket);
         }
-        long shown = instrument.rules().shownQuantity(orders.display(order), orders.open(order));
+        long shown = instrument.rules().shownQuantity(order.display(), order.open());
         feed.added(instrument, order, books.add(instrument, order, shown));
     }
 }

@@ -1,26 +1,24 @@
 package meridian.core.trading;
 
-import static meridian.core.store.Table.NONE;
-
-import meridian.core.state.Accounts;
+import meridian.core.state.Account;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.OpenOrders;
-import meridian.core.state.Orders;
-import meridian.core.state.Sessions;
+import meridian.core.state.Order;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
 import meridian.core.wire.Input;
+import meridian.core.wire.OrderRequest;
+import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
-import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
-import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -28,10 +26,7 @@ import meridian.protocol.sbe.TimeInForce;
 /** Checks new orders and replaces, in the order of docs/rules.md. A check or a handler returns null if all is well. */
 public final class OrderEntry {
     private final Venue venue;
-    private final Accounts accounts;
-    private final Sessions sessions;
     private final Instruments instruments;
-    private final Orders orders;
     private final OpenOrders openOrders;
     private final Books books;
     private final Risk risk;
@@ -41,10 +36,7 @@ public final class OrderEntry {
 
     OrderEntry(State state, Risk risk, Matching matching, Cancels cancels, Responses responses) {
         this.venue = state.venue;
-        this.accounts = state.accounts;
-        this.sessions = state.sessions;
         this.instruments = state.instruments;
-        this.orders = state.orders;
         this.openOrders = state.openOrders;
         this.books = state.books;
         this.risk = risk;
@@ -53,8 +45,9 @@ public final class OrderEntry {
         this.responses = responses;
     }
 
-    public RejectReason onNewOrder(int session, long clientOrderId, NewOrderDecoder request) {
-        RejectReason refusal = admit(session, request.deadline());
+    /** As for a replace, the ticket holds only the sender's session so far. */
+    public RejectReason onNewOrder(Ticket ticket, long clientOrderId, OrderRequest request) {
+        RejectReason refusal = admit(ticket, request.deadline());
         if (refusal != null) {
             return refusal;
         }
@@ -63,90 +56,92 @@ public final class OrderEntry {
         if (refusal != null) {
             return refusal;
         }
-        int account = sessions.account(session);
-        long price = request.orderType() == OrderType.Market ? instrument.bandEdge(request.side()) : request.price();
-        refusal = checkOrder(account, instrument, price, request);
+        Side side = request.side();
+        long price = request.orderType() == OrderType.Market ? instrument.bandEdge(side) : request.price();
+        ticket.prepare(instrument, side);
+        refusal = checkOrder(ticket, side, price, request);
         if (refusal != null) {
             return refusal;
         }
-        int order = orders.create(venue.sequence(), account, instrument, request.side(), price);
-        orders.setOrigin(order, session, clientOrderId, request);
-        risk.setOpen(instrument, order, request.quantity());
-        responses.accepted(order);
-        matching.match(instrument, order);
+        ticket.create(side, price);
+        ticket.order.setOrigin(ticket.session.id(), clientOrderId, request.timeInForce(), request.selfTradeRule());
+        ticket.order.setConditions(request.reduceOnly() == Flag.Yes, request.displayQuantity());
+        risk.setOpen(ticket, request.quantity());
+        responses.accepted(ticket);
+        matching.match(ticket);
         return null;
     }
 
-    public RejectReason onReplace(int session, long clientOrderId, ReplaceOrderDecoder request) {
-        RejectReason refusal = admit(session, request.deadline());
+    public RejectReason onReplace(Ticket ticket, long clientOrderId, ReplaceRequest request) {
+        RejectReason refusal = admit(ticket, request.deadline());
         if (refusal != null) {
             return refusal;
         }
-        int order = openOrders.find(session, request.orderRef());
-        if (order == NONE) {
+        if (!ticket.pickUpOwn(request.orderRef())) {
             return RejectReason.UnknownOrder;
         }
-        Instrument instrument = instruments.listed(orders.instrument(order));
+        Order order = ticket.order;
         long price = request.price();
-        refusal = checkReplacement(instrument, order, price, request.quantity());
+        refusal = checkReplacement(ticket.instrument(), order, price, request.quantity());
         if (refusal != null) {
             return refusal;
         }
-        long open = request.quantity() - orders.filled(order);
+        long open = request.quantity() - order.filled();
         if (open <= 0) {
-            cancels.cancel(instrument, order, clientOrderId, CancelReason.Requested);
-        } else if (price == orders.price(order) && open < orders.open(order)) {
-            reduce(instrument, order, clientOrderId, open);
+            cancels.cancel(ticket, clientOrderId, CancelReason.Requested);
+        } else if (price == order.price() && open < order.open()) {
+            reduce(ticket, clientOrderId, open);
         } else {
-            return amend(instrument, order, clientOrderId, price, open);
+            return amend(ticket, clientOrderId, price, open);
         }
         return null;
     }
 
-    private void reduce(Instrument instrument, int order, long clientOrderId, long open) {
-        boolean keepsPlace = instrument.rules().reductionKeepsPlace();
-        risk.setOpen(instrument, order, open);
-        responses.replaced(order, clientOrderId, keepsPlace);
+    private void reduce(Ticket ticket, long clientOrderId, long open) {
+        Order order = ticket.order;
+        boolean keepsPlace = ticket.instrument().rules().reductionKeepsPlace();
+        risk.setOpen(ticket, open);
+        responses.replaced(ticket, clientOrderId, keepsPlace);
         if (!keepsPlace) {
-            cancels.withdraw(instrument, order, orders.shown(order));
-            matching.match(instrument, order);
-        } else if (open < orders.shown(order)) {
-            cancels.withdraw(instrument, order, orders.shown(order) - open);
+            cancels.withdraw(ticket, order.shown());
+            matching.match(ticket);
+        } else if (open < order.shown()) {
+            cancels.withdraw(ticket, order.shown() - open);
         }
     }
 
-    private RejectReason amend(Instrument instrument, int order, long clientOrderId, long price, long open) {
-        long openBefore = orders.open(order);
-        Side side = orders.side(order);
-        risk.setOpen(instrument, order, 0); // Risk judges the new order as if the old one were gone.
-        RejectReason refusal =
-                risk.check(orders.account(order), instrument, side, price, open, orders.isReduceOnly(order));
+    private RejectReason amend(Ticket ticket, long clientOrderId, long price, long open) {
+        Order order = ticket.order;
+        long openBefore = order.open();
+        Side side = order.side();
+        risk.setOpen(ticket, 0); // Risk judges the new order as if the old one were gone.
+        RejectReason refusal = risk.check(ticket, side, price, open, order.isReduceOnly());
         if (refusal == null) {
-            refusal = checkPostOnly(instrument, side, price, orders.timeInForce(order));
+            refusal = checkPostOnly(ticket.instrument(), side, price, order.timeInForce());
         }
         if (refusal != null) {
-            risk.setOpen(instrument, order, openBefore);
+            risk.setOpen(ticket, openBefore);
             return refusal;
         }
-        cancels.withdraw(instrument, order, orders.shown(order));
-        orders.setPrice(order, price);
-        risk.setOpen(instrument, order, open);
-        responses.replaced(order, clientOrderId, false);
-        matching.match(instrument, order);
+        cancels.withdraw(ticket, order.shown());
+        order.setPrice(price);
+        risk.setOpen(ticket, open);
+        responses.replaced(ticket, clientOrderId, false);
+        matching.match(ticket);
         return null;
     }
 
-    private RejectReason admit(int session, long deadlineNanos) {
+    private RejectReason admit(Ticket ticket, long deadlineNanos) {
         if (deadlineNanos != 0 && venue.nowNanos() > deadlineNanos) {
             return RejectReason.DeadlinePassed;
         }
-        if (!sessions.takeAllowance(session, venue.nowNanos())) {
+        if (!ticket.session.takeAllowance(venue.nowNanos())) {
             return RejectReason.RateLimit;
         }
-        return accounts.isBlocked(accounts.check(sessions.account(session))) ? RejectReason.AccountBlocked : null;
+        return ticket.account.moveTo(ticket.session.account()).isBlocked() ? RejectReason.AccountBlocked : null;
     }
 
-    private static RejectReason checkFields(Instrument instrument, NewOrderDecoder request) {
+    private static RejectReason checkFields(Instrument instrument, OrderRequest request) {
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
         }
@@ -167,8 +162,9 @@ public final class OrderEntry {
         return instrument.rules().allowsDisplay(request.displayQuantity()) ? null : RejectReason.FeatureNotActive;
     }
 
-    private RejectReason checkOrder(int account, Instrument instrument, long price, NewOrderDecoder request) {
-        Side side = request.side();
+    private RejectReason checkOrder(Ticket ticket, Side side, long price, OrderRequest request) {
+        Instrument instrument = ticket.instrument();
+        Account account = ticket.account;
         long quantity = request.quantity();
         boolean reduceOnly = request.reduceOnly() == Flag.Yes;
         TimeInForce timeInForce = request.timeInForce();
@@ -181,29 +177,29 @@ public final class OrderEntry {
                     .checkNewDisplay(
                             request.displayQuantity(), quantity, instrument.lotSize(), mayRest, openOrders.icebergs());
         }
-        if (refusal == null && mayRest && accounts.openOrders(account) >= accounts.maxOpenOrders(account)) {
+        if (refusal == null && mayRest && account.openOrders() >= account.maxOpenOrders()) {
             refusal = RejectReason.TooManyOpenOrders;
         }
         if (refusal == null) {
-            refusal = risk.check(account, instrument, side, price, quantity, reduceOnly);
+            refusal = risk.check(ticket, side, price, quantity, reduceOnly);
         }
         if (refusal == null) {
             refusal = checkPostOnly(instrument, side, price, timeInForce);
         }
         if (refusal == null
                 && timeInForce == TimeInForce.FillOrKill
-                && !matching.wouldFill(instrument, account, side, price, quantity, request.selfTradeRule())) {
+                && !matching.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule())) {
             refusal = RejectReason.WouldNotFill;
         }
         return refusal;
     }
 
-    private RejectReason checkReplacement(Instrument instrument, int order, long price, long total) {
+    private RejectReason checkReplacement(Instrument instrument, Order order, long price, long total) {
         if (instrument.status() != InstrumentStatus.Open) {
             return RejectReason.InstrumentNotOpen;
         }
-        RejectReason refusal = checkTerms(instrument, orders.side(order), price, total, orders.isReduceOnly(order));
-        return refusal != null ? refusal : instrument.rules().checkReplacedDisplay(orders.display(order), total);
+        RejectReason refusal = checkTerms(instrument, order.side(), price, total, order.isReduceOnly());
+        return refusal != null ? refusal : instrument.rules().checkReplacedDisplay(order.display(), total);
     }
 
     private static RejectReason checkTerms(

@@ -1,11 +1,11 @@
 package meridian.core.trading;
 
-import meridian.core.state.Balances;
 import meridian.core.state.Instrument;
-import meridian.core.state.Orders;
-import meridian.core.state.Positions;
+import meridian.core.state.Order;
+import meridian.core.state.Position;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
@@ -13,79 +13,68 @@ import meridian.protocol.sbe.Side;
 /** Whether an account may take on an order, and what it sets aside while the order is open. */
 final class Risk {
     private final Venue venue;
-    private final Balances balances;
-    private final Positions positions;
-    private final Orders orders;
     private final Margin margin;
 
     Risk(State state, Margin margin) {
         this.venue = state.venue;
-        this.balances = state.balances;
-        this.positions = state.positions;
-        this.orders = state.orders;
         this.margin = margin;
     }
 
-    /** Returns null if the order passes. */
-    RejectReason check(int account, Instrument instrument, Side side, long price, long quantity, boolean reduceOnly) {
+    /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
+    RejectReason check(Ticket ticket, Side side, long price, long quantity, boolean reduceOnly) {
+        Instrument instrument = ticket.instrument();
         if (instrument.isPerpetual()) {
-            return checkPerpetual(account, instrument, side, price, quantity, reduceOnly);
+            return checkPerpetual(ticket, side, price, quantity, reduceOnly);
         }
-        boolean funded = margin.hasFree(account, heldAsset(instrument, side), hold(instrument, side, price, quantity));
+        long hold = hold(instrument, side, price, quantity);
+        boolean funded = margin.hasFree(ticket.account, instrument.heldAsset(side), ticket.held.unheld(), hold);
         return funded ? null : RejectReason.InsufficientFunds;
     }
 
     /** The only way in which an order's open quantity changes, so that holds and exposure always follow it. */
-    void setOpen(Instrument instrument, int order, long quantity) {
-        int account = orders.account(order);
-        Side side = orders.side(order);
-        long before = orders.open(order);
-        orders.setOpen(order, quantity);
+    void setOpen(Ticket ticket, long quantity) {
+        Instrument instrument = ticket.instrument();
+        Order order = ticket.order;
+        Side side = order.side();
+        long before = order.open();
+        order.setOpen(quantity);
         if (instrument.isPerpetual()) {
-            margin.addOpen(account, instrument, side, quantity - before, orders.isReduceOnly(order));
+            margin.addOpen(ticket, side, quantity - before, order.isReduceOnly());
         } else {
-            long price = orders.price(order);
-            long change = hold(instrument, side, price, quantity) - hold(instrument, side, price, before);
-            balances.hold(account, heldAsset(instrument, side), change);
+            long price = order.price();
+            ticket.held.hold(hold(instrument, side, price, quantity) - hold(instrument, side, price, before));
         }
     }
 
     /** Whether the account's reduce-only orders could now do more than close its position. */
-    boolean needsTrimming(int account, Instrument perpetual) {
-        int position = positions.find(account, perpetual.id());
-        long reduceOnly = positions.reduceOnly(position);
-        return reduceOnly != 0 && !reduces(reduceOnly, positions.size(position));
+    static boolean needsTrimming(Position position) {
+        long reduceOnly = position.reduceOnly();
+        return reduceOnly != 0 && !reduces(reduceOnly, position.size());
     }
 
-    private RejectReason checkPerpetual(
-            int account, Instrument perpetual, Side side, long price, long quantity, boolean reduceOnly) {
+    private RejectReason checkPerpetual(Ticket ticket, Side side, long price, long quantity, boolean reduceOnly) {
+        Instrument perpetual = ticket.instrument();
+        Position position = ticket.position;
         if (!reduceOnly && perpetual.hasStaleIndex(venue.nowNanos())) {
             return RejectReason.StaleIndex;
         }
-        int position = positions.find(account, perpetual.id());
-        long size = positions.size(position);
-        long sameSide = side == Side.Buy ? positions.buys(position) : positions.sells(position);
+        long size = position.size();
+        long sameSide = side == Side.Buy ? position.buys() : position.sells();
         if (Sides.signed(side, size) + sameSide + quantity > perpetual.maxQuantity()) {
             return RejectReason.PositionLimit;
         }
         if (reduceOnly) {
-            long total = Math.abs(positions.reduceOnly(position)) + quantity;
+            long total = Math.abs(position.reduceOnly()) + quantity;
             return reduces(Sides.signed(side, total), size) ? null : RejectReason.WouldNotReduce;
         }
         long loss = perpetual.notional(Math.max(0, Sides.signed(side, price - perpetual.referencePrice())), quantity);
-        long exposure = side == Side.Buy
-                ? positions.exposure(position, quantity, 0)
-                : positions.exposure(position, 0, quantity);
-        boolean affordable = margin.affords(account, perpetual, positions.exposure(position, 0, 0), exposure, loss);
+        long exposure = side == Side.Buy ? position.exposure(quantity, 0) : position.exposure(0, quantity);
+        boolean affordable = margin.affords(ticket.account, perpetual, position.exposure(0, 0), exposure, loss);
         return affordable ? null : RejectReason.InsufficientMargin;
     }
 
     private static boolean reduces(long change, long size) {
         return Long.signum(change) == -Long.signum(size) && Math.abs(change) <= Math.abs(size);
-    }
-
-    private static int heldAsset(Instrument spot, Side side) {
-        return side == Side.Buy ? spot.quoteAsset() : spot.baseAsset();
     }
 
     private static long hold(Instrument spot, Side side, long price, long quantity) {

@@ -5,14 +5,15 @@ import static meridian.core.store.Table.NONE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import meridian.core.state.Account;
 import meridian.core.state.Accounts;
 import meridian.core.state.Assets;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Logins;
-import meridian.core.state.Orders;
-import meridian.core.state.Positions;
-import meridian.core.state.Sessions;
+import meridian.core.state.Order;
+import meridian.core.state.Position;
+import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Symbols;
 import meridian.core.trading.Margin;
@@ -30,11 +31,19 @@ public abstract class ExchangeView {
     private final State state;
     private final Margin margin;
     private final ControlView control;
+    private final Session session;
+    private final Account account;
+    private final Position position;
+    private final Order first;
 
     protected ExchangeView(State state, Margin margin) {
         this.state = state;
         this.margin = margin;
         this.control = new ControlView(state);
+        this.session = new Session(state.sessions);
+        this.account = new Account(state.accounts);
+        this.position = new Position(state.positions);
+        this.first = new Order(state.orders);
     }
 
     public final ControlView control() {
@@ -52,7 +61,7 @@ public abstract class ExchangeView {
     /** The number of the stream's latest message, or 0. */
     public final long lastNumber(Channel channel, int key) {
         return switch (channel) {
-            case RESPONSE -> state.sessions.exists(key) ? state.sessions.lastResponseNumber(key) : 0;
+            case RESPONSE -> session.find(key) ? session.lastResponseNumber() : 0;
             case FEED ->
                 state.instruments.exists(key) ? state.instruments.listed(key).lastFeedNumber() : 0;
             case CLEARING -> state.logins.exists(key) ? state.logins.lastReportNumber(key) : 0;
@@ -65,40 +74,38 @@ public abstract class ExchangeView {
     }
 
     public final SessionView session(int id) {
-        Sessions sessions = state.sessions;
         Logins logins = state.logins;
-        if (!sessions.exists(id)) {
+        if (!session.find(id)) {
             return null;
         }
         logins.check(id);
         return new SessionView(
                 id,
-                sessions.kind(id),
-                sessions.account(id),
+                session.kind(),
+                session.account(),
                 logins.credential(id),
                 logins.epoch(id),
                 logins.isLoggedIn(id),
                 logins.gatewayId(id),
                 logins.gatewayIncarnation(id),
-                sessions.nextClientOrderId(id),
-                sessions.cancelsOnDisconnect(id),
-                sessions.ordersPerSecond(id),
-                sessions.burst(id));
+                session.nextClientOrderId(),
+                session.cancelsOnDisconnect(),
+                session.ordersPerSecond(),
+                session.burst());
     }
 
     public final AccountView account(int id) {
-        Accounts accounts = state.accounts;
-        if (!accounts.exists(id)) {
+        if (!account.find(id)) {
             return null;
         }
         return new AccountView(
                 id,
-                accounts.clearingSession(id),
-                accounts.firstSession(id),
-                accounts.isBlocked(id),
-                accounts.openOrders(id),
-                accounts.maxOpenOrders(id),
-                accounts.liquidationCount(id),
+                account.clearingSession(),
+                account.firstSession(),
+                account.isBlocked(),
+                account.openOrders(),
+                account.maxOpenOrders(),
+                account.liquidationCount(),
                 margin(id),
                 balances(id),
                 positions(id));
@@ -114,28 +121,26 @@ public abstract class ExchangeView {
 
     /** Allocates nothing, and for an account with margin to spare visits no position. */
     public final boolean belowMaintenance(int accountId) {
-        return state.accounts.exists(accountId) && margin.isBelowMaintenance(accountId);
+        return account.find(accountId) && margin.isBelowMaintenance(account);
     }
 
     public final long positionSize(int accountId, int instrumentId) {
-        return state.positions.size(findPosition(accountId, instrumentId));
+        return findPosition(accountId, instrumentId) ? position.size() : 0;
     }
 
     public final PositionView position(int accountId, int instrumentId) {
-        int position = findPosition(accountId, instrumentId);
-        if (position == NONE) {
+        if (!findPosition(accountId, instrumentId)) {
             return null;
         }
-        Positions positions = state.positions;
         Instrument perpetual = state.instruments.listed(instrumentId);
         return new PositionView(
                 instrumentId,
-                positions.size(position),
-                positions.cost(position),
-                positions.paidFundingIndex(position),
-                positions.buys(position),
-                positions.sells(position),
-                positions.unrealised(position, perpetual));
+                position.size(),
+                position.cost(),
+                position.paidFundingIndex(),
+                position.buys(),
+                position.sells(),
+                position.unrealised(perpetual));
     }
 
     public final AssetView asset(int id) {
@@ -181,29 +186,28 @@ public abstract class ExchangeView {
         if (instrument == null) {
             return 0;
         }
-        Orders orders = state.orders;
         return state.books.forEachOrder(
                 instrument,
                 side,
                 behindPrice,
                 enough,
                 order -> visitor.accept(new OrderView(
-                        orders.id(order),
-                        orders.session(order),
-                        orders.orderRef(order),
+                        order.id(),
+                        order.session(),
+                        order.orderRef(),
                         side,
-                        orders.price(order),
-                        orders.shown(order),
-                        orders.open(order))));
+                        order.price(),
+                        order.shown(),
+                        order.open())));
     }
 
     /** The best levels of one side of a book, best first. */
     public final List<LevelView> levels(int instrumentId, Side side, int maxLevels) {
         Instrument instrument = state.instruments.find(instrumentId);
         List<LevelView> levels = new ArrayList<>();
-        int order = instrument == null ? NONE : state.books.first(instrument, side);
-        for (; order != NONE && levels.size() < maxLevels; order = state.books.firstBehindLevelOf(order)) {
-            levels.add(new LevelView(state.orders.price(order), state.books.levelQuantity(order)));
+        int row = instrument == null ? NONE : state.books.first(instrument, side);
+        for (; row != NONE && levels.size() < maxLevels; row = state.books.firstBehindLevelOf(first)) {
+            levels.add(new LevelView(first.moveTo(row).price(), state.books.levelQuantity(first)));
         }
         return levels;
     }
@@ -228,10 +232,10 @@ public abstract class ExchangeView {
                 unrealised);
     }
 
-    private int findPosition(int accountId, int instrumentId) {
+    private boolean findPosition(int accountId, int instrumentId) {
         boolean inRange =
                 accountId > 0 && accountId <= Accounts.MAX_ID && instrumentId > 0 && instrumentId <= MAX_INSTRUMENT_ID;
-        return inRange ? state.positions.find(accountId, instrumentId) : NONE;
+        return inRange && position.find(accountId, instrumentId).exists();
     }
 
     private List<BalanceView> balances(int account) {

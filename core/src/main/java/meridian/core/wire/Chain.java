@@ -1,15 +1,10 @@
 package meridian.core.wire;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-
 /**
  * The hash chain. Each record's value covers the previous value, the record, its outputs and the state after it. The
  * outputs are summed: each names its own stream and number, and the order between streams is not part of the rules.
  */
 public final class Chain {
-    private static final Hasher64 HASHER = Hashing.rapidhashV3();
-
     private long value;
     private long contents;
 
@@ -26,10 +21,10 @@ public final class Chain {
     }
 
     void cover(byte[] bytes, int length) {
-        contents += HASHER.hashBytesToLong(bytes, 0, length);
+        contents += Rapidhash.of(bytes, length);
     }
 
     public void extend(long stateHash) {
-        value = HASHER.hashLongLongLongToLong(value, contents, stateHash);
+        value = Rapidhash.LIBRARY.hashLongLongLongToLong(value, contents, stateHash);
     }
 }

@@ -2,7 +2,7 @@ package meridian.core.wire;
 
 import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
-import meridian.core.state.Orders;
+import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
@@ -14,7 +14,6 @@ import meridian.protocol.sbe.Side;
 /** What the market is told. */
 public final class Feed {
     private final Venue venue;
-    private final Orders orders;
     private final Outlet<InstrumentUpdateEncoder> updated;
     private final Outlet<BookOrderAddedEncoder> added;
     private final Outlet<BookOrderReducedEncoder> reduced;
@@ -22,7 +21,6 @@ public final class Feed {
 
     Feed(State state, Outlets outlets) {
         venue = state.venue;
-        orders = state.orders;
         updated = outlets.open(new InstrumentUpdateEncoder()::wrapAndApplyHeader, InstrumentUpdateEncoder.BLOCK_LENGTH);
         added = outlets.open(new BookOrderAddedEncoder()::wrapAndApplyHeader, BookOrderAddedEncoder.BLOCK_LENGTH);
         reduced = outlets.open(new BookOrderReducedEncoder()::wrapAndApplyHeader, BookOrderReducedEncoder.BLOCK_LENGTH);
@@ -44,49 +42,46 @@ public final class Feed {
         updated.send(instrument.id(), number);
     }
 
-    public void added(Instrument instrument, int order, long levelQuantity) {
+    public void added(Instrument instrument, Order order, long levelQuantity) {
         long number = instrument.nextFeedNumber();
-        added.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .instrumentId((short) instrument.id())
-                .number(number)
-                .orderId(orders.id(order))
-                .side(orders.side(order))
-                .price(orders.price(order))
-                .quantity(orders.shown(order))
-                .levelQuantity(levelQuantity);
+        added.int64(BookOrderAddedEncoder.sequenceEncodingOffset(), venue.sequence())
+                .int64(BookOrderAddedEncoder.timeEncodingOffset(), venue.nowNanos())
+                .int16(BookOrderAddedEncoder.instrumentIdEncodingOffset(), instrument.id())
+                .int64(BookOrderAddedEncoder.numberEncodingOffset(), number)
+                .int64(BookOrderAddedEncoder.orderIdEncodingOffset(), order.id())
+                .int8(BookOrderAddedEncoder.sideEncodingOffset(), order.side().value())
+                .int64(BookOrderAddedEncoder.priceEncodingOffset(), order.price())
+                .int64(BookOrderAddedEncoder.quantityEncodingOffset(), order.shown())
+                .int64(BookOrderAddedEncoder.levelQuantityEncodingOffset(), levelQuantity);
         added.send(instrument.id(), number);
     }
 
-    public void reduced(Instrument instrument, int order, long quantity, long levelQuantity) {
+    public void reduced(Instrument instrument, Order order, long quantity, long levelQuantity) {
         long number = instrument.nextFeedNumber();
-        reduced.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .instrumentId((short) instrument.id())
-                .number(number)
-                .orderId(orders.id(order))
-                .side(orders.side(order))
-                .price(orders.price(order))
-                .quantity(quantity)
-                .levelQuantity(levelQuantity);
+        reduced.int64(BookOrderReducedEncoder.sequenceEncodingOffset(), venue.sequence())
+                .int64(BookOrderReducedEncoder.timeEncodingOffset(), venue.nowNanos())
+                .int16(BookOrderReducedEncoder.instrumentIdEncodingOffset(), instrument.id())
+                .int64(BookOrderReducedEncoder.numberEncodingOffset(), number)
+                .int64(BookOrderReducedEncoder.orderIdEncodingOffset(), order.id())
+                .int8(BookOrderReducedEncoder.sideEncodingOffset(), order.side().value())
+                .int64(BookOrderReducedEncoder.priceEncodingOffset(), order.price())
+                .int64(BookOrderReducedEncoder.quantityEncodingOffset(), quantity)
+                .int64(BookOrderReducedEncoder.levelQuantityEncodingOffset(), levelQuantity);
         reduced.send(instrument.id(), number);
     }
 
     public void traded(Instrument instrument, Execution execution, long orderId, Side side, long levelQuantity) {
         long number = instrument.nextFeedNumber();
-        traded.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .instrumentId((short) instrument.id())
-                .number(number)
-                .orderId(orderId)
-                .side(side)
-                .price(execution.price())
-                .quantity(execution.quantity())
-                .levelQuantity(levelQuantity)
-                .executionId(execution.id());
+        traded.int64(BookTradeEncoder.sequenceEncodingOffset(), venue.sequence())
+                .int64(BookTradeEncoder.timeEncodingOffset(), venue.nowNanos())
+                .int16(BookTradeEncoder.instrumentIdEncodingOffset(), instrument.id())
+                .int64(BookTradeEncoder.numberEncodingOffset(), number)
+                .int64(BookTradeEncoder.orderIdEncodingOffset(), orderId)
+                .int8(BookTradeEncoder.sideEncodingOffset(), side.value())
+                .int64(BookTradeEncoder.priceEncodingOffset(), execution.price())
+                .int64(BookTradeEncoder.quantityEncodingOffset(), execution.quantity())
+                .int64(BookTradeEncoder.levelQuantityEncodingOffset(), levelQuantity)
+                .int64(BookTradeEncoder.executionIdEncodingOffset(), execution.id());
         traded.send(instrument.id(), number);
     }
 }

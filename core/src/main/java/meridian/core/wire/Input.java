@@ -1,5 +1,6 @@
 package meridian.core.wire;
 
+import java.util.function.Function;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
@@ -16,15 +17,20 @@ public final class Input {
 
     private final byte[] bytes = new byte[HEADER + MAX_PAYLOAD_LENGTH];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, HEADER);
+    private final Request header = bindRequest(Request::new);
     private int blockLength;
 
     public void load(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
-        buffer.putLong(KIND, kind.code() | (long) writerId << WRITER * Byte.SIZE);
-        if (length > 0) {
-            payload.getBytes(offset, bytes, HEADER, length);
-        }
+        Bytes.putInt64(bytes, KIND, kind.code() | (long) writerId << WRITER * Byte.SIZE);
+        copy(payload, offset, length, bytes, HEADER);
         blockLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
+    }
+
+    /** An empty record need not have a buffer. */
+    public static void copy(DirectBuffer payload, int offset, int length, byte[] bytes, int at) {
+        if (length > 0) {
+            payload.getBytes(offset, bytes, at, length);
+        }
     }
 
     /** The record's number and time need no place here, since they are in the state hash. */
@@ -61,16 +67,22 @@ public final class Input {
         return true;
     }
 
-    /** Makes a field of a later schema read as 0, unless the block holds all of it. */
-    public void zeroIfAbsent(int blockOffset, int length) {
-        if (!holds(blockOffset + length)) {
-            buffer.setMemory(BLOCK + blockOffset, length, (byte) 0);
+    /** Makes a 64-bit field of a later schema read as 0, unless the block holds all of it. */
+    public void zeroIfAbsent(int blockOffset) {
+        if (!holds(blockOffset + Long.BYTES)) {
+            Bytes.putInt64(bytes, BLOCK + blockOffset, 0);
         }
     }
 
     /** Points a decoder at the block for good, since every record is copied to the same place. */
     public <D> D bind(Wrap<D> decoder) {
         return decoder.wrap(buffer, BLOCK, 0, MessageHeaderDecoder.SCHEMA_VERSION);
+    }
+
+    public <R extends Request> R bindRequest(Function<byte[], R> reader) {
+        R request = reader.apply(bytes);
+        request.moveTo(HEADER);
+        return request;
     }
 
     @FunctionalInterface

@@ -2,9 +2,10 @@ package meridian.core.wire;
 
 import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
-import meridian.core.state.Orders;
-import meridian.core.state.Sessions;
+import meridian.core.state.Order;
+import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.DoneEncoder;
@@ -27,8 +28,6 @@ public final class Responses {
     public static final long UNSOLICITED = 0;
 
     private final Venue venue;
-    private final Sessions sessions;
-    private final Orders orders;
     private final Outlet<LoggedInEncoder> loggedIn;
     private final Outlet<LoggedOutEncoder> loggedOut;
     private final Outlet<RejectedEncoder> rejected;
@@ -42,8 +41,6 @@ public final class Responses {
 
     Responses(State state, Outlets outlets) {
         venue = state.venue;
-        sessions = state.sessions;
-        orders = state.orders;
         loggedIn = outlets.open(new LoggedInEncoder()::wrapAndApplyHeader, LoggedInEncoder.BLOCK_LENGTH);
         loggedOut = outlets.open(new LoggedOutEncoder()::wrapAndApplyHeader, LoggedOutEncoder.BLOCK_LENGTH);
         rejected = outlets.open(new RejectedEncoder()::wrapAndApplyHeader, RejectedEncoder.BLOCK_LENGTH);
@@ -56,23 +53,23 @@ public final class Responses {
         liquidated = outlets.open(new LiquidatedEncoder()::wrapAndApplyHeader, LiquidatedEncoder.BLOCK_LENGTH);
     }
 
-    public void loggedIn(int session, int epoch, long token) {
+    public void loggedIn(Session session, int epoch, long token) {
         loggedIn.encoder
                 .sequence(venue.sequence())
                 .time(venue.nowNanos())
-                .nextClientOrderId(sessions.nextClientOrderId(session))
-                .accountId(sessions.account(session))
+                .nextClientOrderId(session.nextClientOrderId())
+                .accountId(session.account())
                 .epoch(epoch)
                 .token(token);
         send(loggedIn, session);
     }
 
-    public void loggedOut(int session, int epoch) {
+    public void loggedOut(Session session, int epoch) {
         loggedOut.encoder.sequence(venue.sequence()).time(venue.nowNanos()).epoch(epoch);
         send(loggedOut, session);
     }
 
-    public void rejected(int session, long clientOrderId, RejectReason reason, long detail) {
+    public void rejected(Session session, long clientOrderId, RejectReason reason, long detail) {
         rejected.encoder
                 .sequence(venue.sequence())
                 .time(venue.nowNanos())
@@ -82,60 +79,59 @@ public final class Responses {
         send(rejected, session);
     }
 
-    public void accepted(int order) {
-        accepted.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .clientOrderId(orders.orderRef(order))
-                .instrumentId((short) orders.instrument(order))
-                .side(orders.side(order))
-                .price(orders.price(order))
-                .quantity(orders.open(order));
-        send(accepted, orders.session(order));
+    public void accepted(Ticket ticket) {
+        Order order = ticket.order;
+        accepted.int64(OrderAcceptedEncoder.sequenceEncodingOffset(), venue.sequence())
+                .int64(OrderAcceptedEncoder.timeEncodingOffset(), venue.nowNanos())
+                .int64(OrderAcceptedEncoder.clientOrderIdEncodingOffset(), order.orderRef())
+                .int16(OrderAcceptedEncoder.instrumentIdEncodingOffset(), order.instrument())
+                .int8(OrderAcceptedEncoder.sideEncodingOffset(), order.side().value())
+                .int64(OrderAcceptedEncoder.priceEncodingOffset(), order.price())
+                .int64(OrderAcceptedEncoder.quantityEncodingOffset(), order.open());
+        send(accepted, ticket.session);
     }
 
-    public void filled(int session, int order, Execution execution, Liquidity liquidity, long fee) {
-        filled.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .orderRef(orders.orderRef(order))
-                .executionId(execution.id())
-                .instrumentId((short) orders.instrument(order))
-                .side(orders.side(order))
-                .liquidity(liquidity)
-                .price(execution.price())
-                .quantity(execution.quantity())
-                .openQuantity(orders.open(order))
-                .fee(fee);
+    public void filled(Session session, Order order, Execution execution, Liquidity liquidity, long fee) {
+        filled.int64(OrderFilledEncoder.sequenceEncodingOffset(), venue.sequence())
+                .int64(OrderFilledEncoder.timeEncodingOffset(), venue.nowNanos())
+                .int64(OrderFilledEncoder.orderRefEncodingOffset(), order.orderRef())
+                .int64(OrderFilledEncoder.executionIdEncodingOffset(), execution.id())
+                .int16(OrderFilledEncoder.instrumentIdEncodingOffset(), order.instrument())
+                .int8(OrderFilledEncoder.sideEncodingOffset(), order.side().value())
+                .int8(OrderFilledEncoder.liquidityEncodingOffset(), liquidity.value())
+                .int64(OrderFilledEncoder.priceEncodingOffset(), execution.price())
+                .int64(OrderFilledEncoder.quantityEncodingOffset(), execution.quantity())
+                .int64(OrderFilledEncoder.openQuantityEncodingOffset(), order.open())
+                .int64(OrderFilledEncoder.feeEncodingOffset(), fee);
         send(filled, session);
     }
 
-    public void cancelled(int order, long clientOrderId, CancelReason reason) {
+    public void cancelled(Ticket ticket, long clientOrderId, CancelReason reason) {
+        Order order = ticket.order;
         cancelled
-                .encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .clientOrderId(clientOrderId)
-                .orderRef(orders.orderRef(order))
-                .quantity(orders.open(order))
-                .reason(reason);
-        send(cancelled, orders.session(order));
+                .int64(OrderCancelledEncoder.sequenceEncodingOffset(), venue.sequence())
+                .int64(OrderCancelledEncoder.timeEncodingOffset(), venue.nowNanos())
+                .int64(OrderCancelledEncoder.clientOrderIdEncodingOffset(), clientOrderId)
+                .int64(OrderCancelledEncoder.orderRefEncodingOffset(), order.orderRef())
+                .int64(OrderCancelledEncoder.quantityEncodingOffset(), order.open())
+                .int8(OrderCancelledEncoder.reasonEncodingOffset(), reason.value());
+        send(cancelled, ticket.session);
     }
 
-    public void replaced(int order, long clientOrderId, boolean keptPlace) {
-        replaced.encoder
-                .sequence(venue.sequence())
-                .time(venue.nowNanos())
-                .clientOrderId(clientOrderId)
-                .orderRef(orders.orderRef(order))
-                .price(orders.price(order))
-                .quantity(orders.filled(order) + orders.open(order))
-                .openQuantity(orders.open(order))
-                .keptPlace(keptPlace ? Flag.Yes : Flag.No);
-        send(replaced, orders.session(order));
+    public void replaced(Ticket ticket, long clientOrderId, boolean keptPlace) {
+        Order order = ticket.order;
+        replaced.int64(OrderReplacedEncoder.sequenceEncodingOffset(), venue.sequence())
+                .int64(OrderReplacedEncoder.timeEncodingOffset(), venue.nowNanos())
+                .int64(OrderReplacedEncoder.clientOrderIdEncodingOffset(), clientOrderId)
+                .int64(OrderReplacedEncoder.orderRefEncodingOffset(), order.orderRef())
+                .int64(OrderReplacedEncoder.priceEncodingOffset(), order.price())
+                .int64(OrderReplacedEncoder.quantityEncodingOffset(), order.filled() + order.open())
+                .int64(OrderReplacedEncoder.openQuantityEncodingOffset(), order.open())
+                .int8(OrderReplacedEncoder.keptPlaceEncodingOffset(), (keptPlace ? Flag.Yes : Flag.No).value());
+        send(replaced, ticket.session);
     }
 
-    public void massCancelled(int session, long clientOrderId, int count) {
+    public void massCancelled(Session session, long clientOrderId, int count) {
         massCancelled
                 .encoder
                 .sequence(venue.sequence())
@@ -145,12 +141,12 @@ public final class Responses {
         send(massCancelled, session);
     }
 
-    public void done(int session, long clientOrderId) {
+    public void done(Session session, long clientOrderId) {
         done.encoder.sequence(venue.sequence()).time(venue.nowNanos()).clientOrderId(clientOrderId);
         send(done, session);
     }
 
-    public void liquidated(int session, Instrument perpetual, long quantity, long penalty, long insurancePaid) {
+    public void liquidated(Session session, Instrument perpetual, long quantity, long penalty, long insurancePaid) {
         liquidated
                 .encoder
                 .sequence(venue.sequence())
@@ -162,7 +158,7 @@ public final class Responses {
         send(liquidated, session);
     }
 
-    private void send(Outlet<?> outlet, int session) {
-        outlet.send(session, sessions.nextResponseNumber(session));
+    private void send(Outlet<?> outlet, Session session) {
+        outlet.send(session.id(), session.nextResponseNumber());
     }
 }

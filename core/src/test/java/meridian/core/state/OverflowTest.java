@@ -18,11 +18,11 @@ class OverflowTest {
 
     @Test
     void fundingOwedNeverWrapsRound() {
-        int position = state.positions.findOrAdd(1, 1);
-        state.positions.move(position, 1L << 32, 0, 0);
+        Position position = new Position(state.positions).find(1, 1);
+        position.addIfAbsent(1, 1);
+        position.move(1L << 32, 0, 0);
 
-        assertThat(state.positions.fundingOwed(position, 1L << 30)).isEqualTo(1L << 62);
-        assertThatThrownBy(() -> state.positions.fundingOwed(position, 1L << 31))
-                .isInstanceOf(ArithmeticException.class);
+        assertThat(position.fundingOwed(1L << 30)).isEqualTo(1L << 62);
+        assertThatThrownBy(() -> position.fundingOwed(1L << 31)).isInstanceOf(ArithmeticException.class);
     }
 }

@@ -9,12 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class KeyedTableTest {
     private final Store store = new Store();
-    private final KeyedTable table = store.add(new KeyedTable(store, Layout.chained("plain", 4)) {
-        @Override
-        protected int width() {
-            return 4;
-        }
-    });
+    private final KeyedTable table = store.add(new KeyedTable(store, Layout.chained("plain", 4)) {});
 
     @Test
     void itAgreesWithAPlainMapThroughRemovalsAndGrowthOverSeveralSlabsAndPages() {

@@ -1,0 +1,50 @@
+package meridian.core.state;
+
+import static meridian.core.store.Invariant.invariant;
+
+import meridian.core.store.AccountCursor;
+import meridian.core.store.Column;
+import meridian.core.store.Layout;
+
+/** What an account owns of one asset. Once there, it is never removed. */
+public final class Balance extends AccountCursor {
+    private static final int WIDTH = 4;
+    static final Layout LAYOUT = new Layout("balance", WIDTH);
+    private static final Column BALANCE = LAYOUT.number("balance");
+    private static final Column HOLDS = LAYOUT.number("holds");
+
+    Balance(Balances table) {
+        super(table, WIDTH);
+    }
+
+    Balance find(int account, int asset) {
+        find(account, asset, WIDTH);
+        return this;
+    }
+
+    /** Follows {@link #find} with the same IDs. */
+    void addIfAbsent(int account, int asset) {
+        addIfAbsent(account, asset, WIDTH);
+    }
+
+    void moveTo(int row) {
+        moveTo(row, WIDTH);
+    }
+
+    long amount() {
+        return get(BALANCE);
+    }
+
+    /** The balance less holds. */
+    public long unheld() {
+        return Math.subtractExact(get(BALANCE), get(HOLDS));
+    }
+
+    void credit(long amount) {
+        add(BALANCE, amount);
+    }
+
+    public void hold(long change) {
+        invariant(add(HOLDS, change) >= 0, "we release only what we held");
+    }
+}

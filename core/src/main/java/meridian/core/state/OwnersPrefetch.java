@@ -1,0 +1,56 @@
+package meridian.core.state;
+
+import meridian.core.store.Numbers;
+
+/** The part of a {@link Prefetch} that goes from a session and an order's reference to its account and its index entry. */
+final class OwnersPrefetch {
+    private final State state;
+    private final OrderIndex index;
+    private final Numbers sessions;
+    private final Numbers accounts;
+    private final long[] hashes;
+    private final long[] blocks;
+    private final long[] entries;
+
+    OwnersPrefetch(State state, int capacity) {
+        this.state = state;
+        index = state.openOrders.index;
+        sessions = new Numbers(capacity);
+        accounts = new Numbers(capacity);
+        hashes = new long[capacity];
+        blocks = new long[capacity];
+        entries = new long[capacity];
+    }
+
+    /** Returns the place under which to ask for what {@link #run} finds. */
+    int expect(int session, long orderRef) {
+        hashes[sessions.size] = OrderIndex.hash(session, orderRef);
+        sessions.add(session);
+        return sessions.size - 1;
+    }
+
+    void run() {
+        int count = sessions.size;
+        for (int place = 0; place < count; place++) {
+            accounts.values[place] = (int) state.sessions.peek(sessions.values[place], Session.ACCOUNT);
+        }
+        for (int place = 0; place < count; place++) {
+            blocks[place] = state.accounts.peek(accounts.values[place], Account.INDEX_BLOCK);
+        }
+        for (int place = 0; place < count; place++) {
+            entries[place] = index.peekHome(blocks[place], hashes[place]);
+        }
+    }
+
+    int account(int place) {
+        return accounts.values[place];
+    }
+
+    int order(int place) {
+        return index.peekRow(blocks[place], hashes[place], entries[place]);
+    }
+
+    void clear() {
+        sessions.clear();
+    }
+}

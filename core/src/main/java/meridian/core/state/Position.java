@@ -1,0 +1,106 @@
+package meridian.core.state;
+
+import static meridian.core.store.Invariant.invariant;
+
+import meridian.core.store.AccountCursor;
+import meridian.core.store.Column;
+import meridian.core.store.Layout;
+import meridian.protocol.sbe.Side;
+
+/** An account's stake in a perpetual. Between records it exists while there is a position or an open order. */
+public final class Position extends AccountCursor {
+    private static final int WIDTH = 8;
+    static final Layout LAYOUT = new Layout("position", WIDTH);
+    private static final Column SIZE = LAYOUT.number("size");
+    private static final Column COST = LAYOUT.number("cost");
+    private static final Column PAID = LAYOUT.number("paidFundingIndex");
+    private static final Column BUYS = LAYOUT.unsigned("buys", Long.SIZE - 1);
+    private static final Column SELLS = LAYOUT.unsigned("sells", Long.SIZE - 1);
+    private static final Column REDUCE_ONLY = LAYOUT.number("reduceOnly");
+
+    public Position(Positions table) {
+        super(table, WIDTH);
+    }
+
+    public Position find(int account, int instrument) {
+        find(account, instrument, WIDTH);
+        return this;
+    }
+
+    /** Follows {@link #find} with the same IDs. */
+    void addIfAbsent(int account, int instrument) {
+        addIfAbsent(account, instrument, WIDTH);
+    }
+
+    void moveTo(int row) {
+        moveTo(row, WIDTH);
+    }
+
+    public long size() {
+        return get(SIZE);
+    }
+
+    public long cost() {
+        return get(COST);
+    }
+
+    public long paidFundingIndex() {
+        return get(PAID);
+    }
+
+    public long buys() {
+        return get(BUYS);
+    }
+
+    public long sells() {
+        return get(SELLS);
+    }
+
+    /** The open quantity of reduce-only orders: positive for buys and negative for sells. They are never mixed. */
+    public long reduceOnly() {
+        return get(REDUCE_ONLY);
+    }
+
+    /** The largest size that the open orders, and so much more on either side, could lead to. */
+    public long exposure(long moreBuys, long moreSells) {
+        long size = size();
+        return Math.max(Math.abs(size + buys() + moreBuys), Math.abs(size - sells() - moreSells));
+    }
+
+    public long fundingOwed(long fundingIndex) {
+        return Math.multiplyExact(size(), Math.subtractExact(fundingIndex, paidFundingIndex()));
+    }
+
+    public long unrealised(Instrument perpetual) {
+        return unrealisedAt(perpetual, perpetual.referencePrice(), perpetual.fundingIndex());
+    }
+
+    public long unrealisedAt(Instrument perpetual, long mark, long fundingIndex) {
+        return Math.subtractExact(perpetual.notional(mark, size()) - cost(), fundingOwed(fundingIndex));
+    }
+
+    public void addOpen(Side side, long change, boolean reduceOnly) {
+        if (side == Side.Buy) {
+            add(BUYS, change);
+        } else {
+            add(SELLS, change);
+        }
+        if (reduceOnly) {
+            add(REDUCE_ONLY, Sides.signed(side, change));
+        }
+    }
+
+    public void move(long size, long cost, long paidFundingIndex) {
+        set(SIZE, size);
+        set(COST, cost);
+        set(PAID, size == 0 ? 0 : paidFundingIndex);
+    }
+
+    /** Another of the account's orders, ending in the same record, may have removed it already. */
+    void removeIfFlat() {
+        if ((size() | buys() | sells()) == 0 && exists()) {
+            invariant((cost() | paidFundingIndex() | reduceOnly()) == 0, "a flat position leaves nothing behind");
+            remove(WIDTH);
+        }
+    }
+}

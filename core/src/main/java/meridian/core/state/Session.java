@@ -1,0 +1,102 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.Cursor;
+import meridian.core.store.Layout;
+import meridian.protocol.sbe.SessionKind;
+
+/** What a request needs of its session. The rest is in {@link Logins}, which keeps this row to a cache line. */
+public final class Session extends Cursor {
+    private static final int WIDTH = 8;
+    static final Layout LAYOUT = new Layout("session", WIDTH);
+    private static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
+    static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
+    private static final Column CANCEL_ON_DISCONNECT = LAYOUT.unsigned("cancelOnDisconnect", Layout.FLAG_BITS);
+    private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
+    private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
+    private static final Column DUE = LAYOUT.number("dueNanos");
+    private static final Column REQUESTS = LAYOUT.number("requests");
+    private static final Column RESPONSES = LAYOUT.number("responses");
+
+    private final Sessions table;
+
+    public Session(Sessions table) {
+        super(table, WIDTH);
+        this.table = table;
+    }
+
+    /** Takes any ID at all, and returns whether there is such a session. */
+    public boolean find(int id) {
+        return moveToId(id, WIDTH);
+    }
+
+    public Session moveTo(int id) {
+        moveTo(id, WIDTH);
+        return this;
+    }
+
+    public void open(
+            int id, SessionKind kind, int account, boolean cancelOnDisconnect, int ordersPerSecond, int burst) {
+        moveTo(table.insert(id));
+        set(KIND, kind.value());
+        set(ACCOUNT, account);
+        set(CANCEL_ON_DISCONNECT, cancelOnDisconnect);
+        set(ORDERS_PER_SECOND, ordersPerSecond);
+        set(BURST, burst);
+    }
+
+    public int id() {
+        return row();
+    }
+
+    public SessionKind kind() {
+        return SessionKind.get((short) get(KIND));
+    }
+
+    public int account() {
+        return getInt(ACCOUNT);
+    }
+
+    public boolean cancelsOnDisconnect() {
+        return is(CANCEL_ON_DISCONNECT);
+    }
+
+    public int ordersPerSecond() {
+        return getInt(ORDERS_PER_SECOND);
+    }
+
+    public int burst() {
+        return getInt(BURST);
+    }
+
+    /** Takes one order from the session's allowance, if there is one left. */
+    public boolean takeAllowance(long nowNanos) {
+        int ordersPerSecond = ordersPerSecond();
+        if (ordersPerSecond == 0) {
+            return true;
+        }
+        long intervalNanos = 1_000_000_000 / ordersPerSecond;
+        long dueNanos = Math.max(get(DUE), nowNanos) + intervalNanos;
+        if (dueNanos - nowNanos > burst() * intervalNanos) {
+            return false;
+        }
+        set(DUE, dueNanos);
+        return true;
+    }
+
+    public long nextClientOrderId() {
+        return get(REQUESTS) + 1;
+    }
+
+    public void countRequest() {
+        add(REQUESTS, 1);
+    }
+
+    public long lastResponseNumber() {
+        return get(RESPONSES);
+    }
+
+    public long nextResponseNumber() {
+        return add(RESPONSES, 1);
+    }
+}

@@ -1,0 +1,123 @@
+package meridian.core.state;
+
+import static meridian.core.store.Invariant.invariant;
+
+import meridian.protocol.sbe.Side;
+
+/**
+ * An order in hand, with all that stands behind it: its session, its account, and its <i>holding</i>, which is the
+ * position that it counts in or the balance that it holds some of. Each is found and checked once, when it is picked up.
+ */
+public final class Ticket {
+    public final Order order;
+    /** The session that hears of the order. */
+    public final Session session;
+
+    public final Account account;
+    /** Only for a perpetual. */
+    public final Position position;
+    /** Only for a spot book. */
+    public final Balance held;
+
+    private final State state;
+    private Instrument instrument;
+
+    public Ticket(State state) {
+        this.state = state;
+        order = new Order(state.orders);
+        session = new Session(state.sessions);
+        account = new Account(state.accounts);
+        position = new Position(state.positions);
+        held = new Balance(state.balances);
+    }
+
+    public Instrument instrument() {
+        return instrument;
+    }
+
+    /** Picks up any open order. */
+    public void pickUp(int row) {
+        order.moveTo(row);
+        pickUpOwner(state.instruments.listed(order.instrument()));
+    }
+
+    /** Picks up an open order on a book that has been checked. */
+    public void pickUp(Instrument instrument, int row) {
+        order.moveTo(row);
+        pickUpOwner(instrument);
+    }
+
+    /** With the session and account in hand, picks up the order that the session calls so, if it is open. */
+    public boolean pickUpOwn(long orderRef) {
+        if (!state.openOrders.index.find(account, session.id(), orderRef, order)) {
+            return false;
+        }
+        pickUpHolding(state.instruments.listed(order.instrument()));
+        return true;
+    }
+
+    /** With the account in hand, finds the holding that a new order would have, which reads as 0 if there is none yet. */
+    public void prepare(Instrument instrument, Side side) {
+        this.instrument = instrument;
+        if (instrument.isPerpetual()) {
+            position.find(account.id(), instrument.id());
+        } else {
+            held.find(account.id(), instrument.heldAsset(side));
+        }
+    }
+
+    /** Makes the order that was {@link #prepare}d, with nothing open yet. */
+    public void create(Side side, long price) {
+        order.create(state.venue.sequence(), account.id(), instrument.id(), side, price);
+        order.setHolding(addHolding(side));
+    }
+
+    /** Makes an order of the venue's own for an account. The account's first session hears of it. */
+    public void impose(int accountId, Instrument perpetual, Side side, long price) {
+        session.moveTo(account.moveTo(accountId).firstSession());
+        prepare(perpetual, side);
+        create(side, price);
+    }
+
+    /** Removes an order that has nothing open, and its position if that leaves it flat. */
+    public void finish() {
+        if (order.isEnrolled()) {
+            state.openOrders.remove(this);
+        }
+        order.remove();
+        if (instrument.isPerpetual()) {
+            position.removeIfFlat();
+        }
+    }
+
+    /** Picks up an order from a snapshot, which does not know its holding. */
+    void restore(int row) {
+        invariant(account.find(order.moveTo(row).account()), "an order has an account");
+        prepare(state.instruments.listed(order.instrument()), order.side());
+        order.setHolding(addHolding(order.side()));
+    }
+
+    private int addHolding(Side side) {
+        if (instrument.isPerpetual()) {
+            position.addIfAbsent(account.id(), instrument.id());
+            return position.row();
+        }
+        held.addIfAbsent(account.id(), instrument.heldAsset(side));
+        return held.row();
+    }
+
+    private void pickUpOwner(Instrument instrument) {
+        session.moveTo(order.session());
+        account.moveTo(order.account());
+        pickUpHolding(instrument);
+    }
+
+    private void pickUpHolding(Instrument instrument) {
+        this.instrument = instrument;
+        if (instrument.isPerpetual()) {
+            position.moveTo(order.holding());
+        } else {
+            held.moveTo(order.holding());
+        }
+    }
+}

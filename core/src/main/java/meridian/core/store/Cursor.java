@@ -1,0 +1,128 @@
+package meridian.core.store;
+
+import static meridian.core.store.Invariant.invariant;
+
+import java.util.Objects;
+import org.agrona.BitUtil;
+
+/**
+ * Stands on one row of a table at a time. It finds the row and checks its seal once, when it moves there, so that a field
+ * costs little more than an object's. It holds no copy: reads and writes go to the row, and two cursors on one row agree.
+ *
+ * <p>Each belongs to one role, such as the incoming order or the resting one, and is reused for ever.
+ */
+public abstract class Cursor {
+    private final Table table;
+    private final Store store;
+    private long[] slab;
+    private long start;
+    private int row;
+    private long keyFactor;
+
+    /** @param width the constant that will be passed to every move */
+    protected Cursor(Table table, int width) {
+        invariant(width == table.width, "a cursor is as wide as its table");
+        this.table = table;
+        this.store = table.store;
+    }
+
+    public final int row() {
+        return row;
+    }
+
+    /** Takes any ID at all, and returns whether a table whose rows are IDs has such a record. */
+    protected final boolean moveToId(int id, int width) {
+        if (table.slabOrNull(id, width) == null) {
+            return false;
+        }
+        moveTo(id, width);
+        return key() != 0;
+    }
+
+    /** @param width the table's, as a constant that folds into the check */
+    protected final void moveTo(int row, int width) {
+        long[] slab = table.slabOrNull(row, width);
+        long start = Rows.start(row, width);
+        if (slab == null || !Words.isSealed(slab, start, row, width)) {
+            throw table.damaged(row);
+        }
+        this.slab = slab;
+        this.start = start;
+        this.row = row;
+        keyFactor = Table.keyFactor(Words.load(slab, start, Words.KEY));
+    }
+
+    /** Checks the row again, for a cursor that has stood on it since an earlier record. */
+    protected final void recheck(int width) {
+        if (!Words.isSealed(slab(), start, row, width)) {
+            throw table.damaged(row);
+        }
+    }
+
+    /** Moves to a row of the pool that was free, and gives it this key. */
+    protected final void moveToNew(PooledTable pool, long key, int width) {
+        moveTo(pool.nextFree(), width);
+        long next = Words.load(slab(), start, PooledTable.NEXT_FREE);
+        invariant(key() == 0, "a free row has no key");
+        pool.firstFree = (int) next;
+        Words.add(slab(), start, PooledTable.NEXT_FREE, -next);
+        Words.add(slab(), start, Words.KEY, key);
+        keyFactor = Table.keyFactor(key);
+    }
+
+    /** Gives the row back to the pool. Its logical fields still {@link #weigh} this much together. */
+    protected final void recycle(PooledTable pool, long weight, int width) {
+        store.hash -= weight * keyFactor;
+        pool.release(slab(), start, row, width);
+    }
+
+    /** Starts bringing the row into the cache, and returns nothing of use. */
+    protected final long touch(int width) {
+        long sum = 0;
+        for (int word = 0; word < width; word += BitUtil.CACHE_LINE_LENGTH / Long.BYTES) {
+            sum += Words.load(slab(), start, word);
+        }
+        return sum;
+    }
+
+    /** Is 0 for an unused row. */
+    protected final long key() {
+        return Words.load(slab(), start, Words.KEY);
+    }
+
+    protected final long get(Column column) {
+        return column.read(slab(), start);
+    }
+
+    protected final int getInt(Column column) {
+        return (int) column.read(slab(), start);
+    }
+
+    protected final boolean is(Column column) {
+        return column.read(slab(), start) != 0;
+    }
+
+    protected final void set(Column column, long value) {
+        store.hash += column.write(slab(), start, value) * keyFactor;
+    }
+
+    protected final void set(Column column, boolean flag) {
+        set(column, flag ? 1 : 0);
+    }
+
+    /** Returns the new value. A total that outgrows 64 bits stops the core, rather than turn into a wrong one. */
+    protected final long add(Column column, long change) {
+        long value = Math.addExact(get(column), change);
+        set(column, value);
+        return value;
+    }
+
+    protected final long weigh(Column column) {
+        return get(column) * column.weight();
+    }
+
+    private long[] slab() {
+        // Unless the compiler knows that it is no null, it fences every unchecked access.
+        return Objects.requireNonNull(slab);
+    }
+}

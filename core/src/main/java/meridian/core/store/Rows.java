@@ -1,0 +1,99 @@
+package meridian.core.store;
+
+import static meridian.core.store.Invariant.invariant;
+
+import java.util.Objects;
+import org.agrona.BitUtil;
+
+/** The memory of a table: slabs cut into rows of {@link Words}. A row that was never used is blank, and sealed as such. */
+abstract class Rows extends Slabs {
+    /** Words in a row, a power of two from 4. Where speed counts it is passed as a constant instead. */
+    final int width;
+
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    protected long touched;
+
+    private int highestRow;
+
+    Rows(Store store, int width) {
+        super(store);
+        this.width = width;
+    }
+
+    public final int highestRow() {
+        return highestRow;
+    }
+
+    /** Whether the row can be read, used or not. */
+    public final boolean isAllocated(int row) {
+        return row <= highestRow && slabOrNull(row, width) != null;
+    }
+
+    /** For reading ahead: a field of any row at all, unchecked. */
+    public final long peek(int row, Column column) {
+        long[] slab = slabOrNull(row, column.width());
+        return slab == null ? 0 : column.read(slab, start(row, column.width()));
+    }
+
+    /** Starts bringing one cache line of each row into the cache. The rows need not exist. */
+    public final void touch(Numbers rows, int line) {
+        int word = line * BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
+        long sum = 0;
+        for (int index = 0; index < rows.size; index++) {
+            sum += getLong(rows.values[index] * width + word);
+        }
+        touched = sum;
+    }
+
+    static long start(int row, int width) {
+        return offset(row * width);
+    }
+
+    final long[] slabOrNull(int row, int width) {
+        return slabOrNull(slabIndex(row, width));
+    }
+
+    final long[] slab(int row, int width) {
+        assert width == this.width : "tests see to it that a column is used with its own table";
+        return Objects.requireNonNull(slabOrNull(row, width));
+    }
+
+    final long word(int row, int word) {
+        return Words.load(slab(row, width), start(row, width), word);
+    }
+
+    final void setWord(int row, int word, long value) {
+        Words.add(slab(row, width), start(row, width), word, value - word(row, word));
+    }
+
+    final boolean isSealed(int row) {
+        return isAllocated(row) && Words.isSealed(slab(row, width), start(row, width), row, width);
+    }
+
+    /** The first row from one up to but not including another that exists and is damaged, or else that other. */
+    final int firstDamaged(int from, int to) {
+        int row = from;
+        while (row < to && (isSealed(row) || !isAllocated(row))) {
+            row++;
+        }
+        return row;
+    }
+
+    /** Makes room for the row, and returns it. */
+    final int allocate(int row) {
+        invariant(row >= 0 && row <= Integer.MAX_VALUE / width, "a table's words can be counted");
+        if (slabOrNull(row, width) == null) {
+            long[] slab = slabOrNew(slabIndex(row, width));
+            int first = row & -(WORDS / width);
+            for (int blank = first; blank - first < WORDS / width; blank++) {
+                Words.store(slab, start(blank, width), Words.SEAL, blank);
+            }
+        }
+        highestRow = Math.max(highestRow, row);
+        return row;
+    }
+
+    private static int slabIndex(int row, int width) {
+        return row >>> BITS - Integer.numberOfTrailingZeros(width);
+    }
+}

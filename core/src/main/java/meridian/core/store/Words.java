@@ -1,0 +1,55 @@
+package meridian.core.store;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * The arithmetic of one row, which is named by its slab and the byte at which it starts. A row begins with a
+ * <i>seal</i>, a weighted sum of its other words and its own number, so that a zeroed or misplaced row does not pass.
+ */
+final class Words {
+    static final int SEAL = 0;
+    static final int KEY = 1;
+    static final int FIRST_FIELD = 2;
+    static final int MAX_WIDTH = 32;
+
+    /**
+     * Each word weighs this much more than the one before, from -1 for the seal itself. So all weights are odd, and no
+     * change to a single word can vanish.
+     */
+    private static final int WEIGHT_STEP = 0x2F0B4C6;
+
+    private Words() {}
+
+    static long load(long[] slab, long start, int word) {
+        return UnsafeApi.getLong(slab, start + word * Long.BYTES);
+    }
+
+    /** Leaves the seal as it was. */
+    static void store(long[] slab, long start, int word, long value) {
+        UnsafeApi.putLong(slab, start + word * Long.BYTES, value);
+    }
+
+    /** Moves the seal by the difference, so that a damaged row stays visibly damaged. */
+    static void add(long[] slab, long start, int word, long change) {
+        store(slab, start, word, load(slab, start, word) + change);
+        store(slab, start, SEAL, load(slab, start, SEAL) + change * (word * WEIGHT_STEP - 1));
+    }
+
+    /** Sums the running sums, as Fletcher's checksum does, which weighs each word by its place with no multiplication. */
+    static boolean isSealed(long[] slab, long start, int row, int width) {
+        long sum = 0;
+        long byPlace = 0;
+        for (int word = width - 1; word > SEAL; word--) {
+            sum += load(slab, start, word);
+            byPlace += sum;
+        }
+        return row + byPlace * WEIGHT_STEP - sum == load(slab, start, SEAL);
+    }
+
+    static void clear(long[] slab, long start, int row, int width) {
+        for (int word = 1; word < width; word++) {
+            store(slab, start, word, 0);
+        }
+        store(slab, start, SEAL, row);
+    }
+}

@@ -1,0 +1,48 @@
+package meridian.core.wire;
+
+import java.util.Objects;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+
+/** Reads the header of a request that lies in an array, and for its subclasses the fields. */
+public class Request {
+    /** A reader may be pointed only at a place that has this many bytes. */
+    public static final int MAX_LENGTH = 64;
+
+    private static final int HEADER = MessageHeaderDecoder.ENCODED_LENGTH;
+
+    private final byte[] bytes;
+    private int start;
+
+    public Request(byte[] bytes) {
+        this.bytes = bytes;
+        moveTo(0);
+    }
+
+    public final void moveTo(int start) {
+        this.start = Objects.checkFromIndexSize(start, MAX_LENGTH, bytes.length);
+    }
+
+    public final int templateId() {
+        return Short.toUnsignedInt(Bytes.int16(bytes, start + MessageHeaderDecoder.templateIdEncodingOffset()));
+    }
+
+    final int schemaId() {
+        return Short.toUnsignedInt(Bytes.int16(bytes, start + MessageHeaderDecoder.schemaIdEncodingOffset()));
+    }
+
+    final int blockLength() {
+        return Short.toUnsignedInt(Bytes.int16(bytes, start + MessageHeaderDecoder.blockLengthEncodingOffset()));
+    }
+
+    final long int64(int blockOffset) {
+        return Bytes.int64(bytes, start + HEADER + blockOffset);
+    }
+
+    final short int16(int blockOffset) {
+        return Bytes.int16(bytes, start + HEADER + blockOffset);
+    }
+
+    final int uint8(int blockOffset) {
+        return Bytes.uint8(bytes, start + HEADER + blockOffset);
+    }
+}

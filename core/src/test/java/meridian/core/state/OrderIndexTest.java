@@ -1,0 +1,103 @@
+package meridian.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import meridian.core.DamagedStateException;
+import meridian.core.store.Blocks;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.junit.jupiter.api.Test;
+
+class OrderIndexTest {
+    private static final int SESSIONS = 3;
+    private static final int BOOKS = 5;
+
+    private final State state = new State();
+    private final OrderIndex index = state.openOrders.index;
+    private final Account account = new Account(state.accounts);
+    private final Order order = new Order(state.orders);
+    /** Rows by order ID, from which the session, the reference and the book follow. */
+    private final TreeMap<Long, Integer> plain = new TreeMap<>();
+
+    OrderIndexTest() {
+        account.open(1, 0, 1_000_000);
+    }
+
+    @Test
+    void itAgreesWithAPlainMapAsItGrowsOverSeveralSlabsShrinksAndGrowsAgain() {
+        SplittableRandom random = new SplittableRandom(1);
+        long lastId = 0;
+        for (int target : new int[] {40_000, 0, 3_000}) {
+            int addPercent = target > plain.size() ? 70 : 30;
+            while (plain.size() != target) {
+                if (plain.isEmpty() || random.nextInt(100) < addPercent) {
+                    add(++lastId);
+                } else {
+                    long id = plain.ceilingKey(random.nextLong(plain.lastKey() + 1));
+                    assertThat(find(id)).isTrue();
+                    assertThat(order.row()).isEqualTo(plain.remove(id));
+                    index.remove(account, order);
+                    order.remove();
+                    assertThat(find(id)).isFalse();
+                }
+            }
+            assertThat(select(OrderIndex.ALL_INSTRUMENTS)).isEqualTo(List.copyOf(plain.values()));
+            assertThat(select(2))
+                    .isEqualTo(plain.keySet().stream()
+                            .filter(id -> book(id) == 2)
+                            .map(plain::get)
+                            .toList());
+            assertThat(1 << Blocks.bits(account.indexBlock())).isLessThanOrEqualTo(32 * (target + 1));
+        }
+    }
+
+    @Test
+    void noFlippedBitLetsAMassCancelOverlookAnOrder() {
+        for (long id = 1; id <= 10; id++) {
+            add(id);
+        }
+        for (int place = Blocks.start(account.indexBlock()); place < Blocks.end(account.indexBlock()); place++) {
+            long entry = index.blocks.getLong(place);
+            for (int bit = 0; bit < Long.SIZE; bit++) {
+                index.blocks.setLong(place, entry ^ 1L << bit);
+                assertThatThrownBy(() -> select(2)).isInstanceOf(DamagedStateException.class);
+            }
+            index.blocks.setLong(place, entry);
+        }
+    }
+
+    private void add(long id) {
+        order.create(id, account.id(), book(id), Side.Buy, 100);
+        order.setOrigin(session(id), id / SESSIONS, TimeInForce.GoodTillCancel, SelfTradeRule.CancelResting);
+        index.add(account, order);
+        plain.put(id, order.row());
+    }
+
+    private boolean find(long id) {
+        return index.find(account, session(id), id / SESSIONS, order);
+    }
+
+    private List<Integer> select(int book) {
+        Selection selection = new Selection(state.orders).of(offered -> true);
+        index.select(account, book, selection);
+        List<Integer> rows = new ArrayList<>();
+        while (selection.size() > 0) {
+            rows.add(selection.takeOldest());
+        }
+        return rows;
+    }
+
+    private static int session(long id) {
+        return 1 + (int) (id % SESSIONS);
+    }
+
+    private static int book(long id) {
+        return 1 + (int) (id % BOOKS);
+    }
+}

@@ -1,0 +1,28 @@
+package meridian.replica;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import meridian.core.Core;
+import meridian.core.store.SpareSlabs;
+
+/** Has a growing core's memory made in the background, where the first touch of fresh pages keeps no order waiting. */
+final class SlabSupply {
+    private final Executor background;
+    private final AtomicReference<SpareSlabs> made = new AtomicReference<>();
+    private boolean ordered;
+
+    SlabSupply(Executor background) {
+        this.background = background;
+    }
+
+    void poll(Core core) {
+        if (made.get() != null) {
+            core.receive(made.getAndSet(null));
+            ordered = false;
+        }
+        if (!ordered && core.wantsSpareSlabs()) {
+            ordered = true;
+            background.execute(() -> made.set(SpareSlabs.delivery()));
+        }
+    }
+}
