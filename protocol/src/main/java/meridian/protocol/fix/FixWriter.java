@@ -1,8 +1,12 @@
 package meridian.protocol.fix;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -13,6 +17,13 @@ public final class FixWriter {
 
     /** The body length comes before the body, so the body starts here and the prefix is written last, backwards. */
     private static final int BODY_START = 32;
+
+    /** By tag: its digits and the equals sign, ready to be stored at once. Half the numbers in a message are tags. */
+    private static final int[] OPENINGS = IntStream.range(0, 1000)
+            .map(tag -> ByteBuffer.wrap((tag + "=  ").getBytes(StandardCharsets.US_ASCII))
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .getInt())
+            .toArray();
 
     private final byte[] bytes = new byte[BODY_START + Fix.MAX_BODY_BYTES + Fix.TRAILER_BYTES];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
@@ -120,8 +131,13 @@ public final class FixWriter {
     }
 
     private void open(int tag) {
-        digits(tag, 1);
-        bytes[end++] = '=';
+        if (tag < OPENINGS.length) {
+            buffer.putInt(end, OPENINGS[tag], ByteOrder.LITTLE_ENDIAN);
+            end += tag < 10 ? 2 : tag < 100 ? 3 : 4;
+        } else {
+            digits(tag, 1);
+            bytes[end++] = '=';
+        }
     }
 
     private FixWriter close() {

@@ -14,6 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * A ring of the core's newest output. It holds messages back until they are certified, and afterwards serves as the
  * history that a resuming client reads. Positions count bytes for ever; an entry is gone once the tail has passed it.
+ *
+ * <p>The core's rows push everything else out of the cache, so taking a message reads nothing but the message. What has
+ * to wait for memory is left to {@link #link}, where the waits of many messages overlap ({@code journal/023}).
  */
 public final class RecentOutput implements OutputHandler {
     public static final long ANSWERED = 0;
@@ -33,6 +36,10 @@ public final class RecentOutput implements OutputHandler {
     /** Each entry also points back to its stream's last multiple of this, so a busy stream is searched in strides. */
     private static final int MILESTONE = Miniature.size(256, 8);
 
+    /** Room is made a page at a time, from a note of where each page's entries end, without reading them. */
+    private static final int PAGE_BYTES = Miniature.size(16 << 10, MAX_ENTRY_BYTES);
+
+    private static final int MOST_FETCHED_AHEAD_BYTES = 32 << 10;
     private static final int KEY_BITS = Miniature.size(20, 8);
     private static final Channel[] CHANNELS = Channel.values();
 
@@ -41,15 +48,23 @@ public final class RecentOutput implements OutputHandler {
     /** For each wanted channel, two places to a key: the positions of its newest entry and newest milestone. */
     private final long[][] newest = new long[CHANNELS.length][];
 
+    private final long[] pageEnds;
+    private final long[] pageLastSequences;
+
     private long tail;
     private long released;
+    private long linked;
     private long head;
+    private long fetched;
+    private long fetchedSum; // Only keeps the compiler from dropping the loads.
     private long lostThrough;
     private long forgottenThrough;
 
     public RecentOutput(Set<Channel> channels, int capacityBytes) {
-        capacity = channels.isEmpty() ? MAX_ENTRY_BYTES : Integer.highestOneBit(capacityBytes);
+        capacity = channels.isEmpty() ? PAGE_BYTES : Integer.highestOneBit(capacityBytes);
         ring = new UnsafeBuffer(new byte[capacity + MAX_ENTRY_BYTES]);
+        pageEnds = new long[capacity / PAGE_BYTES];
+        pageLastSequences = new long[capacity / PAGE_BYTES];
         channels.forEach(channel -> newest[channel.ordinal()] = new long[2 << KEY_BITS]);
         restartAfter(0);
     }
@@ -60,36 +75,64 @@ public final class RecentOutput implements OutputHandler {
         head += capacity;
         tail = head;
         released = head;
+        linked = head;
         lostThrough = 0;
         forgottenThrough = sequence;
     }
 
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        long[] positions = newest[channel.ordinal()];
-        if (positions == null) {
-            return;
+        if (newest[channel.ordinal()] != null) {
+            append(channel.ordinal() << KEY_BITS | key, number, message, offset, length);
         }
-        int size = sizeOf(length);
-        makeRoom(size);
+    }
+
+    private void append(int stream, long number, DirectBuffer message, int offset, int length) {
+        long end = head + sizeOf(length);
+        // The head stays out of the tail's page, whose note is still needed.
+        while (end - tail > capacity - PAGE_BYTES) {
+            forgetOldestPage();
+        }
         int at = index(head);
-        long identity = length | (long) (channel.ordinal() << KEY_BITS | key) << Integer.SIZE;
-        long links = distanceTo(positions[2 * key]) | (long) distanceTo(positions[2 * key + 1]) << Integer.SIZE;
+        long identity = length | (long) stream << Integer.SIZE;
         ring.putLong(at + LENGTH, identity);
         ring.putLong(at + NUMBER, number);
-        ring.putLong(at + TO_PREVIOUS, links);
-        // From the original: reading the copy back would wait for its cache lines, which are a whole lap old.
-        ring.putLong(at + CHECKSUM, checksum(identity, number, links, message, offset, length));
+        ring.putLong(at + CHECKSUM, checksum(identity, number, message, offset, length));
         ring.putBytes(at + MESSAGE, message, offset, length);
-        positions[2 * key] = head;
-        if (number % MILESTONE == 0) {
-            positions[2 * key + 1] = head;
+        if (page(end) != page(head)) {
+            pageEnds[page(head)] = end;
+            pageLastSequences[page(head)] = message.getLong(offset + MessageHeaderDecoder.ENCODED_LENGTH);
         }
-        head += size;
+        head = end;
+    }
+
+    /** Joins the new entries to their streams, and fetches the memory that as many again will be written to. */
+    private void link() {
+        long fetchThrough = head + Math.min(2 * (head - linked), MOST_FETCHED_AHEAD_BYTES);
+        long sum = 0;
+        for (fetched = Math.max(fetched, head); fetched < fetchThrough; fetched += BitUtil.CACHE_LINE_LENGTH) {
+            sum += ring.getLong(index(fetched));
+        }
+        fetchedSum += sum;
+        while (linked < head) {
+            int at = index(linked);
+            int stream = ring.getInt(at + STREAM);
+            long[] positions = positionsOf(stream);
+            int place = 2 * keyOf(stream);
+            long links = distanceTo(positions[place]) | (long) distanceTo(positions[place + 1]) << Integer.SIZE;
+            ring.putLong(at + TO_PREVIOUS, links);
+            ring.putLong(at + CHECKSUM, mix(ring.getLong(at + CHECKSUM), links));
+            positions[place] = linked;
+            if (ring.getLong(at + NUMBER) % MILESTONE == 0) {
+                positions[place + 1] = linked;
+            }
+            linked += sizeOf(ring.getInt(at + LENGTH));
+        }
     }
 
     /** Hands over, in order, what was held of the records up to the certified number. */
     public int release(long certified, OutputHandler handler) {
+        link();
         int count = 0;
         while (released < head && ring.getLong(index(released) + SEQUENCE) <= certified) {
             int at = verified(released);
@@ -119,6 +162,7 @@ public final class RecentOutput implements OutputHandler {
      * than what the ring holds, it hands over none, and returns a number that it does hold, or {@code Long.MAX_VALUE}.
      */
     public long read(Channel channel, int key, long from, int limit, OutputHandler handler) {
+        link();
         long position = newest[channel.ordinal()][2 * key];
         LongArrayList found = new LongArrayList();
         long number = Long.MAX_VALUE;
@@ -145,6 +189,7 @@ public final class RecentOutput implements OutputHandler {
 
     /** Fault injection: flips a bit in the newest message of a stream. Returns false if the ring holds none. */
     public boolean corrupt(Channel channel, int key) {
+        link();
         long position = newest[channel.ordinal()][2 * key];
         if (position < tail) {
             return false;
@@ -154,23 +199,26 @@ public final class RecentOutput implements OutputHandler {
         return true;
     }
 
-    private void makeRoom(int size) {
-        while (head + size - tail > capacity) {
-            int at = index(tail);
-            tail += sizeOf(ring.getInt(at + LENGTH));
-            forgottenThrough = ring.getLong(at + SEQUENCE);
-            if (released < tail) {
-                released = tail;
-                lostThrough = forgottenThrough;
-            }
+    private void forgetOldestPage() {
+        int page = page(tail);
+        long end = pageEnds[page];
+        if (end <= tail || end > tail + PAGE_BYTES + MAX_ENTRY_BYTES) {
+            throw new DamagedStateException("a page of retained output ends at " + end + ", not soon after " + tail);
+        }
+        tail = end;
+        forgottenThrough = pageLastSequences[page];
+        linked = Math.max(linked, tail);
+        if (released < tail) {
+            released = tail;
+            lostThrough = forgottenThrough;
         }
     }
 
     private void deliver(int at, OutputHandler handler) {
         int stream = ring.getInt(at + STREAM);
-        int key = stream & ((1 << KEY_BITS) - 1);
         long number = ring.getLong(at + NUMBER);
-        handler.onOutput(CHANNELS[stream >>> KEY_BITS], key, number, ring, at + MESSAGE, ring.getInt(at + LENGTH));
+        int length = ring.getInt(at + LENGTH);
+        handler.onOutput(CHANNELS[stream >>> KEY_BITS], keyOf(stream), number, ring, at + MESSAGE, length);
     }
 
     /** The witnesses vouch for what the core produced; this vouches for what has happened to the bytes since. */
@@ -178,16 +226,15 @@ public final class RecentOutput implements OutputHandler {
         int at = index(position);
         int length = plausible(ring.getInt(at + LENGTH));
         long identity = ring.getLong(at + LENGTH);
-        long sum = checksum(
-                identity, ring.getLong(at + NUMBER), ring.getLong(at + TO_PREVIOUS), ring, at + MESSAGE, length);
-        if (ring.getLong(at + CHECKSUM) != sum) {
+        long sum = checksum(identity, ring.getLong(at + NUMBER), ring, at + MESSAGE, length);
+        if (ring.getLong(at + CHECKSUM) != mix(sum, ring.getLong(at + TO_PREVIOUS))) {
             throw new DamagedStateException("retained output fails its checksum");
         }
         return at;
     }
 
-    private static long checksum(long identity, long number, long links, DirectBuffer message, int offset, int length) {
-        long sum = mix(mix(mix(0, identity), number), links);
+    private static long checksum(long identity, long number, DirectBuffer message, int offset, int length) {
+        long sum = mix(mix(0, identity), number);
         int lastWord = length - Long.BYTES;
         for (int word = 0; word < lastWord; word += Long.BYTES) {
             sum = mix(sum, message.getLong(offset + word));
@@ -201,7 +248,23 @@ public final class RecentOutput implements OutputHandler {
     }
 
     private int distanceTo(long position) {
-        return (int) Math.min(head - position, capacity);
+        return (int) Math.min(linked - position, capacity);
+    }
+
+    private long[] positionsOf(int stream) {
+        int channel = stream >>> KEY_BITS;
+        if (channel >= newest.length || newest[channel] == null) {
+            throw new DamagedStateException("retained output claims to be of channel " + channel);
+        }
+        return newest[channel];
+    }
+
+    private static int keyOf(int stream) {
+        return stream & ((1 << KEY_BITS) - 1);
+    }
+
+    private int page(long position) {
+        return index(position) / PAGE_BYTES;
     }
 
     private int index(long position) {

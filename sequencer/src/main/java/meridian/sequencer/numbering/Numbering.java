@@ -93,6 +93,10 @@ public final class Numbering {
             throw new IllegalStateException("the log holds a batch that this binary cannot read");
         }
         retainFrom = Math.max(retainFrom, Math.min(sequence + 1, Batch.releaseBefore(entry, batch)));
+        // Each session's row is a wait for memory, and in a loop this short the waits overlap.
+        for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
+            sessions.touch(Batch.writerId(entry, input));
+        }
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             RecordKind kind = Batch.kind(entry, input);
             int writerId = Batch.writerId(entry, input);

@@ -1,6 +1,7 @@
 package meridian.sequencer.numbering;
 
 import java.util.Arrays;
+import org.agrona.BitUtil;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -11,22 +12,47 @@ final class Table {
     static final int ABSENT = -1;
     static final int CELLS_PER_ROW = 3;
 
-    private final Long2LongHashMap rowByKey = new Long2LongHashMap(ABSENT);
+    /** Session IDs are small and dense. An array of them stays in the cache, where a hash table did not. */
+    private static final int SMALL_KEYS = 1 << 20;
+
+    private final Long2LongHashMap rowByLargeKey = new Long2LongHashMap(ABSENT);
+    private int[] rowBySmallKey = {};
     private long[] cells;
     private int rows;
     private long hash;
+    private long touched; // Only keeps the compiler from dropping the loads.
 
     Table(long[] savedCells) {
         cells = Arrays.copyOf(savedCells, savedCells.length + 1024 * CELLS_PER_ROW);
         rows = savedCells.length / CELLS_PER_ROW;
         hash = hashOf(savedCells);
         for (int row = 0; row < rows; row++) {
-            rowByKey.put(cells[row * CELLS_PER_ROW], row);
+            index(cells[row * CELLS_PER_ROW], row);
         }
     }
 
     int find(long key) {
-        return (int) rowByKey.get(key);
+        return key >= 0 && key < rowBySmallKey.length ? rowBySmallKey[(int) key] : (int) rowByLargeKey.get(key);
+    }
+
+    /** Starts bringing the key's row into the cache. */
+    void touch(long key) {
+        touched += first(Math.max(0, find(key)));
+    }
+
+    private void index(long key, int row) {
+        if (key >= 0 && key < SMALL_KEYS) {
+            int known = rowBySmallKey.length;
+            if (key >= known) {
+                rowBySmallKey = Arrays.copyOf(rowBySmallKey, BitUtil.findNextPositivePowerOfTwo((int) key + 1));
+                Arrays.fill(rowBySmallKey, known, rowBySmallKey.length, ABSENT);
+            }
+            rowBySmallKey[(int) key] = row;
+        } else if (row == ABSENT) {
+            rowByLargeKey.remove(key);
+        } else {
+            rowByLargeKey.put(key, row);
+        }
     }
 
     int rows() {
@@ -48,7 +74,7 @@ final class Table {
         }
         cells[rows * CELLS_PER_ROW] = key;
         hash += hashOfRow(cells, rows);
-        rowByKey.put(key, rows);
+        index(key, rows);
         return rows++;
     }
 
@@ -62,9 +88,9 @@ final class Table {
     /** Gives the row to another key. */
     void rekey(int row, long key) {
         hash -= hashOfRow(cells, row);
-        rowByKey.remove(cells[row * CELLS_PER_ROW]);
+        index(cells[row * CELLS_PER_ROW], ABSENT);
         cells[row * CELLS_PER_ROW] = key;
-        rowByKey.put(key, row);
+        index(key, row);
         hash += hashOfRow(cells, row);
     }
 

@@ -24,6 +24,7 @@ public final class BlockRing {
     private static final int SLOT_LENGTH = 16;
     private static final int SLOT_BYTES = 24;
     private static final int SLOTS = Miniature.size(1 << 15, 32);
+    private static final int NEWEST_SLOTS = 8;
     private static final int DATA = INDEX + SLOTS * SLOT_BYTES;
 
     private final ByteBuffer memory;
@@ -67,6 +68,9 @@ public final class BlockRing {
         if (length < Block.HEADER_BYTES || length > Block.MAX_BYTES) {
             return false;
         }
+        if (lastSequenceAt(slot) - sequence >= length / Block.RECORD_HEADER_BYTES) {
+            return false; // The reader is behind the ring, and asks this before every block that it takes from the files.
+        }
         int start = dataOffset(positionAt(slot));
         int beforeWrap = Math.min(length, dataBytes - start);
         byte[] bytes = into.reserve(length);
@@ -79,9 +83,11 @@ public final class BlockRing {
     private long firstSlotReaching(long sequence, long endSlot) {
         long low = oldestSlot();
         long high = endSlot;
-        // Nearly every reader wants the newest block.
-        if (high - 2 >= low && lastSequenceAt(high - 2) < sequence) {
-            low = high - 1;
+        // Nearly every reader wants one of the newest blocks, whose slots share a cache line or two.
+        if (high - NEWEST_SLOTS >= low && lastSequenceAt(high - NEWEST_SLOTS) < sequence) {
+            low = high - NEWEST_SLOTS + 1;
+        } else if (low < high && lastSequenceAt(low) >= sequence) {
+            return low;
         }
         while (low < high) {
             long middle = (low + high) >>> 1;
