@@ -83,10 +83,15 @@ public record PeerFrame(Type type, long call, byte[] bytes) {
 
     /** Queues the frame on the link, which the caller flushes. */
     public void queueOn(Link link) {
+        queueOn(link, bodyBytes());
+    }
+
+    /** The same for a body that fills only the start of the array. */
+    public void queueOn(Link link, int bodyBytes) {
         UnsafeBuffer buffer = new UnsafeBuffer(bytes);
         buffer.putByte(0, (byte) type.ordinal());
         buffer.putLong(1, call);
-        link.send(buffer, 0, bytes.length);
+        link.send(buffer, 0, BODY + bodyBytes);
     }
 
     public void sendOn(Link link) {

@@ -67,7 +67,11 @@ final class Protos {
     }
 
     static PeerFrame frame(PeerFrame.Type type, long call, MessageLite message) {
-        PeerFrame frame = PeerFrame.allocate(type, call, message.getSerializedSize());
+        return fill(PeerFrame.allocate(type, call, message.getSerializedSize()), message);
+    }
+
+    /** Writes the message at the start of the frame's body. */
+    static PeerFrame fill(PeerFrame frame, MessageLite message) {
         try {
             message.writeTo(CodedOutputStream.newInstance(frame.bytes(), PeerFrame.BODY, frame.bodyBytes()));
         } catch (IOException e) {

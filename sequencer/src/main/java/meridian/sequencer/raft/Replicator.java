@@ -65,6 +65,7 @@ final class Replicator extends LogAppenderBase {
     private long staleUpToCall;
     private long heartbeatDueNanos;
     private CompletableFuture<List<LogEntryProto>> fetch;
+    private byte[] frameBytes = {};
 
     Replicator(
             RaftServer.Division division,
@@ -220,8 +221,17 @@ final class Replicator extends LogAppenderBase {
         if (previous != null) {
             request.setPreviousLog(previous.toProto());
         }
-        Protos.frame(PeerFrame.Type.APPEND, call, request.build()).queueOn(link);
+        queue(request.build(), call);
         return true;
+    }
+
+    /** The link copies what it is given, so one array serves for every append. */
+    private void queue(AppendEntriesRequestProto request, long call) {
+        int bodyBytes = request.getSerializedSize();
+        if (frameBytes.length < PeerFrame.BODY + bodyBytes) {
+            frameBytes = new byte[PeerFrame.BODY + 2 * bodyBytes];
+        }
+        Protos.fill(new PeerFrame(PeerFrame.Type.APPEND, call, frameBytes), request).queueOn(link, bodyBytes);
     }
 
     private TermIndex previous() {
