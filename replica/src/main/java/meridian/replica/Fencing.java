@@ -1,6 +1,7 @@
 package meridian.replica;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.replica.certify.ChainHistory;
@@ -19,6 +20,7 @@ final class Fencing {
     private final Inquest inquest;
 
     private Dispute undecided; // Until the replay reaches it.
+    private CompletableFuture<Void> evidence = CompletableFuture.completedFuture(null);
     private long lastFailureAt = -1;
 
     Fencing(
@@ -36,7 +38,10 @@ final class Fencing {
         inquest = new Inquest(node, peers, chains);
     }
 
-    /** Runs {@code rebuild} on the replica's thread once the evidence is saved, unless it halts the node instead. */
+    /**
+     * Runs {@code rebuild} on the replica's thread while the evidence is being saved, unless it halts the node instead.
+     * It first waits for any earlier evidence, so that there are never more than two cores in memory.
+     */
     void fence(Follower fenced, String reason, List<Integer> accusers, Runnable rebuild) {
         status.enter(ReplicaState.FENCED);
         long detectedMillis = epochMillis();
@@ -46,13 +51,14 @@ final class Fencing {
                     status.fenced(first, reason, detectedMillis);
                     return first;
                 })
-                .thenApplyAsync(
+                .thenCombine(evidence, (first, saved) -> first)
+                .thenAcceptAsync(
                         first -> {
-                            inquest.keepEvidence(fenced.core(), first, reason);
-                            return first;
+                            evidence = CompletableFuture.runAsync(
+                                    () -> inquest.keepEvidence(fenced.core(), first, reason), node.background());
+                            rebuildOrHalt(first, rebuild);
                         },
-                        node.background())
-                .thenAcceptAsync(first -> rebuildOrHalt(first, rebuild), mailbox);
+                        mailbox);
     }
 
     /** Remembers our newest hash, to be held against the replay's. */
@@ -74,8 +80,9 @@ final class Fencing {
 
     private void rebuildOrHalt(long firstDivergence, Runnable rebuild) {
         if (firstDivergence == lastFailureAt) {
-            node.halt("diverged at " + firstDivergence
-                    + " again after a rebuild: the fault is in this binary, not in memory");
+            String reason = "diverged at " + firstDivergence
+                    + " again after a rebuild: the fault is in this binary, not in memory";
+            evidence.thenRunAsync(() -> node.halt(reason), mailbox);
             return;
         }
         lastFailureAt = firstDivergence;

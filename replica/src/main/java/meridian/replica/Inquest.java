@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,12 +18,13 @@ import java.util.zip.GZIPOutputStream;
 import meridian.core.Core;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.platform.disk.SharedDisk;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.peer.PeerClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a fenced replica does before it rebuilds: finds where it went wrong, and keeps the evidence. */
+/** What a fenced replica does besides rebuilding: finds where it went wrong, and keeps the evidence. */
 final class Inquest {
     private static final Logger LOG = LoggerFactory.getLogger(Inquest.class);
     private static final int EVIDENCE_KEPT = 3;
@@ -76,20 +78,24 @@ final class Inquest {
     void keepEvidence(Core core, long firstDivergence, String reason) {
         Path directory = node.config().directory().resolve("evidence");
         Path file = directory.resolve("%019d.state.gz".formatted(core.sequence()));
+        Path draft = node.config().directory().resolve("evidence.draft");
         try {
             Files.createDirectories(directory);
+            SharedDisk.delete(draft);
             try (PrintWriter out = new PrintWriter(new BufferedWriter(
-                    new OutputStreamWriter(new QuickGzip(Files.newOutputStream(file)), StandardCharsets.UTF_8)))) {
+                    new OutputStreamWriter(new QuickGzip(SharedDisk.appendInBursts(draft)), StandardCharsets.UTF_8)))) {
                 out.printf(
                         "# %s at %d; first divergent number %d: %s%n",
                         node.config().name(), core.sequence(), firstDivergence, reason);
                 core.dump(out::println);
+            } finally {
+                Files.move(draft, file, StandardCopyOption.REPLACE_EXISTING); // Even a part is worth having.
             }
             try (Stream<Path> files = Files.list(directory)) {
                 for (Path old : files.sorted(Comparator.reverseOrder())
                         .skip(EVIDENCE_KEPT)
                         .toList()) {
-                    Files.delete(old);
+                    SharedDisk.delete(old);
                 }
             }
         } catch (IOException | RuntimeException e) {
@@ -97,7 +103,7 @@ final class Inquest {
         }
     }
 
-    /** The rebuild waits for the evidence, and a million orders are hundreds of megabytes of text. */
+    /** A million orders are hundreds of megabytes of text. */
     private static final class QuickGzip extends GZIPOutputStream {
         QuickGzip(OutputStream out) throws IOException {
             super(out, 1 << 16);

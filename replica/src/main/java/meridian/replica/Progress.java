@@ -69,8 +69,9 @@ final class Progress {
         return everCertified ? nowNanos - certifiedAtNanos : 0;
     }
 
-    boolean trading(long nowNanos) {
-        return nowNanos - requestAtNanos < RECENT_NANOS;
+    /** How long no request has come. */
+    long quietNanos(long nowNanos) {
+        return nowNanos - requestAtNanos;
     }
 
     /** -1 while the gap is not closing. */

@@ -25,6 +25,7 @@ import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotLoader;
+import meridian.replica.snapshot.SnapshotOnDemand;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.stream.RelayTail;
@@ -45,8 +46,6 @@ public final class Replica implements Duty {
     private static final long SNAPSHOTTER_START_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long ORDER_PATH_IDLE_NANOS = 50_000;
-    private static final long OFF_PATH_IDLE_NANOS = 1_000_000;
 
     private final Node node;
     private final SlabSupply slabSupply;
@@ -77,7 +76,7 @@ public final class Replica implements Duty {
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
     private long nextStatusNanos;
-    private boolean urgent;
+    private long idleNanos = IdlePace.OFF_PATH_NANOS;
 
     public static void start(Node node, RoleFactory roles) {
         start(node, roles, CompletableFuture.completedFuture(null));
@@ -121,7 +120,7 @@ public final class Replica implements Duty {
         network.listen(
                 node.config().peerAddress(),
                 Wire.PEER,
-                new PeerServer(store, archive, chains, node.background(), mailbox));
+                new PeerServer(store, this::freshSnapshot, archive, chains, node.background(), mailbox));
         ReplicaActions.register(node.admin(), mailbox, this::runningFollower, chains, recent, announcer);
     }
 
@@ -151,7 +150,7 @@ public final class Replica implements Duty {
 
     @Override
     public long idleNanos() {
-        return urgent ? ORDER_PATH_IDLE_NANOS : OFF_PATH_IDLE_NANOS;
+        return idleNanos;
     }
 
     @Override
@@ -208,11 +207,11 @@ public final class Replica implements Duty {
         progress.update(nowNanos, follower, tail.head());
         work += serve(nowNanos);
 
-        urgent = (witness || roles.onOrderPath()) && progress.trading(nowNanos);
+        idleNanos = IdlePace.napNanos(witness || roles.onOrderPath(), progress.quietNanos(nowNanos));
         follower.scrub(nowNanos);
         slabSupply.poll(follower.core());
         if (snapshotting != null) {
-            snapshotting.poll(nowNanos, follower);
+            snapshotting.poll(nowNanos, follower, progress.current(nowNanos));
         } else if (standIn != null) {
             standIn.poll(nowNanos, follower.applied(), Long.MAX_VALUE);
         }
@@ -312,7 +311,7 @@ public final class Replica implements Duty {
         Follower givenUp = follower;
         follower = null;
         damageFoundByRole = null;
-        urgent = false;
+        idleNanos = IdlePace.OFF_PATH_NANOS;
         return givenUp;
     }
 
@@ -321,6 +320,12 @@ public final class Replica implements Duty {
             serving.close();
             serving = null;
         }
+    }
+
+    private CompletableFuture<Long> freshSnapshot() {
+        return snapshotting == null
+                ? CompletableFuture.completedFuture(SnapshotOnDemand.NONE)
+                : snapshotting.freshSnapshot(node.clock().nanoTime());
     }
 
     private Follower runningFollower() {

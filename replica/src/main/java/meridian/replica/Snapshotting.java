@@ -15,6 +15,7 @@ import meridian.replica.archive.OutputArchive;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotKeeper;
+import meridian.replica.snapshot.SnapshotOnDemand;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.replica.snapshot.SnapshotWriter;
@@ -33,6 +34,7 @@ final class Snapshotting implements OutputHandler {
     private final SnapshotKeeper keeper;
     private final OutputArchive archive;
     private final ArchiveRefill refill;
+    private final SnapshotOnDemand onDemand;
     private final long everyMessages;
     private final long everyNanos;
     private ArchiveWriter outputs;
@@ -54,6 +56,7 @@ final class Snapshotting implements OutputHandler {
         archive = OutputArchive.start(node);
         refill = archive.newRefill(peers, replicaThread);
         everyMessages = node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES);
+        onDemand = new SnapshotOnDemand(everyMessages);
         everyNanos = TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S));
         nextAskNanos = node.clock().nanoTime();
         node.admin().gauge("snapshot", "The newest snapshot that this process has written", writer::published);
@@ -68,6 +71,10 @@ final class Snapshotting implements OutputHandler {
         return archive.files();
     }
 
+    CompletableFuture<Long> freshSnapshot(long nowNanos) {
+        return onDemand.ask(nowNanos);
+    }
+
     void begin(Core core) {
         coreStart = core.sequence();
         outputs = archive.writerAfter(core.sequence());
@@ -78,10 +85,11 @@ final class Snapshotting implements OutputHandler {
         outputs.onOutput(channel, key, number, message, offset, length);
     }
 
-    void poll(long nowNanos, Follower follower) {
+    void poll(long nowNanos, Follower follower, boolean current) {
         outputs.advance(follower.applied(), follower.certifier().certified());
         writer.publishThrough(follower.certifier().certified());
         refill.poll(nowNanos, coreStart);
+        onDemand.update(nowNanos, current || saving(), follower.applied(), Math.max(coreStart, writer.published()));
         if (follower.atMarker()) {
             saveAndPass(follower);
             return;
@@ -89,7 +97,7 @@ final class Snapshotting implements OutputHandler {
         Core core = follower.core();
         long marker = core.control().lastMarker();
         long sinceMarkerNanos = core.timeNanos() - core.control().lastMarkerTimeNanos();
-        boolean due = follower.applied() - marker >= everyMessages || sinceMarkerNanos >= everyNanos;
+        boolean due = follower.applied() - marker >= everyMessages || sinceMarkerNanos >= everyNanos || onDemand.wantsMarker(marker);
         if (due && core.control().started() && nowNanos - nextAskNanos >= 0) {
             nextAskNanos = nowNanos + ASK_AGAIN_NANOS;
             announcer.markSnapshot(marker);
@@ -105,6 +113,7 @@ final class Snapshotting implements OutputHandler {
 
     void abandon() {
         writing = null;
+        onDemand.giveUp();
         writer.discardDrafts();
         outputs.close();
     }

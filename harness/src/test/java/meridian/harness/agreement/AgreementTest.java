@@ -80,7 +80,9 @@ class AgreementTest {
         assertThat(venue.cluster.venue().query(client -> client.account(ALICE)).balances())
                 .isEqualTo(before);
         venue.awaitFenceAndRebuild("risk-1");
-        try (Stream<Path> evidence = Files.list(venue.directory("risk-1").resolve("evidence"))) {
+        Path kept = venue.directory("risk-1").resolve("evidence");
+        venue.await("the evidence", () -> Files.exists(kept) && kept.toFile().list().length > 0);
+        try (Stream<Path> evidence = Files.list(kept)) {
             assertThat(venue.meridian(
                             1, "replay", "--diff", evidence.findFirst().orElseThrow()))
                     .contains("- balance 11/3", "+ balance 11/3", "2 lines differ");

@@ -1,6 +1,8 @@
 package meridian.platform.disk;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,6 +21,20 @@ public final class SharedDisk {
     private static final int FREED_PER_STEP_BYTES = 1 << 20;
 
     private SharedDisk() {}
+
+    /** Appends to a file, which it creates if need be, and waits for the disk after each burst. */
+    public static OutputStream appendInBursts(Path path) throws IOException {
+        OutputStream file = Files.newOutputStream(
+                path, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+        return new BufferedOutputStream(file, BURST_BYTES) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                for (int done = 0; done < length; done += BURST_BYTES) {
+                    super.write(bytes, offset + done, Math.min(BURST_BYTES, length - done));
+                }
+            }
+        };
+    }
 
     /**
      * Deletes a file if it exists, and blocks while its space is given back a little at a time. Freeing tens of

@@ -42,6 +42,13 @@ final class ArchiveAnswer {
         return at == length;
     }
 
+    /** Empties it, for messages from this number on. */
+    ArchiveAnswer restartAt(long number) {
+        frame.putLong(1, number, ORDER);
+        length = HEADER_BYTES;
+        return this;
+    }
+
     byte kind() {
         return frame.getByte(0);
     }

@@ -1,10 +1,7 @@
 package meridian.replica.archive;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DSYNC;
-
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,13 +94,19 @@ public final class ArchiveRefill {
         return peers.chunkPart(peer, chunk.throughSequence(), offset)
                 .thenCompose(part -> part.length == 0
                         ? CompletableFuture.completedFuture(null)
-                        : inBackground(() -> Files.write(draft, part, CREATE, APPEND, DSYNC))
+                        : inBackground(() -> append(part))
                                 .thenCompose(written -> fetch(peer, chunk, offset + part.length)));
     }
 
+    private void append(byte[] part) throws IOException {
+        try (OutputStream out = SharedDisk.appendInBursts(draft)) {
+            out.write(part);
+        }
+    }
+
     private void adopt(NodeConfig peer, Chunk chunk) throws IOException {
-        try (ChunkReader reader = new ChunkReader(draft)) {
-            reader.verify();
+        try {
+            new ChunkReader().verify(draft);
         } catch (ChunkReader.DamagedException damage) {
             metDamage = true;
             node.admin()

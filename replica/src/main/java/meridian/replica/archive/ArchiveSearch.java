@@ -16,18 +16,20 @@ final class ArchiveSearch {
 
     private final Path directory;
     private final List<Chunk> chunks;
+    private final ChunkReader reader;
     private final ArchiveQuestion question;
     private final BiConsumer<Chunk, String> onDamage;
     private final ArchiveAnswer messages;
     private int found;
     private long stoppedAtNumber = NONE;
 
-    ArchiveSearch(ChunkStore store, ArchiveQuestion question, BiConsumer<Chunk, String> onDamage) {
+    ArchiveSearch(ChunkStore store, ChunkReader reader, ArchiveQuestion question, ArchiveAnswer messages, BiConsumer<Chunk, String> onDamage) {
         this.directory = store.directory();
         this.chunks = store.chunks();
+        this.reader = reader;
         this.question = question;
         this.onDamage = onDamage;
-        this.messages = new ArchiveAnswer(ArchiveAnswer.MESSAGES, question.fromNumber());
+        this.messages = messages.restartAt(question.fromNumber());
     }
 
     ArchiveAnswer answer() throws IOException {
@@ -86,8 +88,8 @@ final class ArchiveSearch {
 
     private boolean visit(int index, long fromNumber, ChunkReader.Visitor visitor) throws IOException {
         Chunk chunk = chunks.get(index);
-        try (ChunkReader reader = new ChunkReader(chunk.path(directory))) {
-            return reader.visit(question.stream(), fromNumber, visitor);
+        try {
+            return reader.visit(chunk.path(directory), question.stream(), fromNumber, visitor);
         } catch (NoSuchFileException expiredMeanwhile) {
             return true;
         } catch (ChunkReader.DamagedException damage) {

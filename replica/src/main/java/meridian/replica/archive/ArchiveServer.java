@@ -66,9 +66,9 @@ final class ArchiveServer implements Duty, LinkHandler {
         return HEARTBEAT_NANOS;
     }
 
-    private ArchiveAnswer search(ArchiveQuestion question) {
+    private ArchiveAnswer search(Client client, ArchiveQuestion question) {
         try {
-            ArchiveAnswer answer = new ArchiveSearch(store, question, this::report).answer();
+            ArchiveAnswer answer = new ArchiveSearch(store, client.reader, question, client.messages, this::report).answer();
             if (answer.kind() == ArchiveAnswer.LATER) {
                 askForCut.run();
             }
@@ -118,6 +118,8 @@ final class ArchiveServer implements Duty, LinkHandler {
     private final class Client {
         private final Link link;
         private final Queue<ArchiveQuestion> questions = new ArrayDeque<>();
+        private final ChunkReader reader = new ChunkReader();
+        private final ArchiveAnswer messages = new ArchiveAnswer(ArchiveAnswer.MESSAGES, 0);
         private boolean searching;
         private volatile ArchiveAnswer answer;
 
@@ -138,7 +140,7 @@ final class ArchiveServer implements Duty, LinkHandler {
                 searching = true;
                 reads++;
                 node.background().execute(() -> {
-                    answer = search(question);
+                    answer = search(this, question);
                     network.wakeUp();
                 });
                 work++;

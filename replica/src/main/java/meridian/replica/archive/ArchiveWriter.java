@@ -34,6 +34,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private volatile long certified;
 
     // Guarded by this.
+    private final ChunkWriter files = new ChunkWriter();
     private OutputBatch spare = new OutputBatch();
     private volatile Chunk unwritten;
     private boolean closed;
@@ -103,10 +104,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         }
         try {
             if (unwritten != null) {
-                try (ChunkWriter file = new ChunkWriter(unwritten.uncertifiedPath(store.directory()))) {
-                    spare.drainTo(file);
-                    uncertified.add(new Chunk(unwritten.afterSequence(), unwritten.throughSequence(), file.finish()));
-                }
+                long bytes = files.write(unwritten.uncertifiedPath(store.directory()), spare);
+                uncertified.add(new Chunk(unwritten.afterSequence(), unwritten.throughSequence(), bytes));
                 unwritten = null;
             }
             while (!uncertified.isEmpty() && uncertified.peek().throughSequence() <= certified) {

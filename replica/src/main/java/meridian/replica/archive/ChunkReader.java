@@ -6,8 +6,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import net.jpountz.lz4.LZ4Exception;
 
-/** Finds one stream's messages in a {@link Chunk}, verifying all that it reads. Blocks on the disk. */
-final class ChunkReader implements AutoCloseable {
+/**
+ * Finds one stream's messages in a {@link Chunk}, verifying all that it reads. Blocks on the disk. It keeps its buffers,
+ * since the collector of a replica takes arrays of this size for long-lived.
+ */
+final class ChunkReader {
     private static final int NUMBER = 8;
     private static final int POSITION = 16;
     private static final int STORED_BYTES = 20;
@@ -25,23 +28,28 @@ final class ChunkReader implements AutoCloseable {
         boolean onMessage(long number, byte[] bytes, int offset, int length);
     }
 
-    private final FileChannel file;
-
-    ChunkReader(Path path) throws IOException {
-        file = FileChannel.open(path);
-    }
+    private ByteBuffer index = ByteBuffer.allocate(0);
+    private ByteBuffer stored = ByteBuffer.allocate(0);
+    private ByteBuffer page = ByteBuffer.allocate(0);
 
     /** Visits the stream's messages from the number on. Returns false if the visitor stopped it. */
-    boolean visit(long stream, long fromNumber, Visitor visitor) throws IOException {
-        ByteBuffer index = readIndex();
+    boolean visit(Path chunk, long stream, long fromNumber, Visitor visitor) throws IOException {
+        try (FileChannel file = FileChannel.open(chunk)) {
+            return visit(file, stream, fromNumber, visitor);
+        }
+    }
+
+    private boolean visit(FileChannel file, long stream, long fromNumber, Visitor visitor) throws IOException {
+        readIndex(file);
         int end = index.limit() - Chunk.FOOTER_BYTES;
         int entry = 0;
         while (entry + Chunk.INDEX_ENTRY_BYTES < end
-                && startsBy(index, entry + Chunk.INDEX_ENTRY_BYTES, stream, fromNumber)) {
+                && startsBy(entry + Chunk.INDEX_ENTRY_BYTES, stream, fromNumber)) {
             entry += Chunk.INDEX_ENTRY_BYTES;
         }
         for (; entry < end && index.getLong(entry) <= stream; entry += Chunk.INDEX_ENTRY_BYTES) {
-            if (!visitPage(readPage(index, entry), stream, fromNumber, visitor)) {
+            readPage(file, entry);
+            if (!visitPage(stream, fromNumber, visitor)) {
                 return false;
             }
         }
@@ -49,19 +57,21 @@ final class ChunkReader implements AutoCloseable {
     }
 
     /** Checks the whole file. */
-    void verify() throws IOException {
-        ByteBuffer index = readIndex();
-        for (int entry = 0; entry < index.limit() - Chunk.FOOTER_BYTES; entry += Chunk.INDEX_ENTRY_BYTES) {
-            readPage(index, entry);
+    void verify(Path chunk) throws IOException {
+        try (FileChannel file = FileChannel.open(chunk)) {
+            readIndex(file);
+            for (int entry = 0; entry < index.limit() - Chunk.FOOTER_BYTES; entry += Chunk.INDEX_ENTRY_BYTES) {
+                readPage(file, entry);
+            }
         }
     }
 
-    private static boolean startsBy(ByteBuffer index, int entry, long stream, long number) {
+    private boolean startsBy(int entry, long stream, long number) {
         long first = index.getLong(entry);
         return first < stream || first == stream && index.getLong(entry + NUMBER) <= number;
     }
 
-    private static boolean visitPage(ByteBuffer page, long stream, long fromNumber, Visitor visitor) {
+    private boolean visitPage(long stream, long fromNumber, Visitor visitor) {
         while (page.hasRemaining()) {
             long runStream = page.getLong();
             long number = page.getLong();
@@ -78,13 +88,14 @@ final class ChunkReader implements AutoCloseable {
         return true;
     }
 
-    private ByteBuffer readIndex() throws IOException {
+    private void readIndex(FileChannel file) throws IOException {
         long size = file.size();
-        long length = read(size - Chunk.FOOTER_BYTES, Integer.BYTES).getInt() + (long) Chunk.FOOTER_BYTES;
+        index = read(file, size - Chunk.FOOTER_BYTES, Integer.BYTES, index);
+        long length = index.getInt() + (long) Chunk.FOOTER_BYTES;
         if (length < Chunk.FOOTER_BYTES || length > size) {
             throw new DamagedException("its footer is damaged");
         }
-        ByteBuffer index = read(size - length, (int) length);
+        index = read(file, size - length, (int) length, index);
         int checked = index.limit() - Integer.BYTES;
         if (index.getInt(checked) != Chunk.checksum(index, checked)) {
             throw new DamagedException("its index is damaged");
@@ -92,26 +103,25 @@ final class ChunkReader implements AutoCloseable {
         if (index.getInt(checked - Integer.BYTES) != Chunk.FORMAT) {
             throw new IOException("its format needs a newer binary");
         }
-        return index;
     }
 
-    private ByteBuffer readPage(ByteBuffer index, int entry) throws IOException {
+    private void readPage(FileChannel file, int entry) throws IOException {
         int position = index.getInt(entry + POSITION);
-        ByteBuffer stored = read(position, index.getInt(entry + STORED_BYTES));
-        ByteBuffer page = ByteBuffer.allocate(index.getInt(entry + PAGE_BYTES));
+        stored = read(file, position, index.getInt(entry + STORED_BYTES), stored);
+        page = sized(page, index.getInt(entry + PAGE_BYTES));
+        int length;
         try {
-            Chunk.LZ4.safeDecompressor().decompress(stored.array(), page.array());
+            length = Chunk.LZ4.safeDecompressor().decompress(stored.array(), 0, stored.limit(), page.array(), 0, page.limit());
         } catch (LZ4Exception e) {
             throw new DamagedException("the page at " + position + " does not decompress");
         }
-        if (Chunk.checksum(page, page.limit()) != index.getInt(entry + CHECKSUM)) {
+        if (length != page.limit() || Chunk.checksum(page, length) != index.getInt(entry + CHECKSUM)) {
             throw new DamagedException("the page at " + position + " fails its checksum");
         }
-        return page;
     }
 
-    private ByteBuffer read(long position, int length) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(length);
+    private static ByteBuffer read(FileChannel file, long position, int length, ByteBuffer spare) throws IOException {
+        ByteBuffer bytes = sized(spare, length);
         while (bytes.hasRemaining()) {
             if (position < 0 || file.read(bytes, position + bytes.position()) < 0) {
                 throw new DamagedException("it is cut short");
@@ -120,8 +130,8 @@ final class ChunkReader implements AutoCloseable {
         return bytes.flip();
     }
 
-    @Override
-    public void close() throws IOException {
-        file.close();
+    private static ByteBuffer sized(ByteBuffer spare, int length) {
+        ByteBuffer buffer = spare.capacity() >= length ? spare.clear() : ByteBuffer.allocate(length + length / 4);
+        return buffer.limit(length);
     }
 }

@@ -3,8 +3,6 @@ package meridian.replica.archive;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -117,17 +115,12 @@ final class ChunkStore implements ArchivedFiles {
     }
 
     @Override
-    public byte[] chunkPart(long throughSequence, long offset, int maxPartBytes) {
-        Chunk chunk = chunks.stream()
+    public Path chunkFile(long throughSequence) {
+        return chunks.stream()
                 .filter(held -> held.throughSequence() == throughSequence)
                 .findFirst()
-                .orElseThrow();
-        try (InputStream in = Files.newInputStream(chunk.path(directory))) {
-            in.skipNBytes(offset);
-            return in.readNBytes(maxPartBytes);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+                .orElseThrow()
+                .path(directory);
     }
 
     void deleteUncertified() throws IOException {

@@ -4,8 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -15,28 +13,37 @@ import meridian.platform.disk.SharedDisk;
 import net.jpountz.lz4.LZ4Compressor;
 import org.agrona.DirectBuffer;
 
-/** Writes one {@link Chunk} from messages that come sorted. Blocks on the disk. */
-final class ChunkWriter implements AutoCloseable {
+/** Writes one {@link Chunk} after another, from the same buffers. Blocks on the disk. */
+final class ChunkWriter {
     private static final int PAGE_BYTES = Miniature.size(32 << 10, 1 << 10);
     private static final int MAX_MESSAGE_BYTES = Miniature.size(0xFFFF, 512);
 
     private final LZ4Compressor compressor = Chunk.LZ4.fastCompressor();
-    private final FileChannel file;
     private final ByteBuffer page =
             ByteBuffer.allocate(PAGE_BYTES + Chunk.RUN_HEADER_BYTES + Short.BYTES + MAX_MESSAGE_BYTES);
     private final ByteBuffer unwritten =
             ByteBuffer.allocate(SharedDisk.BURST_BYTES + compressor.maxCompressedLength(page.capacity()));
-    private final ByteArrayOutputStream indexBytes = new ByteArrayOutputStream();
-    private final DataOutputStream index = new DataOutputStream(indexBytes);
+    private ByteBuffer index = ByteBuffer.allocate(Chunk.FOOTER_BYTES);
+    private FileChannel file;
     private int fileBytes;
     private int runStart;
     private long runStream;
     private long runNextNumber;
 
-    ChunkWriter(Path path) throws IOException {
-        file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+    /** Empties the batch into a file. Returns the size of that, which is then durable. */
+    long write(Path path, OutputBatch batch) throws IOException {
+        try (FileChannel opened = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            file = opened;
+            fileBytes = 0;
+            page.clear();
+            unwritten.clear();
+            index.clear();
+            batch.drainTo(this);
+            return finish();
+        }
     }
 
+    /** Messages must come sorted. */
     void add(long stream, long number, DirectBuffer message, int offset, int length) throws IOException {
         if (length > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("an output message of " + length + " bytes");
@@ -56,17 +63,14 @@ final class ChunkWriter implements AutoCloseable {
         }
     }
 
-    /** Returns the size of the file, which is then durable. */
-    long finish() throws IOException {
+    private long finish() throws IOException {
         if (page.position() > 0) {
             endPage();
         }
-        int entriesBytes = index.size();
-        index.writeInt(entriesBytes);
-        index.writeInt(Chunk.FORMAT);
-        index.writeInt(Chunk.checksum(ByteBuffer.wrap(indexBytes.toByteArray()), index.size()));
+        index.putInt(index.position()).putInt(Chunk.FORMAT);
+        index.putInt(Chunk.checksum(index, index.position()));
         write(unwritten.flip());
-        write(ByteBuffer.wrap(indexBytes.toByteArray()));
+        write(index.flip());
         file.force(false);
         return file.size();
     }
@@ -74,11 +78,14 @@ final class ChunkWriter implements AutoCloseable {
     private void endPage() throws IOException {
         int stored = compressor.compress(page.array(), 0, page.position(), unwritten.array(), unwritten.position());
         unwritten.position(unwritten.position() + stored);
-        index.write(page.array(), 0, 2 * Long.BYTES);
-        index.writeInt(fileBytes);
-        index.writeInt(stored);
-        index.writeInt(page.position());
-        index.writeInt(Chunk.checksum(page, page.position()));
+        if (index.remaining() < Chunk.INDEX_ENTRY_BYTES + Chunk.FOOTER_BYTES) {
+            index = ByteBuffer.allocate(2 * index.capacity() + Chunk.INDEX_ENTRY_BYTES).put(index.flip());
+        }
+        index.put(page.array(), 0, 2 * Long.BYTES);
+        index.putInt(fileBytes);
+        index.putInt(stored);
+        index.putInt(page.position());
+        index.putInt(Chunk.checksum(page, page.position()));
         fileBytes += stored;
         page.clear();
         if (unwritten.position() >= SharedDisk.BURST_BYTES) {
@@ -92,10 +99,5 @@ final class ChunkWriter implements AutoCloseable {
         while (bytes.hasRemaining()) {
             file.write(bytes);
         }
-    }
-
-    @Override
-    public void close() throws IOException {
-        file.close();
     }
 }

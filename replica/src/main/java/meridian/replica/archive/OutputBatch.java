@@ -11,6 +11,8 @@ final class OutputBatch {
     private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
     private static final int LENGTH = 8;
     private static final int MESSAGE = 12;
+    private static final int USUAL_BYTES = 64;
+    private static final int FETCHED_TOGETHER = 64;
 
     private final ExpandableArrayBuffer messages = new ExpandableArrayBuffer();
     /** Stream, then offset: sorting these groups the messages and keeps each stream in order. */
@@ -18,6 +20,7 @@ final class OutputBatch {
 
     private int count;
     private int bytes;
+    private int fetchedSum; // Only keeps the compiler from dropping the loads.
 
     void add(long stream, long number, DirectBuffer message, int offset, int length) {
         if (bytes > OFFSET_MASK) {
@@ -40,6 +43,9 @@ final class OutputBatch {
     void drainTo(ChunkWriter chunk) throws IOException {
         Arrays.sort(entries, 0, count);
         for (int i = 0; i < count; i++) {
+            if (i % FETCHED_TOGETHER == 0) {
+                fetch(i, Math.min(count, i + FETCHED_TOGETHER));
+            }
             int at = (int) (entries[i] & OFFSET_MASK);
             chunk.add(
                     entries[i] >>> OFFSET_BITS,
@@ -50,5 +56,16 @@ final class OutputBatch {
         }
         count = 0;
         bytes = 0;
+    }
+
+    /** In sorted order each message is a wait for memory. These waits overlap; those of a copy would not. */
+    private void fetch(int from, int to) {
+        byte[] all = messages.byteArray();
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            int at = (int) (entries[i] & OFFSET_MASK);
+            sum += all[at] + all[Math.min(at + USUAL_BYTES, bytes - 1)];
+        }
+        fetchedSum = sum;
     }
 }

@@ -19,6 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class PeerClient implements LinkHandler {
     private static final long LIST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private record Call(Link link, UnsafeBuffer question, long deadlineNanos, CompletableFuture<byte[]> answer) {}
 
@@ -35,6 +36,13 @@ public final class PeerClient implements LinkHandler {
     public CompletableFuture<long[]> snapshots(NodeConfig peer) {
         return ask(peer, PeerQuestion.SNAPSHOTS, 0, 0, LIST_TIMEOUT_NANOS)
                 .handle((answer, failure) -> failure == null ? PeerQuestion.unpack(answer) : new long[0]);
+    }
+
+    /** Gives 0 if the peer takes none, or cannot be asked. */
+    public CompletableFuture<Long> freshSnapshot(NodeConfig peer) {
+        return ask(peer, PeerQuestion.FRESH_SNAPSHOT, 0, 0, SNAPSHOT_TIMEOUT_NANOS)
+                .thenApply(answer -> PeerQuestion.unpack(answer)[0])
+                .exceptionally(failure -> 0L);
     }
 
     public CompletableFuture<byte[]> snapshotPart(NodeConfig peer, long sequence, long offset) {

@@ -12,8 +12,10 @@ enum PeerQuestion {
     CHAINS,
     /** See {@link ArchivedFiles#newestChunk}. */
     NEWEST_CHUNK,
-    /** See {@link ArchivedFiles#chunkPart}. */
-    CHUNK_PART;
+    /** The last number of a chunk, and an offset. Some bytes from there, and none at its end. */
+    CHUNK_PART,
+    /** No arguments. The number of a snapshot taken for the asker, once it is certified; 0 if none is worth the wait. */
+    FRESH_SNAPSHOT;
 
     static final int LENGTH = 1 + 2 * Long.BYTES;
     static final byte ANSWERED = 0;

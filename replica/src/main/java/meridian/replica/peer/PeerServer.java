@@ -1,9 +1,16 @@
 package meridian.replica.peer;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import meridian.platform.Miniature;
 import meridian.platform.net.Link;
@@ -16,21 +23,27 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Answers other replicas' questions. Files are read off the replica's thread. */
 public final class PeerServer implements LinkHandler {
     private static final int PART_BYTES = Miniature.size(2 << 20, 1 << 10);
-    private static final int MAX_CHAINS = 1 << 18;
+    private static final int MAX_CHAINS = PART_BYTES / Long.BYTES;
+    private static final int MAX_SPARE_REPLIES = 8;
 
     private final SnapshotStore snapshots;
+    private final Supplier<CompletableFuture<Long>> freshSnapshot;
     private final Optional<ArchivedFiles> archive;
     private final ChainHistory chains;
     private final Executor background;
     private final Executor replicaThread;
+    /** Otherwise each snapshot that is fetched would leave its size in garbage. */
+    private final Deque<ByteBuffer> spareReplies = new ArrayDeque<>();
 
     public PeerServer(
             SnapshotStore snapshots,
+            Supplier<CompletableFuture<Long>> freshSnapshot,
             Optional<ArchivedFiles> archive,
             ChainHistory chains,
             Executor background,
             Executor replicaThread) {
         this.snapshots = snapshots;
+        this.freshSnapshot = freshSnapshot;
         this.archive = archive;
         this.chains = chains;
         this.background = background;
@@ -49,19 +62,19 @@ public final class PeerServer implements LinkHandler {
         }
         long first = frame.getLong(offset + 1);
         long second = frame.getLong(offset + 1 + Long.BYTES);
-        CompletableFuture<byte[]> answer = switch (PeerQuestion.values()[frame.getByte(offset)]) {
-            case SNAPSHOTS -> CompletableFuture.supplyAsync(() -> PeerQuestion.pack(snapshots.list()), background);
-            case SNAPSHOT_PART ->
-                CompletableFuture.supplyAsync(() -> snapshots.part(first, second, PART_BYTES), background);
-            case CHAINS -> CompletableFuture.supplyAsync(() -> PeerQuestion.pack(chains(first, second)), replicaThread);
-            case NEWEST_CHUNK ->
-                CompletableFuture.supplyAsync(
-                        () -> PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second)), background);
-            case CHUNK_PART ->
-                CompletableFuture.supplyAsync(
-                        () -> archive.orElseThrow().chunkPart(first, second, PART_BYTES), background);
+        ByteBuffer reply = spareReplies.isEmpty() ? ByteBuffer.allocate(1 + PART_BYTES) : spareReplies.pop();
+        reply.clear().put(PeerQuestion.ANSWERED);
+        CompletableFuture<?> answer = switch (PeerQuestion.values()[frame.getByte(offset)]) {
+            case SNAPSHOTS -> inBackground(() -> reply.put(PeerQuestion.pack(snapshots.list())));
+            case SNAPSHOT_PART -> inBackground(() -> readPart(snapshots.file(first), second, reply));
+            case CHAINS -> CompletableFuture.runAsync(() -> reply.put(PeerQuestion.pack(chains(first, second))), replicaThread);
+            case NEWEST_CHUNK -> inBackground(() -> reply.put(PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second))));
+            case CHUNK_PART -> inBackground(() -> readPart(archive.orElseThrow().chunkFile(first), second, reply));
+            case FRESH_SNAPSHOT -> freshSnapshot.get().thenAccept(reply::putLong);
         };
-        answer.whenCompleteAsync((body, failure) -> reply(link, body), replicaThread);
+        answer.whenCompleteAsync(
+                (done, failure) -> send(link, failure == null ? reply : reply.clear().put(PeerQuestion.REFUSED)),
+                replicaThread);
     }
 
     @Override
@@ -74,14 +87,26 @@ public final class PeerServer implements LinkHandler {
                 .toArray();
     }
 
-    private static void reply(Link link, byte[] body) {
-        byte[] frame = body == null
-                ? new byte[] {PeerQuestion.REFUSED}
-                : ByteBuffer.allocate(1 + body.length)
-                        .put(PeerQuestion.ANSWERED)
-                        .put(body)
-                        .array();
-        link.send(new UnsafeBuffer(frame), 0, frame.length);
+    private CompletableFuture<Void> inBackground(Runnable work) {
+        return CompletableFuture.runAsync(work, background);
+    }
+
+    private static void readPart(Path path, long offset, ByteBuffer into) {
+        try (FileChannel file = FileChannel.open(path)) {
+            file.position(offset);
+            for (int read = 0; read >= 0 && into.hasRemaining(); ) {
+                read = file.read(into);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void send(Link link, ByteBuffer reply) {
+        link.send(new UnsafeBuffer(reply.array()), 0, reply.position());
         link.flush();
+        if (spareReplies.size() < MAX_SPARE_REPLIES) {
+            spareReplies.push(reply);
+        }
     }
 }

@@ -29,7 +29,9 @@ public final class SnapshotLoader {
      * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it
      */
     public CompletableFuture<Core> load(OutputHandler outputs, long oldestRecord, long latestStart) {
-        return sources.survey().exceptionally(failure -> List.of()).thenCompose(copies -> {
+        CompletableFuture<List<Copy>> held = sources.survey().exceptionally(failure -> List.of());
+        boolean wantsNewest = latestStart == Long.MAX_VALUE;
+        return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held).thenCompose(copies -> {
             Stream<Copy> early = copies.stream()
                     .filter(copy -> copy.sequence() <= latestStart && copy.sequence() + 1 >= oldestRecord);
             Stream<Copy> late = copies.stream().filter(copy -> copy.sequence() > latestStart && oldestRecord > 1);
@@ -64,7 +66,7 @@ public final class SnapshotLoader {
                     try {
                         return SnapshotStore.read(draft, outputs);
                     } finally {
-                        SnapshotStore.delete(draft);
+                        SnapshotStore.deleteUnwritten(draft);
                     }
                 }));
     }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,6 +54,19 @@ public final class SnapshotSources {
                 .toList());
     }
 
+    /** Puts a new snapshot in front of the copies, if a snapshotter that has just answered finds one worth taking. */
+    CompletableFuture<List<Copy>> withFreshCopy(List<Copy> copies) {
+        return copies.stream()
+                .filter(copy -> copy.holder().role() == NodeRole.SNAPSHOTTER && !isOwn(copy))
+                .findFirst()
+                .map(newest -> peers.freshSnapshot(newest.holder())
+                        .thenApply(sequence -> sequence <= copies.get(0).sequence()
+                                ? copies
+                                : Stream.concat(Stream.of(new Copy(sequence, newest.holder())), copies.stream())
+                                        .toList()))
+                .orElse(CompletableFuture.completedFuture(copies));
+    }
+
     boolean isOwn(Copy copy) {
         return copy.holder().id() == node.config().id();
     }
@@ -62,7 +76,8 @@ public final class SnapshotSources {
         return inBackground(store::newDraft)
                 .thenCompose(draft -> fetchFrom(copy, draft, 0, durably).whenComplete((done, failure) -> {
                     if (failure != null) {
-                        node.background().execute(() -> SnapshotStore.delete(draft));
+                        Consumer<Path> delete = durably ? SnapshotStore::delete : SnapshotStore::deleteUnwritten;
+ node.background().execute(() -> delete.accept(draft));
                     }
                 }));
     }

@@ -1,7 +1,6 @@
 package meridian.replica.snapshot;
 
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -62,15 +61,6 @@ public final class SnapshotStore {
         });
     }
 
-    public byte[] part(long sequence, long offset, int maxBytes) {
-        return unchecked(() -> {
-            try (InputStream in = Files.newInputStream(file(sequence))) {
-                in.skipNBytes(offset);
-                return in.readNBytes(maxBytes);
-            }
-        });
-    }
-
     static void verify(Path file) {
         unchecked(() -> {
             try (InputStream in = Files.newInputStream(file)) {
@@ -93,7 +83,7 @@ public final class SnapshotStore {
 
     Path writeDraft(Core core) {
         Path draft = newDraft();
-        try (OutputStream file = new BufferedOutputStream(writingThrough(draft), SharedDisk.BURST_BYTES)) {
+        try (OutputStream file = SharedDisk.appendInBursts(draft)) {
             CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
             core.writeSnapshot(checked);
             checked.flush();
@@ -108,7 +98,7 @@ public final class SnapshotStore {
     static void append(Path draft, byte[] part, boolean durably) {
         unchecked(() -> {
             try (OutputStream out =
-                    durably ? writingThrough(draft) : Files.newOutputStream(draft, StandardOpenOption.APPEND)) {
+                    durably ? SharedDisk.appendInBursts(draft) : Files.newOutputStream(draft, StandardOpenOption.APPEND)) {
                 out.write(part);
                 return null;
             }
@@ -141,9 +131,9 @@ public final class SnapshotStore {
         });
     }
 
-    /** One fsync of a whole snapshot would queue ahead of a sequencer's on a shared disk; a little at a time does not. */
-    private static OutputStream writingThrough(Path draft) throws IOException {
-        return Files.newOutputStream(draft, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+    /** For a draft that was never forced. Giving its space back in steps would first write all of it, in one burst. */
+    static void deleteUnwritten(Path draft) {
+        unchecked(() -> Files.deleteIfExists(draft));
     }
 
     private List<Path> files() {
