@@ -16,7 +16,7 @@ asked for. The fall trades away resting orders, and the generator holds the book
 | Market data | the venue's record | 14 ms | 18.7 s | 116 ms |
 
 A restart takes only 6 s (083). The rest is probably the evidence, a sorted and compressed listing of the whole state, which is written
-before the rebuild begins. Until then the venue has no witness to spare. We have not tried writing it beside the rebuild.
+before the rebuild begins. Until then the venue has no witness to spare. (It was only a part: see 025.)
 
 **Scrubbing** checked 600 records in each duty cycle of at least 1 ms. Reasoned: long cycles or five million orders would take a pass
 beyond 10 s. It now goes by the time since the last step and the size of the state, for a pass of 5 s, in steps as short as half a

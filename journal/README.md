@@ -28,6 +28,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [020](020-relays-listen-to-every-sequencer.md) A relay listens to every sequencer, and never switches
 - [021](021-the-stream-shares-a-disk-with-raft.md) The stream goes to memory first, and to disk in small steps
 - [022](022-the-output-archive.md) The output archive is sorted chunks, made again by replay
+- [023](023-around-the-core.md) What a replica spends around its core
+- [024](024-bulk-writes-at-peak.md) At peak, the bulk writers are not what an fsync waits for
+- [025](025-a-quicker-way-back.md) A returning replica has a snapshot taken for it
 
 ## Platform and operations
 

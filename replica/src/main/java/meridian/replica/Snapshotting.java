@@ -97,7 +97,9 @@ final class Snapshotting implements OutputHandler {
         Core core = follower.core();
         long marker = core.control().lastMarker();
         long sinceMarkerNanos = core.timeNanos() - core.control().lastMarkerTimeNanos();
-        boolean due = follower.applied() - marker >= everyMessages || sinceMarkerNanos >= everyNanos || onDemand.wantsMarker(marker);
+        boolean due = follower.applied() - marker >= everyMessages
+                || sinceMarkerNanos >= everyNanos
+                || onDemand.wantsMarker(marker);
         if (due && core.control().started() && nowNanos - nextAskNanos >= 0) {
             nextAskNanos = nowNanos + ASK_AGAIN_NANOS;
             announcer.markSnapshot(marker);

@@ -23,7 +23,12 @@ final class ArchiveSearch {
     private int found;
     private long stoppedAtNumber = NONE;
 
-    ArchiveSearch(ChunkStore store, ChunkReader reader, ArchiveQuestion question, ArchiveAnswer messages, BiConsumer<Chunk, String> onDamage) {
+    ArchiveSearch(
+            ChunkStore store,
+            ChunkReader reader,
+            ArchiveQuestion question,
+            ArchiveAnswer messages,
+            BiConsumer<Chunk, String> onDamage) {
         this.directory = store.directory();
         this.chunks = store.chunks();
         this.reader = reader;

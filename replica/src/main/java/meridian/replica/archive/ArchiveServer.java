@@ -68,7 +68,8 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     private ArchiveAnswer search(Client client, ArchiveQuestion question) {
         try {
-            ArchiveAnswer answer = new ArchiveSearch(store, client.reader, question, client.messages, this::report).answer();
+            ArchiveAnswer answer =
+                    new ArchiveSearch(store, client.reader, question, client.messages, this::report).answer();
             if (answer.kind() == ArchiveAnswer.LATER) {
                 askForCut.run();
             }

@@ -43,8 +43,7 @@ final class ChunkReader {
         readIndex(file);
         int end = index.limit() - Chunk.FOOTER_BYTES;
         int entry = 0;
-        while (entry + Chunk.INDEX_ENTRY_BYTES < end
-                && startsBy(entry + Chunk.INDEX_ENTRY_BYTES, stream, fromNumber)) {
+        while (entry + Chunk.INDEX_ENTRY_BYTES < end && startsBy(entry + Chunk.INDEX_ENTRY_BYTES, stream, fromNumber)) {
             entry += Chunk.INDEX_ENTRY_BYTES;
         }
         for (; entry < end && index.getLong(entry) <= stream; entry += Chunk.INDEX_ENTRY_BYTES) {
@@ -111,7 +110,9 @@ final class ChunkReader {
         page = sized(page, index.getInt(entry + PAGE_BYTES));
         int length;
         try {
-            length = Chunk.LZ4.safeDecompressor().decompress(stored.array(), 0, stored.limit(), page.array(), 0, page.limit());
+            length = Chunk.LZ4
+                    .safeDecompressor()
+                    .decompress(stored.array(), 0, stored.limit(), page.array(), 0, page.limit());
         } catch (LZ4Exception e) {
             throw new DamagedException("the page at " + position + " does not decompress");
         }

@@ -79,7 +79,8 @@ final class ChunkWriter {
         int stored = compressor.compress(page.array(), 0, page.position(), unwritten.array(), unwritten.position());
         unwritten.position(unwritten.position() + stored);
         if (index.remaining() < Chunk.INDEX_ENTRY_BYTES + Chunk.FOOTER_BYTES) {
-            index = ByteBuffer.allocate(2 * index.capacity() + Chunk.INDEX_ENTRY_BYTES).put(index.flip());
+            index = ByteBuffer.allocate(2 * index.capacity() + Chunk.INDEX_ENTRY_BYTES)
+                    .put(index.flip());
         }
         index.put(page.array(), 0, 2 * Long.BYTES);
         index.putInt(fileBytes);

@@ -67,13 +67,17 @@ public final class PeerServer implements LinkHandler {
         CompletableFuture<?> answer = switch (PeerQuestion.values()[frame.getByte(offset)]) {
             case SNAPSHOTS -> inBackground(() -> reply.put(PeerQuestion.pack(snapshots.list())));
             case SNAPSHOT_PART -> inBackground(() -> readPart(snapshots.file(first), second, reply));
-            case CHAINS -> CompletableFuture.runAsync(() -> reply.put(PeerQuestion.pack(chains(first, second))), replicaThread);
-            case NEWEST_CHUNK -> inBackground(() -> reply.put(PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second))));
+            case CHAINS ->
+                CompletableFuture.runAsync(() -> reply.put(PeerQuestion.pack(chains(first, second))), replicaThread);
+            case NEWEST_CHUNK ->
+                inBackground(
+                        () -> reply.put(PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second))));
             case CHUNK_PART -> inBackground(() -> readPart(archive.orElseThrow().chunkFile(first), second, reply));
             case FRESH_SNAPSHOT -> freshSnapshot.get().thenAccept(reply::putLong);
         };
         answer.whenCompleteAsync(
-                (done, failure) -> send(link, failure == null ? reply : reply.clear().put(PeerQuestion.REFUSED)),
+                (done, failure) ->
+                        send(link, failure == null ? reply : reply.clear().put(PeerQuestion.REFUSED)),
                 replicaThread);
     }
 

@@ -77,7 +77,7 @@ public final class SnapshotSources {
                 .thenCompose(draft -> fetchFrom(copy, draft, 0, durably).whenComplete((done, failure) -> {
                     if (failure != null) {
                         Consumer<Path> delete = durably ? SnapshotStore::delete : SnapshotStore::deleteUnwritten;
- node.background().execute(() -> delete.accept(draft));
+                        node.background().execute(() -> delete.accept(draft));
                     }
                 }));
     }

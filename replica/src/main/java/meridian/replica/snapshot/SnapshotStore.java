@@ -97,8 +97,9 @@ public final class SnapshotStore {
 
     static void append(Path draft, byte[] part, boolean durably) {
         unchecked(() -> {
-            try (OutputStream out =
-                    durably ? SharedDisk.appendInBursts(draft) : Files.newOutputStream(draft, StandardOpenOption.APPEND)) {
+            try (OutputStream out = durably
+                    ? SharedDisk.appendInBursts(draft)
+                    : Files.newOutputStream(draft, StandardOpenOption.APPEND)) {
                 out.write(part);
                 return null;
             }

@@ -231,7 +231,8 @@ final class Replicator extends LogAppenderBase {
         if (frameBytes.length < PeerFrame.BODY + bodyBytes) {
             frameBytes = new byte[PeerFrame.BODY + 2 * bodyBytes];
         }
-        Protos.fill(new PeerFrame(PeerFrame.Type.APPEND, call, frameBytes), request).queueOn(link, bodyBytes);
+        Protos.fill(new PeerFrame(PeerFrame.Type.APPEND, call, frameBytes), request)
+                .queueOn(link, bodyBytes);
     }
 
     private TermIndex previous() {

@@ -69,7 +69,8 @@ public final class BlockRing {
             return false;
         }
         if (lastSequenceAt(slot) - sequence >= length / Block.RECORD_HEADER_BYTES) {
-            return false; // The reader is behind the ring, and asks this before every block that it takes from the files.
+            return false; // The reader is behind the ring, and asks this before every block that it takes from the
+            // files.
         }
         int start = dataOffset(positionAt(slot));
         int beforeWrap = Math.min(length, dataBytes - start);
