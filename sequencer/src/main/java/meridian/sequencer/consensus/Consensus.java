@@ -115,7 +115,7 @@ public final class Consensus implements Duty {
             adjustVenueClock(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             guard.consider(own, survey.reportsSince(openedNanos));
-            watch.standIfFittest(own, survey, nowNanos);
+            watch.standIfFittest(own, survey::reportsSince, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
             if (own.is(Flag.LEADS)) {
                 reviewLeadership(ratis, nowNanos);

@@ -3,7 +3,8 @@ package meridian.sequencer.consensus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import meridian.sequencer.raft.RaftMember;
+import java.util.function.LongFunction;
+import meridian.sequencer.raft.Candidacy;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
 
@@ -14,11 +15,14 @@ import meridian.sequencer.rejoin.Report.Flag;
  */
 final class LeaderWatch {
     private static final long FRESH_NANOS = 100_000_000;
+    /** An attempt that has not raised the term by then was declined. */
+    private static final long RETRY_NANOS = 50_000_000;
+
     private static final Comparator<Report> FITNESS = Comparator.comparing(Report::last)
             .thenComparing(report -> report.is(Flag.TRUSTED))
             .thenComparing(Report::id, Comparator.reverseOrder());
 
-    private final RaftMember raft;
+    private final Candidacy raft;
     private final long timeoutNanos;
 
     private long leaderMessages;
@@ -26,9 +30,10 @@ final class LeaderWatch {
     private long watchedNanos;
     private long lostNanos;
     private long stoodAfterTerm = -1;
+    private long stoodNanos;
     private volatile boolean leaderless;
 
-    LeaderWatch(RaftMember raft, long timeoutNanos, long nowNanos) {
+    LeaderWatch(Candidacy raft, long timeoutNanos, long nowNanos) {
         this.raft = raft;
         this.timeoutNanos = timeoutNanos;
         heardNanos = nowNanos;
@@ -61,11 +66,13 @@ final class LeaderWatch {
         return leaderless && nowNanos - lostNanos < 2 * timeoutNanos;
     }
 
-    void standIfFittest(Report own, Survey survey, long nowNanos) {
-        if (!leaderless || !own.is(Flag.TRUSTED) || own.term() == stoodAfterTerm) {
+    /** @param reportsSince each peer's newest answer to a question put at or after a time */
+    void standIfFittest(Report own, LongFunction<List<Report>> reportsSince, long nowNanos) {
+        boolean justStood = own.term() == stoodAfterTerm && nowNanos - stoodNanos < RETRY_NANOS;
+        if (!leaderless || !own.is(Flag.TRUSTED) || justStood) {
             return;
         }
-        List<Report> orphans = new ArrayList<>(survey.reportsSince(Math.max(lostNanos, nowNanos - FRESH_NANOS)));
+        List<Report> orphans = new ArrayList<>(reportsSince.apply(Math.max(lostNanos, nowNanos - FRESH_NANOS)));
         orphans.removeIf(peer -> !peer.is(Flag.LEADERLESS)
                 || !peer.is(Flag.SURVEYED)
                 || peer.term() > own.term()
@@ -75,6 +82,7 @@ final class LeaderWatch {
                 && own.membership().isMajority(orphans.stream().map(Report::id).toList())
                 && orphans.stream().max(FITNESS).orElseThrow() == own) {
             stoodAfterTerm = own.term();
+            stoodNanos = nowNanos;
             raft.stand(own.term());
         }
     }

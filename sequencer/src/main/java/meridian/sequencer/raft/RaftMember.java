@@ -19,7 +19,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * This node's seat in the Raft group. It opens a Ratis server on whatever the disk holds, and opens another when the
  * log has to start again from a peer's checkpoint. While none is open the member takes no part.
  */
-public final class RaftMember implements CommittedLog, AutoCloseable {
+public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable {
     /** A power cut can leave the {@link SyncedMark} this far behind. */
     private static final long MARK_FORCED_NANOS = 250_000_000;
 
@@ -218,16 +218,18 @@ public final class RaftMember implements CommittedLog, AutoCloseable {
         }
     }
 
-    /** Starts an election in the background. For the consensus thread. */
+    @Override
     public void stand(long afterTerm) {
         RatisServer open = server;
         lane.offer(() -> open.stand(afterTerm), () -> {});
     }
 
+    @Override
     public long leaderMessages() {
         return inbox.leaderMessages();
     }
 
+    @Override
     public boolean leaderHungUp() {
         return inbox.leaderHungUp();
     }

@@ -1,0 +1,14 @@
+package meridian.sequencer.raft;
+
+/** What a member knows of its leader, and its way to replace it. For the consensus thread. */
+public interface Candidacy {
+    boolean leads();
+
+    /** Grows with each sign of a leader, or of an election that is about to make one. */
+    long leaderMessages();
+
+    boolean leaderHungUp();
+
+    /** Starts an election in the background, unless Ratis declines, which it does silently. */
+    void stand(long afterTerm);
+}
