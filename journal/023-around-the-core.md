@@ -53,7 +53,9 @@ for real pages: 484 MB/s and 37% of the size at the default, 495 and 39% at 8, 6
 Besides this, every core took one new 4 MB slab in the 5 s, which is state and not garbage. We had expected status updates and iterators;
 there were none to find. The snapshotter's garbage was worse than it looks. It was buffers for reading the archive, each large enough
 to be allocated straight in the old generation, which is collected only at 4 GB. That is the likely cause of the 4.3 GB once seen under
-overload, when many clients replay. Readers, writers and the server of snapshots now keep their buffers.
+overload, when many clients replay. Readers, writers and the server of snapshots now keep their buffers. With
+`recent_output_mb` at 8, 300 reconnects a second and a gateway fenced, so that the archive was much read, a snapshotter peaked at 0.9 GB.
+We did not repeat the overload itself.
 
 **Idle.** With a million orders and nothing but prices and one order a second, gateways' and witnesses' threads used 16% of a processor,
 because any request kept them on 50 µs naps for half a second. Naps now lengthen after 5 ms of silence, up to 1 ms on the order path and

@@ -25,5 +25,7 @@ upgrade causes at most four times the usual number. A state so large that a snap
 4.8 s, and the replica was live after **11.5 s**. A restarted replica takes the same way.
 
 **What it costs.** The old core's memory is not given back until a full collection, so that process held 1.5 GB afterwards instead of 0.9.
+And while the snapshotters are stopped they archive nothing, which a client of a fenced gateway would feel if it needed output that
+had already left the other gateways' memory.
 
 A replay of 150 million with no snapshot is unchanged. To finish in three minutes at peak it needs 880 ns a record from the core.
