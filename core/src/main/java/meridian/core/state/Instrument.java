@@ -14,6 +14,8 @@ import meridian.protocol.sbe.Side;
 public final class Instrument extends Cursor {
     public static final long BPS = 10_000;
 
+    private static final long CORRIDOR_DIVISOR = 100;
+
     private final Instruments table;
     private final Funding funding;
 
@@ -26,6 +28,10 @@ public final class Instrument extends Cursor {
 
     public static long fee(long notional, long bps) {
         return notional * bps / BPS;
+    }
+
+    public static long ceilBps(long value, long bps) {
+        return (value * bps + BPS - 1) / BPS;
     }
 
     public int id() {
@@ -214,9 +220,20 @@ public final class Instrument extends Cursor {
         return get(ANCHOR_FUNDING_INDEX);
     }
 
+    /** How far the mark may stray from the anchor before that shortcut must be worked out again. */
+    public long corridor() {
+        return anchorPrice() / CORRIDOR_DIVISOR;
+    }
+
+    /** The initial margin for a quantity of 1 at the top of the corridor. */
+    public long worstUnitMargin() {
+        return get(WORST_UNIT_MARGIN);
+    }
+
     public void anchor() {
         set(ANCHOR_PRICE, referencePrice());
         set(ANCHOR_FUNDING_INDEX, fundingIndex());
+        set(WORST_UNIT_MARGIN, ceilBps(notional(anchorPrice() + corridor(), 1), initialMarginBps()));
     }
 
     int firstIceberg() {

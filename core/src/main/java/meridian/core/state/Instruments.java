@@ -65,6 +65,7 @@ public final class Instruments extends DenseTable {
     static final Column BEST_ASK = LAYOUT.derived("bestAsk", Layout.AMOUNT_BITS);
     static final Column ANCHOR_PRICE = LAYOUT.derived("anchorPrice", Layout.AMOUNT_BITS);
     static final Column ANCHOR_FUNDING_INDEX = LAYOUT.derived("anchorFundingIndex", Long.SIZE);
+    static final Column WORST_UNIT_MARGIN = LAYOUT.derived("worstUnitMargin", Long.SIZE);
     static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);
 
     private final Instrument[] byId = new Instrument[MAX_ID + 1];

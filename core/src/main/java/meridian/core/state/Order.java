@@ -65,19 +65,21 @@ public final class Order extends Cursor {
     }
 
     /** An order with nothing open yet. The venue's own orders, such as liquidations, stay like this: they have no session. */
-    void create(long orderId, int account, int instrument, Side side, long price) {
+    void create(long orderId, int account, int instrument, Side side, long price, int holding) {
         moveToNew(table, orderId, WIDTH);
-        set(ACCOUNT, account);
-        set(INSTRUMENT, instrument);
-        set(SELLS, side == Side.Sell);
-        set(PRICE, price);
+        hashIn(fill(ACCOUNT, account)
+                + fill(INSTRUMENT, instrument)
+                + fill(SELLS, side == Side.Sell ? 1 : 0)
+                + fill(PRICE, price)
+                + fill(HOLDING, holding));
     }
 
+    /** Follows {@link #create}, once. */
     public void setOrigin(int session, long orderRef, TimeInForce timeInForce, SelfTradeRule selfTradeRule) {
-        set(SESSION, session);
-        set(ORDER_REF, orderRef);
-        set(TIME_IN_FORCE, timeInForce.value());
-        set(SELF_TRADE_RULE, selfTradeRule.value());
+        hashIn(fill(SESSION, session)
+                + fill(ORDER_REF, orderRef)
+                + fill(TIME_IN_FORCE, timeInForce.value())
+                + fill(SELF_TRADE_RULE, selfTradeRule.value()));
     }
 
     /** Few orders have any. */

@@ -68,8 +68,7 @@ public final class Ticket {
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
     public void create(Side side, long price) {
-        order.create(state.venue.sequence(), account.id(), instrument.id(), side, price);
-        order.setHolding(addHolding(side));
+        order.create(state.venue.sequence(), account.id(), instrument.id(), side, price, addHolding(side));
     }
 
     /** Makes an order of the venue's own for an account. The account's first session hears of it. */

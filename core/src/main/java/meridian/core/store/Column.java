@@ -24,6 +24,13 @@ public record Column(String name, int width, int word, int shift, long ones, int
         return (value - before) * weight;
     }
 
+    /** As {@link #write}, but cheaper, for a field that is 0. */
+    long fill(long[] slab, long start, long value) {
+        invariant(narrow(value) == value, "a value fits its column");
+        Words.add(slab, start, word, (signBits == 0 ? value : value & ones) << shift);
+        return value * weight;
+    }
+
     private long narrow(long value) {
         return (value & ones) << signBits >> signBits;
     }

@@ -110,6 +110,15 @@ public abstract class Cursor {
         set(column, flag ? 1 : 0);
     }
 
+    /** Gives a field of a new record its first value. Returns its weight, which the caller must pass to {@link #hashIn}. */
+    protected final long fill(Column column, long value) {
+        return column.fill(slab(), start, value);
+    }
+
+    protected final void hashIn(long weight) {
+        store.hash += weight * keyFactor;
+    }
+
     /** Returns the new value. A total that outgrows 64 bits stops the core, rather than turn into a wrong one. */
     protected final long add(Column column, long change) {
         long value = Math.addExact(get(column), change);

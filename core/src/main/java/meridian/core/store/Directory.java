@@ -46,7 +46,7 @@ final class Directory {
     int nextId(int account, int id) {
         long wanted = -2L << id;
         for (int word = id / Long.SIZE; word < SET_WORDS; word++) {
-            long found = sets.getLong(account * SET_WORDS + word) & wanted;
+            long found = sets.getLong(setPlace(account, word * Long.SIZE)) & wanted;
             if (found != 0) {
                 return word * Long.SIZE + Long.numberOfTrailingZeros(found);
             }
@@ -59,7 +59,8 @@ final class Directory {
         return (account >>> RANGE_BITS << Layout.SHORT_ID_BITS | id) << RANGE_BITS | account & (1 << RANGE_BITS) - 1;
     }
 
+    /** Grouped by ranges of IDs, for the same reasons. */
     private static int setPlace(int account, int id) {
-        return account * SET_WORDS + (id >>> Integer.numberOfTrailingZeros(Long.SIZE));
+        return (id & -Long.SIZE) << Layout.ID_BITS - Integer.numberOfTrailingZeros(Long.SIZE) | account;
     }
 }

@@ -67,16 +67,18 @@ abstract class Rows extends Slabs {
     }
 
     final boolean isSealed(int row) {
-        return isAllocated(row) && Words.isSealed(slab(row, width), start(row, width), row, width);
+        return isAllocated(row) && isSealed(slab(row, width), row);
     }
 
     /** The first row from one up to but not including another that exists and is damaged, or else that other. */
     final int firstDamaged(int from, int to) {
-        int row = from;
-        while (row < to && (isSealed(row) || !isAllocated(row))) {
-            row++;
+        for (int row = from; row < to; row++) {
+            long[] slab = slabOrNull(row, width);
+            if (slab != null && !isSealed(slab, row)) {
+                return row;
+            }
         }
-        return row;
+        return to;
     }
 
     /** Makes room for the row, and returns it. */
@@ -91,6 +93,17 @@ abstract class Rows extends Slabs {
         }
         highestRow = Math.max(highestRow, row);
         return row;
+    }
+
+    /** With a constant width the check has no loop. */
+    private boolean isSealed(long[] slab, int row) {
+        long start = start(row, width);
+        return switch (width) {
+            case 4 -> Words.isSealed(slab, start, row, 4);
+            case 8 -> Words.isSealed(slab, start, row, 8);
+            case 16 -> Words.isSealed(slab, start, row, 16);
+            default -> Words.isSealed(slab, start, row, width);
+        };
     }
 
     private static int slabIndex(int row, int width) {

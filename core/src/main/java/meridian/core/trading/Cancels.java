@@ -46,7 +46,7 @@ public final class Cancels {
         this.output = output;
         this.owner = new Account(state.accounts);
         this.selected = new Ticket(state);
-        this.selection = new Selection(state.orders);
+        this.selection = new Selection(state);
         this.fromSession = order -> order.session() == selectedSession;
     }
 
@@ -143,7 +143,7 @@ public final class Cancels {
     }
 
     private int cancelSelection(CancelReason reason) {
-        int count = selection.size();
+        int count = selection.close();
         for (int left = count; left > 0; left--) {
             cancel(selection.takeOldest(), reason);
         }

@@ -21,8 +21,6 @@ import meridian.protocol.sbe.Side;
  * funding, leaves the corridor, a new <i>era</i> starts, and each account works its worst case out again when next asked.
  */
 public final class Margin {
-    private static final long CORRIDOR_DIVISOR = 100;
-
     private final Account asked;
     private final Position visited;
     private final Balances balances;
@@ -81,7 +79,7 @@ public final class Margin {
             long value = perpetual.notional(perpetual.referencePrice(), Math.abs(position.size()));
             totals.unrealised = Math.addExact(totals.unrealised, position.unrealised(perpetual));
             totals.initial += initial(perpetual, position.exposure(0, 0));
-            totals.maintenance += ceilBps(value, perpetual.maintenanceMarginBps());
+            totals.maintenance += Instrument.ceilBps(value, perpetual.maintenanceMarginBps());
             totals.gross += value;
         }
         return totals;
@@ -105,7 +103,7 @@ public final class Margin {
 
     /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
     boolean affords(Account account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
-        long moreMargin = (exposureAfter - exposureBefore) * worstUnitMargin(perpetual);
+        long moreMargin = (exposureAfter - exposureBefore) * perpetual.worstUnitMargin();
         if (surelyCovers(account, Math.subtractExact(cash(account.id()), loss + moreMargin))) {
             return true;
         }
@@ -119,7 +117,8 @@ public final class Margin {
         Position position = ticket.position;
         long exposureBefore = position.exposure(0, 0);
         position.addOpen(side, change, reduceOnly);
-        ticket.account.addWorstCase((position.exposure(0, 0) - exposureBefore) * worstUnitMargin(ticket.instrument()));
+        ticket.account.addWorstCase(
+                (position.exposure(0, 0) - exposureBefore) * ticket.instrument().worstUnitMargin());
     }
 
     void move(Ticket ticket, long size, long cost) {
@@ -134,7 +133,7 @@ public final class Margin {
         long anchor = perpetual.anchorPrice();
         long drift = perpetual.notional(Math.abs(perpetual.referencePrice() - anchor), 1)
                 + Math.abs(perpetual.fundingIndex() - perpetual.anchorFundingIndex());
-        if (drift > perpetual.notional(anchor / CORRIDOR_DIVISOR, 1)) {
+        if (drift > perpetual.notional(perpetual.corridor(), 1)) {
             era++;
             // Markets move together: were only this one anchored anew, each of the others would soon end an era too.
             for (int id = 1; id <= instruments.highestRow(); id++) {
@@ -167,22 +166,14 @@ public final class Margin {
 
     private long worstCase(Instrument perpetual, Position position) {
         long anchor = perpetual.anchorPrice();
-        long worstMark = anchor - Long.signum(position.size()) * (anchor / CORRIDOR_DIVISOR);
+        long worstMark = anchor - Long.signum(position.size()) * perpetual.corridor();
         return Math.subtractExact(
-                position.exposure(0, 0) * worstUnitMargin(perpetual),
+                position.exposure(0, 0) * perpetual.worstUnitMargin(),
                 position.unrealisedAt(perpetual, worstMark, perpetual.anchorFundingIndex()));
     }
 
-    private static long worstUnitMargin(Instrument perpetual) {
-        long anchor = perpetual.anchorPrice();
-        return ceilBps(perpetual.notional(anchor + anchor / CORRIDOR_DIVISOR, 1), perpetual.initialMarginBps());
-    }
-
     private static long initial(Instrument perpetual, long exposure) {
-        return ceilBps(perpetual.notional(perpetual.referencePrice(), exposure), perpetual.initialMarginBps());
-    }
-
-    private static long ceilBps(long value, long bps) {
-        return (value * bps + Instrument.BPS - 1) / Instrument.BPS;
+        return Instrument.ceilBps(
+                perpetual.notional(perpetual.referencePrice(), exposure), perpetual.initialMarginBps());
     }
 }

@@ -73,7 +73,7 @@ class OrderIndexTest {
     }
 
     private void add(long id) {
-        order.create(id, account.id(), book(id), Side.Buy, 100);
+        order.create(id, account.id(), book(id), Side.Buy, 100, 0);
         order.setOrigin(session(id), id / SESSIONS, TimeInForce.GoodTillCancel, SelfTradeRule.CancelResting);
         index.add(account, order);
         plain.put(id, order.row());
@@ -84,10 +84,10 @@ class OrderIndexTest {
     }
 
     private List<Integer> select(int book) {
-        Selection selection = new Selection(state.orders).of(offered -> true);
+        Selection selection = new Selection(state).of(offered -> true);
         index.select(account, book, selection);
         List<Integer> rows = new ArrayList<>();
-        while (selection.size() > 0) {
+        for (int left = selection.close(); left > 0; left--) {
             rows.add(selection.takeOldest());
         }
         return rows;
