@@ -3,7 +3,6 @@ package meridian.core;
 import meridian.core.state.Prefetch;
 import meridian.core.state.State;
 import meridian.core.wire.CancelRequest;
-import meridian.core.wire.Input;
 import meridian.core.wire.OrderRequest;
 import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Request;
@@ -57,7 +56,7 @@ public final class ReadAhead implements RecordHandler {
             next.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             return;
         }
-        Input.copy(payload, offset, length, slots, held * SLOT_BYTES);
+        Request.copy(payload, offset, length, slots, held * SLOT_BYTES);
         sequences[held] = sequence;
         timesNanos[held] = timeNanos;
         sessions[held] = writerId;

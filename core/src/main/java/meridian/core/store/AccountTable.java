@@ -6,6 +6,7 @@ import java.util.function.IntConsumer;
 public abstract class AccountTable extends PooledTable {
     private final Directory directory;
     private final DenseTable accounts;
+    private final Numbers ids = new Numbers(1 << Layout.SHORT_ID_BITS);
     private final Numbers wanted = new Numbers(1 << Layout.SHORT_ID_BITS);
 
     protected AccountTable(Store store, Layout layout, DenseTable accounts) {
@@ -25,13 +26,16 @@ public abstract class AccountTable extends PooledTable {
         return directory.nextId(account, id);
     }
 
-    /** Lets the cache misses of a visit to all of the account's records overlap. */
-    public final void touchAll(int account) {
+    /** The IDs of the account's records, until the next call. It lets the cache misses of a visit to them overlap. */
+    public final Numbers ids(int account) {
+        ids.clear();
         wanted.clear();
         for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
+            ids.add(id);
             wanted.add(key(account, id));
         }
         touchRecords(wanted);
+        return ids;
     }
 
     /** Starts bringing the records with these keys into the cache, and replaces each key with its row. */

@@ -9,6 +9,7 @@ import meridian.core.state.Position;
 import meridian.core.state.Positions;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
+import meridian.core.store.Numbers;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -67,13 +68,14 @@ public final class Margin {
     }
 
     public Totals exact(int account) {
-        positions.touchAll(account);
+        Numbers ids = positions.ids(account);
         totals.cash = cash(account);
         totals.unrealised = 0;
         totals.initial = 0;
         totals.maintenance = 0;
         totals.gross = 0;
-        for (int id = positions.nextId(account, 0); id != 0; id = positions.nextId(account, id)) {
+        for (int index = 0; index < ids.size; index++) {
+            int id = ids.values[index];
             Instrument perpetual = instruments.listed(id);
             Position position = visited.find(account, id);
             long value = perpetual.notional(perpetual.referencePrice(), Math.abs(position.size()));
@@ -156,9 +158,10 @@ public final class Margin {
     }
 
     private void renewWorstCase(Account account) {
-        positions.touchAll(account.id());
+        Numbers ids = positions.ids(account.id());
         long sum = 0;
-        for (int id = positions.nextId(account.id(), 0); id != 0; id = positions.nextId(account.id(), id)) {
+        for (int index = 0; index < ids.size; index++) {
+            int id = ids.values[index];
             sum = Math.addExact(sum, worstCase(instruments.listed(id), visited.find(account.id(), id)));
         }
         account.setWorstCase(sum, era);

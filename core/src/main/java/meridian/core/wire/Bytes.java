@@ -2,6 +2,7 @@ package meridian.core.wire;
 
 import java.nio.ByteOrder;
 import java.util.Objects;
+import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 
 /**
@@ -45,6 +46,19 @@ final class Bytes {
 
     static void putInt8(byte[] bytes, int at, byte value) {
         UnsafeApi.putByte(bytes, address(bytes, at, 1), value);
+    }
+
+    /** This one does check its bounds. */
+    static void copyWords(DirectBuffer source, int offset, byte[] bytes, int at, int words) {
+        int length = words * Long.BYTES;
+        if ((offset | at) < 0 || offset > source.capacity() - length || at > bytes.length - length) {
+            throw new IndexOutOfBoundsException();
+        }
+        byte[] array = source.byteArray();
+        long from = source.addressOffset() + offset;
+        for (int place = 0; place < length; place += Long.BYTES) {
+            UnsafeApi.putLong(bytes, BASE + at + place, UnsafeApi.getLong(array, from + place));
+        }
     }
 
     private static long address(byte[] bytes, int at, int length) {

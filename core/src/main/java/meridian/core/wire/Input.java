@@ -22,15 +22,8 @@ public final class Input {
 
     public void load(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         Bytes.putInt64(bytes, KIND, kind.code() | (long) writerId << WRITER * Byte.SIZE);
-        copy(payload, offset, length, bytes, HEADER);
+        Request.copy(payload, offset, length, bytes, HEADER);
         blockLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
-    }
-
-    /** An empty record need not have a buffer. */
-    public static void copy(DirectBuffer payload, int offset, int length, byte[] bytes, int at) {
-        if (length > 0) {
-            payload.getBytes(offset, bytes, at, length);
-        }
     }
 
     /** The record's number and time need no place here, since they are in the state hash. */

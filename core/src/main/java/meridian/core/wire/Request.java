@@ -2,6 +2,7 @@ package meridian.core.wire;
 
 import java.util.Objects;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
 
 /** Reads the header of a request that lies in an array, and for its subclasses the fields. */
 public class Request {
@@ -16,6 +17,18 @@ public class Request {
     public Request(byte[] bytes) {
         this.bytes = bytes;
         moveTo(0);
+    }
+
+    /**
+     * Copies a payload, which may be null if it is empty. A short one may bring along what follows it, up to
+     * {@link #MAX_LENGTH} in all: the length of the next request is a coin toss, and a fixed copy need not guess it.
+     */
+    public static void copy(DirectBuffer payload, int offset, int length, byte[] bytes, int at) {
+        if (length > 0 && length <= MAX_LENGTH && offset <= payload.capacity() - MAX_LENGTH) {
+            Bytes.copyWords(payload, offset, bytes, at, MAX_LENGTH / Long.BYTES);
+        } else if (length > 0) {
+            payload.getBytes(offset, bytes, at, length);
+        }
     }
 
     public final void moveTo(int start) {
