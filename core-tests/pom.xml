@@ -51,7 +51,7 @@
       <id>benchmark</id>
       <properties>
         <benchmark.java>${java.home}/bin/java</benchmark.java>
-        <benchmark.flags>-XX:+UseG1GC -XX:+UseTransparentHugePages</benchmark.flags>
+        <benchmark.flags>@${project.basedir}/../operator/src/main/resources/jvm/replica.options</benchmark.flags>
         <benchmark.cases>peak</benchmark.cases>
         <skipTests>true</skipTests>
       </properties>

@@ -28,11 +28,10 @@ public abstract class AccountTable extends PooledTable {
 
     /** The IDs of the account's records, until the next call. It lets the cache misses of a visit to them overlap. */
     public final Numbers ids(int account) {
-        ids.clear();
+        directory.list(account, ids);
         wanted.clear();
-        for (int id = nextId(account, 0); id != 0; id = nextId(account, id)) {
-            ids.add(id);
-            wanted.add(key(account, id));
+        for (int index = 0; index < ids.size; index++) {
+            wanted.add(key(account, ids.values[index]));
         }
         touchRecords(wanted);
         return ids;

@@ -14,6 +14,7 @@ final class Directory {
 
     private final Slabs rows;
     private final Slabs sets;
+    private final long[] listed = new long[SET_WORDS];
 
     Directory(Store store) {
         rows = new Slabs(store);
@@ -53,6 +54,20 @@ final class Directory {
             wanted = -1L;
         }
         return 0;
+    }
+
+    /** Lists all the IDs for which the account has an entry, in order. */
+    void list(int account, Numbers ids) {
+        // First without a branch, so that the cache misses overlap.
+        for (int word = 0; word < SET_WORDS; word++) {
+            listed[word] = sets.getLong(setPlace(account, word * Long.SIZE));
+        }
+        ids.clear();
+        for (int word = 0; word < SET_WORDS; word++) {
+            for (long left = listed[word]; left != 0; left &= left - 1) {
+                ids.add(word * Long.SIZE + Long.numberOfTrailingZeros(left));
+            }
+        }
     }
 
     private static int place(int account, int id) {

@@ -105,7 +105,9 @@ public final class Margin {
 
     /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
     boolean affords(Account account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
-        long moreMargin = (exposureAfter - exposureBefore) * perpetual.worstUnitMargin();
+        // An order that adds no exposure needs only equity, so the margin for this position at least may be left out.
+        long moreExposure = exposureAfter > exposureBefore ? exposureAfter - exposureBefore : -exposureBefore;
+        long moreMargin = moreExposure * perpetual.worstUnitMargin();
         if (surelyCovers(account, Math.subtractExact(cash(account.id()), loss + moreMargin))) {
             return true;
         }
