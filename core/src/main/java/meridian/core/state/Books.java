@@ -10,6 +10,7 @@ import meridian.protocol.sbe.Side;
 public final class Books {
     private final Orders orders;
     private final Levels levels;
+    /** Walking a book leaves this alone, since a snapshot may do that on another thread while views are answered. */
     private final Level level;
 
     Books(State state) {
@@ -27,11 +28,7 @@ public final class Books {
     /** The order with the highest priority, or {@code NONE}. */
     public int first(Instrument instrument, Side side) {
         long best = instrument.bestPrice(side);
-        if (best == 0) {
-            return NONE;
-        }
-        invariant(level.find(Ladder.rung(instrument, side, best)), "the best price has a level");
-        return level.first();
+        return best == 0 ? NONE : firstAt(levels.occupied(Ladder.rung(instrument, side, best)));
     }
 
     /** The order next in priority, or {@code NONE}. */
@@ -139,6 +136,6 @@ public final class Books {
     }
 
     private int firstAt(int row) {
-        return row == NONE ? NONE : level.moveTo(row).first();
+        return row == NONE ? NONE : (int) levels.get(row, Level.FIRST);
     }
 }

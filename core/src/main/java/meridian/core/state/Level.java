@@ -45,10 +45,6 @@ final class Level extends Cursor {
         return add(QUANTITY, change);
     }
 
-    int first() {
-        return getInt(FIRST);
-    }
-
     void setFirst(int order) {
         set(FIRST, order);
     }

@@ -25,7 +25,7 @@ final class Levels extends KeyedTable {
         return rung == 0 ? NONE : occupied(rung);
     }
 
-    private int occupied(long rung) {
+    int occupied(long rung) {
         int level = find(rung);
         invariant(level != NONE, "an occupied price has a level");
         return level;
