@@ -81,7 +81,7 @@ public final class Bench {
         if (options.tls) {
             layout.withKeys();
         }
-        LocalCluster local = workspace.hosts(LocalCluster.create(layout, node -> sizing.launch()));
+        LocalCluster local = workspace.hosts(LocalCluster.create(layout, sizing::launch));
         progress("starting " + local.config().nodes().size() + " nodes");
         local.form(Set.of());
         local.awaitReady(START_PATIENCE);

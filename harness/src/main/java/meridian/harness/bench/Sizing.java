@@ -1,5 +1,6 @@
 package meridian.harness.bench;
 
+import meridian.platform.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.core.Core;
@@ -72,14 +73,13 @@ record Sizing(Workload workload, int cores) {
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;
     }
 
-    Launch launch() {
+    Launch launch(NodeConfig node) {
         Launch launch = Launch.supervised().withFlags(compilerFlags().toArray(String[]::new));
         long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
-        if (extraGb > 0) {
+        if (extraGb > 0 && node.role().isReplica()) {
             launch = launch.withFlags(
                     "-Xms" + (4 + extraGb) + "g",
-                    "-Xmx" + (4 + extraGb) + "g",
-                    "-XX:SoftMaxHeapSize=" + (1 + extraGb) + "g");
+                    "-Xmx" + (4 + extraGb) + "g");
         }
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
     }
