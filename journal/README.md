@@ -22,6 +22,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [013](013-sequencer-state-and-repair.md) The sequencer's state lives outside Ratis, and repairs itself by replay
 - [014](014-torn-or-damaged.md) A mark and the shape of the tail tell a torn write from damage
 - [015](015-one-life-at-a-time.md) Only one process at a time stands for a sequencer
+- [016](016-standing-again.md) The first leader's death took five times as long
 
 ## The stream
 
@@ -38,6 +39,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [031](031-rolling-upgrade.md) An upgrade remembers nothing
 - [032](032-two-authorities.md) Two certificate authorities, and passwords for the venue
 - [033](033-start-up-and-collector.md) How nodes are started
+- [034](034-plain-sockets.md) Plain sockets go past Netty's channels
 
 ## The core
 
@@ -60,6 +62,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [064](064-warming-up.md) A replica rehearses before it serves
 - [065](065-move-only-to-somewhere-better.md) Nobody moves unless somewhere else is better
 - [066](066-what-a-login-costs.md) What a login costs, and what it may break
+- [067](067-several-desks.md) Several desks in a gateway, and fewer gateways
 
 ## Risk and the feeds
 

@@ -1,6 +1,5 @@
 package meridian.harness.bench;
 
-import meridian.platform.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.core.Core;
@@ -9,6 +8,7 @@ import meridian.harness.workload.Workload;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
@@ -77,9 +77,7 @@ record Sizing(Workload workload, int cores) {
         Launch launch = Launch.supervised().withFlags(compilerFlags().toArray(String[]::new));
         long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
         if (extraGb > 0 && node.role().isReplica()) {
-            launch = launch.withFlags(
-                    "-Xms" + (4 + extraGb) + "g",
-                    "-Xmx" + (4 + extraGb) + "g");
+            launch = launch.withFlags("-Xms" + (4 + extraGb) + "g", "-Xmx" + (4 + extraGb) + "g");
         }
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
     }

@@ -24,6 +24,11 @@ import org.agrona.CloseHelper;
 final class SocketLink extends FramedLink implements EpollIoHandle {
     private static final int PEER_IS_GONE = EpollIoOps.EPOLLRDHUP.value() | EpollIoOps.EPOLLERR.value();
 
+    private static final int IPPROTO_IP = 0;
+    private static final int IP_LOCAL_PORT_RANGE = 51;
+    /** The highest port in the upper half and the lowest in the lower. The system's own range still applies. */
+    private static final int ALL_PORTS = 65_535 << Short.SIZE | 1;
+
     private Socket socket;
     private IoRegistration registration;
     private Future<?> connectTimeout;
@@ -54,6 +59,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
         try {
             InetSocketAddress address = resolved(remoteAddress());
             register(Socket.newSocketStream());
+            useEveryLocalPort();
             socket.connect(address);
             connectTimeout = network.loop()
                     .schedule(
@@ -63,6 +69,18 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
             registration.submit(EpollIoOps.EPOLLOUT);
         } catch (IOException | RuntimeException e) {
             end(e); // Having no file descriptor left is a runtime exception.
+        }
+    }
+
+    /**
+     * Unless it is given a range, Linux tries every even port before any odd one. From about 14,000 connections to one
+     * server on, that makes each further one take 200 µs, and a dead gateway's clients come by the thousand.
+     */
+    private void useEveryLocalPort() {
+        try {
+            socket.setIntOpt(IPPROTO_IP, IP_LOCAL_PORT_RANGE, ALL_PORTS);
+        } catch (IOException olderKernel) {
+            return; // It is only slower.
         }
     }
 
