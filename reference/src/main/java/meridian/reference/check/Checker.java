@@ -29,6 +29,7 @@ public final class Checker implements RecordHandler, AutoCloseable {
     private final Expected expected;
     private final Conveyor conveyor;
     private final Exchange model;
+    private final Feeder feeder;
     private long lastSequence;
     private long lastTimeNanos;
 
@@ -38,6 +39,7 @@ public final class Checker implements RecordHandler, AutoCloseable {
         expected = new Expected(spill, violations);
         conveyor = new Conveyor(expected);
         model = new Exchange(conveyor);
+        feeder = new Feeder(model);
     }
 
     /** The last record fed. */
@@ -65,11 +67,12 @@ public final class Checker implements RecordHandler, AutoCloseable {
         if (kind == RecordKind.REQUEST) {
             conveyor.onRequest(sequence, writerId, payload, offset, length);
         }
-        model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        feeder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
     }
 
     /** Call it once. It reads the recordings on all cores. */
     public Verdict judge(Evidence evidence) {
+        feeder.flush();
         conveyor.drain();
         spill.flush();
         if (lastSequence < evidence.drainedThrough()) {
@@ -124,13 +127,13 @@ public final class Checker implements RecordHandler, AutoCloseable {
         model.missingMoney()
                 .forEach((assetId, atoms) ->
                         violations.add(Kind.MONEY, "%d atoms of asset %d are missing", atoms, assetId));
-        for (int instrumentId : expected.keys(Stream.BOOKS)) {
+        expected.keys(Stream.BOOKS).parallelStream().forEach(instrumentId -> {
             Spill.Cursor fingerprints = expected.cursor(Stream.BOOKS, instrumentId);
             if (fingerprints.get(fingerprints.size())
                     != RebuiltBook.fingerprint(side -> model.book(instrumentId, side))) {
                 violations.add(Kind.BOOK, "the model's feed %d does not describe the model's book", instrumentId);
             }
-        }
+        });
     }
 
     private void checkHashes(List<Evidence.HashReport> reports) {

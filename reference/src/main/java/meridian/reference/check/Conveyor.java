@@ -1,18 +1,21 @@
 package meridian.reference.check;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntPredicate;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Carries requests and the model's output to {@link Expected} on a second thread, as the model's is the slow one. */
+/** Carries requests and the model's output to {@link Expected} on other threads, as the model's is the slow one. */
 final class Conveyor implements OutputHandler, AutoCloseable {
-    private static final int BATCH_BYTES = 1 << 20;
+    /** More than a core caches: writing over what five other cores still hold is slow. */
+    private static final int BATCH_BYTES = 8 << 20;
+
     private static final int REQUEST = -1;
-    private static final Channel[] CHANNELS = Channel.values();
 
     private static final int CHANNEL = 0;
     private static final int KEY = 4;
@@ -20,15 +23,41 @@ final class Conveyor implements OutputHandler, AutoCloseable {
     private static final int LENGTH = 16;
     private static final int MESSAGE = 20;
 
-    private final Expected expected;
-    private final ExecutorService thread = Executors.newSingleThreadExecutor();
+    private final List<Lane> lanes;
+    private final ExecutorService threads = Executors.newCachedThreadPool();
     private UnsafeBuffer filling = new UnsafeBuffer(new byte[BATCH_BYTES]);
     private UnsafeBuffer emptying = new UnsafeBuffer(new byte[BATCH_BYTES]);
     private CompletableFuture<Void> emptied = CompletableFuture.completedFuture(null);
     private int position;
 
+    private interface Receiver {
+        void onMessage(long sequence, int key, DirectBuffer message);
+    }
+
+    /** Every lane goes through the whole of each batch, and takes what is of its channels. */
+    private record Lane(IntPredicate channels, Receiver receiver) {
+        Lane(Channel channel, Receiver receiver) {
+            this(ordinal -> ordinal == channel.ordinal(), receiver);
+        }
+
+        void unload(DirectBuffer batch, int end) {
+            UnsafeBuffer message = new UnsafeBuffer(0, 0);
+            for (int at = 0; at < end; at += MESSAGE + batch.getInt(at + LENGTH)) {
+                if (channels.test(batch.getInt(at + CHANNEL))) {
+                    message.wrap(batch, at + MESSAGE, batch.getInt(at + LENGTH));
+                    receiver.onMessage(batch.getLong(at + SEQUENCE), batch.getInt(at + KEY), message);
+                }
+            }
+        }
+    }
+
     Conveyor(Expected expected) {
-        this.expected = expected;
+        lanes = List.of(
+                new Lane(channel -> channel == REQUEST, expected::onRequest),
+                new Lane(Channel.RESPONSE, expected::onResponse),
+                new Lane(Channel.FEED, expected::onFeed),
+                new Lane(Channel.CLEARING, expected::onReport),
+                new Lane(channel -> channel != REQUEST, expected.executions::expect));
     }
 
     void onRequest(long sequence, int sessionId, DirectBuffer payload, int offset, int length) {
@@ -37,7 +66,7 @@ final class Conveyor implements OutputHandler, AutoCloseable {
 
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        load(channel.ordinal(), key, 0, message, offset, length);
+        load(channel.ordinal(), key, message.getLong(offset + Messages.SEQUENCE), message, offset, length);
     }
 
     /** Returns once everything has arrived. */
@@ -48,7 +77,7 @@ final class Conveyor implements OutputHandler, AutoCloseable {
 
     @Override
     public void close() {
-        thread.shutdown();
+        threads.shutdown();
     }
 
     private void load(int channel, int key, long sequence, DirectBuffer message, int offset, int length) {
@@ -70,19 +99,8 @@ final class Conveyor implements OutputHandler, AutoCloseable {
         filling = emptying;
         emptying = batch;
         position = 0;
-        emptied = CompletableFuture.runAsync(() -> unload(batch, end), thread);
-    }
-
-    private void unload(DirectBuffer batch, int end) {
-        UnsafeBuffer message = new UnsafeBuffer(0, 0);
-        for (int at = 0; at < end; at += MESSAGE + message.capacity()) {
-            message.wrap(batch, at + MESSAGE, batch.getInt(at + LENGTH));
-            int channel = batch.getInt(at + CHANNEL);
-            if (channel == REQUEST) {
-                expected.onRequest(batch.getLong(at + SEQUENCE), batch.getInt(at + KEY), message);
-            } else {
-                expected.onOutput(CHANNELS[channel], batch.getInt(at + KEY), message);
-            }
-        }
+        emptied = CompletableFuture.allOf(lanes.stream()
+                .map(lane -> CompletableFuture.runAsync(() -> lane.unload(batch, end), threads))
+                .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -44,12 +44,12 @@ final class Executions {
         this.owed = owed;
     }
 
-    void expect(int key, DirectBuffer output) {
+    void expect(long sequence, int key, DirectBuffer output) {
         Sighting sighting = sighting(output);
         if (sighting != null) {
             lastExecutionId = sighting.executionId;
             owed.append(sighting.executionId);
-            owed.append(Stamp.of(Messages.sequence(output), sighting.party.ordinal() << KEY_BITS | key));
+            owed.append(Stamp.of(sequence, sighting.party.ordinal() << KEY_BITS | key));
         }
     }
 

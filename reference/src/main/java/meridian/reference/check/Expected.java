@@ -3,12 +3,14 @@ package meridian.reference.check;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import meridian.protocol.Channel;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** The stamps of every request in the sequence, and of everything that the model says in answer. */
+/**
+ * The stamps of every request in the sequence, and of everything that the model says in answer. Requests, responses,
+ * reports and feeds may each come on a thread of their own.
+ */
 final class Expected {
     enum Stream {
         RESPONSES,
@@ -28,7 +30,10 @@ final class Expected {
     private final Violations violations;
     private final Map<Stream, Int2ObjectHashMap<Spill.Column>> columns = new EnumMap<>(Stream.class);
     private final long[] fingerprints = new long[Short.MAX_VALUE];
-    private final Stamp stamp = new Stamp();
+    private final Stamp requestStamp = new Stamp();
+    private final Stamp responseStamp = new Stamp();
+    private final Stamp reportStamp = new Stamp();
+    private final Stamp feedStamp = new Stamp();
 
     Expected(Spill spill, Violations violations) {
         this.violations = violations;
@@ -41,7 +46,7 @@ final class Expected {
 
     void onRequest(long sequence, int sessionId, DirectBuffer request) {
         append(Stream.DEADLINES, sessionId, Messages.deadline(request));
-        long id = append(Stream.REQUESTS, sessionId, Stamp.of(sequence, stamp.digestOfRequest(request)));
+        long id = append(Stream.REQUESTS, sessionId, Stamp.of(sequence, requestStamp.digestOfRequest(request)));
         if (Messages.clientOrderId(request) != id) {
             violations.add(
                     Violations.Kind.SEQUENCE,
@@ -53,22 +58,21 @@ final class Expected {
         }
     }
 
-    void onOutput(Channel channel, int key, DirectBuffer message) {
-        long sequence = Messages.sequence(message);
-        executions.expect(key, message);
-        switch (channel) {
-            case RESPONSE -> append(Stream.RESPONSES, key, Stamp.of(sequence, stamp.digest(message)));
-            case CLEARING -> {
-                boolean fill = Messages.template(message) == ClearingFillDecoder.TEMPLATE_ID;
-                append(Stream.REPORTS, key, Stamp.of(sequence, fill ? stamp.digestOfReport(message) : Stamp.NO_REPORT));
-            }
-            case FEED -> {
-                append(Stream.FEED, key, Stamp.of(sequence, stamp.digest(message)));
-                fingerprints[key] += RebuiltBook.fingerprintChange(message);
-                append(Stream.BOOKS, key, fingerprints[key]);
-                rules.onFeed(message);
-            }
-        }
+    void onResponse(long sequence, int sessionId, DirectBuffer response) {
+        append(Stream.RESPONSES, sessionId, Stamp.of(sequence, responseStamp.digest(response)));
+    }
+
+    void onReport(long sequence, int sessionId, DirectBuffer report) {
+        boolean fill = Messages.template(report) == ClearingFillDecoder.TEMPLATE_ID;
+        int digest = fill ? reportStamp.digestOfReport(report) : Stamp.NO_REPORT;
+        append(Stream.REPORTS, sessionId, Stamp.of(sequence, digest));
+    }
+
+    void onFeed(long sequence, int instrumentId, DirectBuffer message) {
+        append(Stream.FEED, instrumentId, Stamp.of(sequence, feedStamp.digest(message)));
+        fingerprints[instrumentId] += RebuiltBook.fingerprintChange(message);
+        append(Stream.BOOKS, instrumentId, fingerprints[instrumentId]);
+        rules.onFeed(message);
     }
 
     Spill.Cursor cursor(Stream stream, int key) {

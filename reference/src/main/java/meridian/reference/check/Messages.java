@@ -32,6 +32,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 /** Reads the fields that whole families of messages share. Each buffer holds exactly one message with its header. */
 public final class Messages {
     private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
+    static final int SEQUENCE = BODY + DoneDecoder.sequenceEncodingOffset();
     static final int TIME = BODY + DoneDecoder.timeEncodingOffset();
     static final int DEADLINE = BODY + NewOrderDecoder.deadlineEncodingOffset();
 
@@ -84,10 +85,6 @@ public final class Messages {
     public static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer message) {
         decoder.wrap(message, BODY, decoder.sbeBlockLength(), MessageHeaderDecoder.SCHEMA_VERSION);
         return decoder;
-    }
-
-    static long sequence(DirectBuffer output) {
-        return field(output, DoneDecoder.sequenceEncodingOffset());
     }
 
     /** The request that a response is the outcome of, or 0. */

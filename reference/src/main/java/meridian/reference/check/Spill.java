@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.LongArrayList;
 
-/** Many lists of longs that grow at once and need not fit in memory. One thread appends; afterwards any may read. */
+/** Many lists of longs that grow at once and need not fit in memory. Each has one writer; afterwards any may read. */
 final class Spill implements AutoCloseable {
     private static final int CHUNK_VALUES = 128;
     private static final int CHUNK_BYTES = CHUNK_VALUES * Long.BYTES;
@@ -100,7 +100,7 @@ final class Spill implements AutoCloseable {
         file.close();
     }
 
-    private long store(long[] values) {
+    private synchronized long store(long[] values) {
         for (long value : values) {
             unwritten.putLong(value);
         }

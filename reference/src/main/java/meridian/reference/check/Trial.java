@@ -82,9 +82,9 @@ final class Trial {
     }
 
     private void findOmissions(Stream stream, long throughSequence, Kind kind, String complaint) {
-        for (int sessionId : expected.keys(stream)) {
+        expected.keys(stream).parallelStream().forEach(sessionId -> {
             if (evidence.unrecordedSessions().contains(sessionId)) {
-                continue;
+                return;
             }
             Spill.Cursor stamps = expected.cursor(stream, sessionId);
             BitSet numbers = recordedNumbers.getOrDefault(stream, Map.of()).getOrDefault(sessionId, new BitSet());
@@ -104,6 +104,6 @@ final class Trial {
                     break;
                 }
             }
-        }
+        });
     }
 }

@@ -2,24 +2,17 @@ package meridian.reference.model;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.ToLongFunction;
-import org.agrona.collections.Int2ObjectHashMap;
 
-/** Every margin figure is summed afresh each time it is asked for. */
 final class Account {
     final int id;
     final int clearingSessionId;
     final int maxOpenOrders;
-    final List<Position> perpetuals = new ArrayList<>();
-    int firstSessionId;
+    final Positions perpetuals = new Positions();
+    final ById<Funds> fundsByAsset = new ById<>();
+    final List<Session> sessions = new ArrayList<>();
     boolean blocked;
     int openOrders;
     long liquidations;
-
-    private final Funds marginFunds = new Funds();
-    private final Int2ObjectHashMap<Funds> fundsByAsset = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<Position> positionsByInstrument = new Int2ObjectHashMap<>();
 
     static final class Funds {
         long balance;
@@ -30,39 +23,35 @@ final class Account {
         this.id = id;
         this.clearingSessionId = clearingSessionId;
         this.maxOpenOrders = maxOpenOrders;
-        fundsByAsset.put(Numbers.MARGIN_ASSET, marginFunds);
+    }
+
+    Session firstSession() {
+        return sessions.get(0);
     }
 
     Funds funds(int assetId) {
-        return assetId == Numbers.MARGIN_ASSET
-                ? marginFunds
-                : fundsByAsset.computeIfAbsent(assetId, unused -> new Funds());
-    }
-
-    Map<Integer, Funds> allFunds() {
-        return fundsByAsset;
+        if (!fundsByAsset.containsKey(assetId)) {
+            fundsByAsset.put(assetId, new Funds());
+        }
+        return fundsByAsset.get(assetId);
     }
 
     Position position(Instrument instrument) {
-        Position position = positionsByInstrument.get(instrument.id);
-        if (position == null) {
-            position = new Position(instrument);
-            positionsByInstrument.put(instrument.id, position);
-            if (instrument.perpetual) {
-                perpetuals.add(position);
-            }
-        }
-        return position;
+        return instrument.perpetual ? perpetuals.in(instrument) : instrument.noPosition;
     }
 
     List<Order> orders() {
         List<Order> orders = new ArrayList<>();
-        positionsByInstrument.values().forEach(position -> orders.addAll(position.orders));
+        sessions.forEach(session -> orders.addAll(session.ordersByRef.values()));
         return orders;
     }
 
+    List<Order> orders(Instrument instrument) {
+        return orders().stream().filter(order -> order.instrument == instrument).toList();
+    }
+
     long unrealised() {
-        return sum(Position::unrealised);
+        return perpetuals.sum(Position::unrealised);
     }
 
     long equity() {
@@ -71,19 +60,15 @@ final class Account {
 
     /** Equity less initial margin. */
     long excess() {
-        long excess = unheld(Numbers.MARGIN_ASSET);
-        for (Position position : perpetuals) {
-            excess += position.unrealised() - position.initialMargin();
-        }
-        return excess;
+        return unheld(Numbers.MARGIN_ASSET) + perpetuals.unrealisedLessInitialMargin();
     }
 
     boolean belowMaintenance() {
-        return equity() < sum(Position::maintenanceMargin);
+        return equity() < perpetuals.sum(Position::maintenanceMargin);
     }
 
     long gross() {
-        return sum(position -> position.instrument.value(Math.abs(position.size)));
+        return perpetuals.sum(position -> position.instrument.value(Math.abs(position.size)));
     }
 
     long free(int assetId) {
@@ -93,13 +78,5 @@ final class Account {
     private long unheld(int assetId) {
         Funds funds = funds(assetId);
         return funds.balance - funds.holds;
-    }
-
-    private long sum(ToLongFunction<Position> figure) {
-        long sum = 0;
-        for (Position position : perpetuals) {
-            sum += figure.applyAsLong(position);
-        }
-        return sum;
     }
 }

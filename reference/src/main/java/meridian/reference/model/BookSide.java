@@ -4,15 +4,20 @@ import java.util.Comparator;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import meridian.protocol.sbe.Side;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The bids or the asks of one book, in priority. */
 final class BookSide {
+    /** The same levels as in the tree, for finding one without a walk through it. */
+    final Long2ObjectHashMap<Level> levelsByPrice = new Long2ObjectHashMap<>();
+
     private final TreeMap<Long, Level> levels;
+    private Level top;
 
     /** A queue, linked through its orders. */
     static final class Level {
         private Order first;
-        private Order last;
+        Order last;
         private long shown;
     }
 
@@ -22,7 +27,7 @@ final class BookSide {
 
     /** Null if the side is empty. */
     Order best() {
-        return levels.isEmpty() ? null : levels.firstEntry().getValue().first;
+        return top == null ? null : top.first;
     }
 
     /** Visits at most {@code limit} orders, for as long as the visitor returns true. */
@@ -39,7 +44,13 @@ final class BookSide {
 
     /** Puts the order at the back of its level, and returns the level's quantity. */
     long join(Order order, long shown) {
-        Level level = levels.computeIfAbsent(order.price, price -> new Level());
+        Level level = levelsByPrice.get(order.price);
+        if (level == null) {
+            level = new Level();
+            levelsByPrice.put(order.price, level);
+            levels.put(order.price, level);
+            findTop();
+        }
         order.level = level;
         order.shown = shown;
         link(level, level.last, order);
@@ -57,9 +68,15 @@ final class BookSide {
             link(level, order.ahead, order.behind);
         }
         if (level.first == null) {
+            levelsByPrice.remove(order.price);
             levels.remove(order.price);
+            findTop();
         }
         return level.shown;
+    }
+
+    private void findTop() {
+        top = levels.isEmpty() ? null : levels.firstEntry().getValue();
     }
 
     /** Null stands for an end of the queue. */

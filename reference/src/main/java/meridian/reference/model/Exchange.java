@@ -116,6 +116,11 @@ public final class Exchange implements RecordHandler {
         }
     }
 
+    /** Something to show records to shortly before they are applied, which then takes less time. */
+    public ReadAhead readAhead() {
+        return new ReadAhead(venue);
+    }
+
     /** One side of a book in priority; empty if the instrument is not listed. */
     public List<RestingOrder> book(int instrumentId, Side side) {
         List<RestingOrder> orders = new ArrayList<>();
@@ -133,7 +138,7 @@ public final class Exchange implements RecordHandler {
         venue.assets.values().forEach(asset -> missing.put(asset.id, asset.supply - asset.fees));
         missing.merge(Numbers.MARGIN_ASSET, -venue.insuranceFund, Long::sum);
         for (Account account : venue.accounts.values()) {
-            account.allFunds().forEach((assetId, funds) -> missing.merge(assetId, -funds.balance, Long::sum));
+            account.fundsByAsset.forEach((assetId, funds) -> missing.merge(assetId, -funds.balance, Long::sum));
             missing.merge(Numbers.MARGIN_ASSET, -account.unrealised(), Long::sum);
         }
         missing.values().removeIf(amount -> amount == 0);

@@ -80,7 +80,7 @@ final class Governance {
         int version = known(request.rules());
         if (books.isEmpty()) {
             venue.rules = version;
-            books = List.copyOf(new TreeMap<>(venue.instruments).values());
+            books = venue.instruments.values();
         }
         for (Instrument book : books) {
             if (book.rules != version) {

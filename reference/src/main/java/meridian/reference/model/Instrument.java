@@ -37,6 +37,10 @@ final class Instrument {
     final long liquidationFeeBps;
     final BookSide bids = new BookSide(Side.Buy);
     final BookSide asks = new BookSide(Side.Sell);
+    /** What every account has in a spot instrument. It stays flat. */
+    final Position noPosition = new Position().in(this);
+
+    long feedMessages;
     InstrumentStatus status = InstrumentStatus.Open;
     int rules;
     long index;

@@ -72,7 +72,7 @@ final class Liquidation {
 
     private void deleverage(Account counterparty, Order order, long price) {
         Position position = counterparty.position(order.instrument);
-        matching.cancelAll(position.orders, CancelReason.Deleveraging);
+        matching.cancelAll(counterparty.orders(order.instrument), CancelReason.Deleveraging);
         long quantity = Math.min(order.open, Math.abs(position.size));
         Order other =
                 new Order(venue.sequence, counterparty, order.instrument, position.closingSide(), price, quantity);

@@ -23,7 +23,6 @@ final class Matching {
 
     void open(Order order) {
         order.session.ordersByRef.put(order.ref, order);
-        order.position.add(order);
         order.account.openOrders++;
         order.reserve();
     }
@@ -126,14 +125,14 @@ final class Matching {
         if (maker.shown == 0 && maker.open > 0) {
             rest(maker);
         }
-        trim(maker.position);
-        trim(taker.position);
+        trim(maker);
+        trim(taker);
     }
 
-    private void trim(Position position) {
-        if (!position.reduceOnlyOrdersFit()) {
+    private void trim(Order filled) {
+        if (!filled.position.reduceOnlyOrdersFit()) {
             cancelAll(
-                    position.orders.stream()
+                    filled.account.orders(filled.instrument).stream()
                             .filter(order -> order.reduceOnly && order.shown > 0)
                             .toList(),
                     CancelReason.ReduceOnly);
@@ -164,7 +163,6 @@ final class Matching {
 
     private void close(Order order) {
         order.session.ordersByRef.remove(order.ref);
-        order.position.remove(order);
         order.account.openOrders--;
     }
 }

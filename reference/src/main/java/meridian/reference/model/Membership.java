@@ -72,12 +72,11 @@ final class Membership {
         Account account = request.kind() == SessionKind.Trader ? venue.account(request.accountId()) : null;
 
         boolean cancelOnDisconnect = request.cancelOnDisconnect() == Flag.Yes;
-        venue.sessions.put(
-                id,
-                new Session(
-                        id, request.kind(), account, cancelOnDisconnect, request.ordersPerSecond(), request.burst()));
-        if (account != null && account.firstSessionId == 0) {
-            account.firstSessionId = id;
+        Session session = new Session(
+                id, request.kind(), account, cancelOnDisconnect, request.ordersPerSecond(), request.burst());
+        venue.sessions.put(id, session);
+        if (account != null) {
+            account.sessions.add(session);
         }
     }
 

@@ -17,8 +17,9 @@ final class Numbers {
         return notional * bps / BPS;
     }
 
+    /** The divisor is positive. */
     static long ceil(long dividend, long divisor) {
-        return -Math.floorDiv(-dividend, divisor);
+        return dividend / divisor + (dividend % divisor > 0 ? 1 : 0);
     }
 
     static long clamp(long value, long lowest, long highest) {

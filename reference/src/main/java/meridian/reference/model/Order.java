@@ -29,7 +29,6 @@ final class Order {
     BookSide.Level level;
     Order ahead;
     Order behind;
-    int placeInPosition;
 
     Order(long id, Account account, Instrument instrument, Side side, long price, long quantity) {
         this.id = id;

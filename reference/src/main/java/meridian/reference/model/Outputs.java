@@ -22,7 +22,6 @@ import meridian.protocol.sbe.OrderCancelledEncoder;
 import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderReplacedEncoder;
 import meridian.protocol.sbe.RejectedEncoder;
-import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -32,7 +31,6 @@ final class Outputs {
     private final OutputHandler handler;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final Long2LongCounterMap lastNumbers = new Long2LongCounterMap(0);
 
     Outputs(Venue venue, OutputHandler handler) {
         this.venue = venue;
@@ -40,9 +38,8 @@ final class Outputs {
     }
 
     void loggedIn(Session session, long token) {
-        send(
-                Channel.RESPONSE,
-                session.id,
+        respond(
+                session,
                 new LoggedInEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -55,9 +52,8 @@ final class Outputs {
     }
 
     void loggedOut(Session session) {
-        send(
-                Channel.RESPONSE,
-                session.id,
+        respond(
+                session,
                 new LoggedOutEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -67,9 +63,8 @@ final class Outputs {
     }
 
     void rejected(Session session, Rejection rejection) {
-        send(
-                Channel.RESPONSE,
-                session.id,
+        respond(
+                session,
                 new RejectedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -80,9 +75,8 @@ final class Outputs {
     }
 
     void done(Session session) {
-        send(
-                Channel.RESPONSE,
-                session.id,
+        respond(
+                session,
                 new DoneEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -91,9 +85,8 @@ final class Outputs {
     }
 
     void accepted(Order order) {
-        send(
-                Channel.RESPONSE,
-                order.session.id,
+        respond(
+                order.session,
                 new OrderAcceptedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -106,9 +99,8 @@ final class Outputs {
     }
 
     void cancelled(Order order, CancelReason reason, boolean outcome) {
-        send(
-                Channel.RESPONSE,
-                order.session.id,
+        respond(
+                order.session,
                 new OrderCancelledEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -120,9 +112,8 @@ final class Outputs {
     }
 
     void replaced(Order order, boolean keptPlace) {
-        send(
-                Channel.RESPONSE,
-                order.session.id,
+        respond(
+                order.session,
                 new OrderReplacedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -136,9 +127,8 @@ final class Outputs {
     }
 
     void massCancelled(Session session, int count) {
-        send(
-                Channel.RESPONSE,
-                session.id,
+        respond(
+                session,
                 new MassCancelledEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -148,9 +138,8 @@ final class Outputs {
     }
 
     void liquidated(Account account, Instrument instrument, long quantity, long penalty, long insurancePaid) {
-        send(
-                Channel.RESPONSE,
-                account.firstSessionId,
+        respond(
+                account.firstSession(),
                 new LiquidatedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -163,9 +152,8 @@ final class Outputs {
     }
 
     void filled(Order order, Liquidity liquidity, long price, long quantity, long fee) {
-        send(
-                Channel.RESPONSE,
-                order.session == null ? order.account.firstSessionId : order.session.id,
+        respond(
+                order.session == null ? order.account.firstSession() : order.session,
                 new OrderFilledEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
@@ -183,8 +171,7 @@ final class Outputs {
     }
 
     void cleared(Order order, Liquidity liquidity, long price, long quantity, long fee) {
-        send(
-                Channel.CLEARING,
+        report(
                 order.account.clearingSessionId,
                 new ClearingFillEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
@@ -207,8 +194,7 @@ final class Outputs {
     }
 
     void clearingNumberReserved(int sessionId, long token) {
-        send(
-                Channel.CLEARING,
+        report(
                 sessionId,
                 new ClearingNumberReservedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
@@ -218,15 +204,14 @@ final class Outputs {
     }
 
     void instrumentUpdate(Instrument instrument) {
-        send(
-                Channel.FEED,
-                instrument.id,
+        publish(
+                instrument,
                 new InstrumentUpdateEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .instrumentId((short) instrument.id)
-                        .number(nextNumber(Channel.FEED, instrument.id))
+                        .number(instrument.feedMessages + 1)
                         .status(instrument.status)
                         .rules((short) instrument.rules)
                         .indexPrice(instrument.index)
@@ -235,15 +220,14 @@ final class Outputs {
     }
 
     void bookOrderAdded(Order order, long levelQuantity) {
-        send(
-                Channel.FEED,
-                order.instrument.id,
+        publish(
+                order.instrument,
                 new BookOrderAddedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .instrumentId((short) order.instrument.id)
-                        .number(nextNumber(Channel.FEED, order.instrument.id))
+                        .number(order.instrument.feedMessages + 1)
                         .orderId(order.id)
                         .side(order.side)
                         .price(order.price)
@@ -252,15 +236,14 @@ final class Outputs {
     }
 
     void bookOrderReduced(Order order, long quantity, long levelQuantity) {
-        send(
-                Channel.FEED,
-                order.instrument.id,
+        publish(
+                order.instrument,
                 new BookOrderReducedEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .instrumentId((short) order.instrument.id)
-                        .number(nextNumber(Channel.FEED, order.instrument.id))
+                        .number(order.instrument.feedMessages + 1)
                         .orderId(order.id)
                         .side(order.side)
                         .price(order.price)
@@ -269,15 +252,14 @@ final class Outputs {
     }
 
     void bookTrade(Order maker, long quantity, long levelQuantity) {
-        send(
-                Channel.FEED,
-                maker.instrument.id,
+        publish(
+                maker.instrument,
                 new BookTradeEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .instrumentId((short) maker.instrument.id)
-                        .number(nextNumber(Channel.FEED, maker.instrument.id))
+                        .number(maker.instrument.feedMessages + 1)
                         .orderId(maker.session == null ? 0 : maker.id)
                         .side(maker.side)
                         .price(maker.price)
@@ -286,16 +268,19 @@ final class Outputs {
                         .executionId(venue.lastExecutionId));
     }
 
-    private long nextNumber(Channel channel, int key) {
-        return lastNumbers.get(streamOf(channel, key)) + 1;
+    private void respond(Session session, MessageEncoderFlyweight message) {
+        send(Channel.RESPONSE, session.id, ++session.responses, message);
     }
 
-    private static long streamOf(Channel channel, int key) {
-        return (long) channel.ordinal() << Integer.SIZE | key;
+    private void report(int sessionId, MessageEncoderFlyweight message) {
+        send(Channel.CLEARING, sessionId, ++venue.sessions.get(sessionId).reports, message);
     }
 
-    private void send(Channel channel, int key, MessageEncoderFlyweight message) {
-        long number = lastNumbers.incrementAndGet(streamOf(channel, key));
+    private void publish(Instrument instrument, MessageEncoderFlyweight message) {
+        send(Channel.FEED, instrument.id, ++instrument.feedMessages, message);
+    }
+
+    private void send(Channel channel, int key, long number, MessageEncoderFlyweight message) {
         handler.onOutput(
                 channel, key, number, buffer, 0, MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength());
     }

@@ -1,14 +1,10 @@
 package meridian.reference.model;
 
-import java.util.ArrayList;
-import java.util.List;
 import meridian.protocol.sbe.Side;
 
-/** An account's open orders on one instrument and, if that is a perpetual, its position (section 7). */
+/** An account's position in a perpetual, and the quantities of its open orders there (section 7). */
 final class Position {
-    final Instrument instrument;
-    /** In no particular order. */
-    final List<Order> orders = new ArrayList<>();
+    Instrument instrument;
 
     long size;
     long buys;
@@ -19,21 +15,9 @@ final class Position {
     private long cost;
     private long paid;
 
-    Position(Instrument instrument) {
-        this.instrument = instrument;
-    }
-
-    void add(Order order) {
-        order.placeInPosition = orders.size();
-        orders.add(order);
-    }
-
-    void remove(Order order) {
-        Order last = orders.remove(orders.size() - 1);
-        if (last != order) {
-            last.placeInPosition = order.placeInPosition;
-            orders.set(last.placeInPosition, last);
-        }
+    Position in(Instrument newInstrument) {
+        instrument = newInstrument;
+        return this;
     }
 
     long unrealised() {

@@ -17,6 +17,8 @@ final class Session {
     int epoch;
     boolean loggedIn;
     long requests;
+    long responses;
+    long reports;
 
     private final long ordersPerSecond;
     private final long burst;

@@ -2,7 +2,6 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
-import java.util.Collection;
 import java.util.List;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.CancelReason;
@@ -70,14 +69,13 @@ final class Trading {
     }
 
     void massCancel(Session session, MassCancelDecoder request) {
-        Collection<Order> candidates = session.ordersByRef.values();
-        if (request.instrumentId() != 0) {
-            Instrument instrument = venue.instrument(request.instrumentId());
-            require(instrument.status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
-            candidates = session.account.position(instrument).orders;
+        int instrumentId = request.instrumentId();
+        if (instrumentId != 0) {
+            require(venue.instrument(instrumentId).status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
         }
-        List<Order> orders =
-                candidates.stream().filter(order -> order.session == session).toList();
+        List<Order> orders = session.ordersByRef.values().stream()
+                .filter(order -> instrumentId == 0 || order.instrument.id == instrumentId)
+                .toList();
         matching.cancelAll(orders, CancelReason.MassCancel);
         outputs.massCancelled(session, orders.size());
     }

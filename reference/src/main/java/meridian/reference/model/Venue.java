@@ -7,14 +7,13 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** Everything that the venue remembers, and the record that it is working on. */
 final class Venue {
-    final Int2ObjectHashMap<Asset> assets = new Int2ObjectHashMap<>();
-    final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
-    final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
-    final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
+    final ById<Asset> assets = new ById<>();
+    final ById<Instrument> instruments = new ById<>();
+    final ById<Account> accounts = new ById<>();
+    final ById<Session> sessions = new ById<>();
     final Set<Integer> witnesses = new HashSet<>();
     final Set<Order> restingIcebergs = new LinkedHashSet<>();
     /** 0 before Genesis. */

@@ -1,7 +1,5 @@
 package meridian.reference.record;
 
-import java.nio.ByteBuffer;
-
 /**
  * Stores only the bytes in which an event differs from the last one like it: for every eight bytes, a mask and those
  * that changed. Nothing is lost, so the checker can show a wrong message and not merely that there was one.
@@ -36,14 +34,21 @@ final class EventCodec {
         return position;
     }
 
-    void decode(ByteBuffer source, Event event) {
-        long[] previous = previousByShape[source.get() & 0xFF];
-        // The first word holds the length, so words() is right from the second turn on.
-        for (int word = 0; word == 0 || word < event.words(); word++) {
-            for (int mask = source.get() & 0xFF; mask != 0; mask &= mask - 1) {
-                previous[word] ^= (source.get() & 0xFFL) << (Integer.numberOfTrailingZeros(mask) * Byte.SIZE);
+    /** Returns the position after the event, which is beyond the data if those end too soon. */
+    int decode(byte[] source, int position, Event event) {
+        long[] previous = previousByShape[source[position++] & 0xFF];
+        // The first word holds the length, so it is known from the second turn on.
+        for (int word = 0, words = 1; word < words; word++) {
+            long value = previous[word];
+            for (int mask = source[position++] & 0xFF; mask != 0; mask &= mask - 1) {
+                value ^= (source[position++] & 0xFFL) << (Integer.numberOfTrailingZeros(mask) * Byte.SIZE);
             }
-            event.bytes.putLong(word * Long.BYTES, previous[word]);
+            previous[word] = value;
+            event.bytes.putLong(word * Long.BYTES, value);
+            if (word == 0) {
+                words = event.words();
+            }
         }
+        return position;
     }
 }
