@@ -18,6 +18,9 @@ final class Phases {
     /** When behind, the thread still stops this often to read, so that outcomes are timed when they arrive. */
     private static final int SENDS_PER_CYCLE = 64;
 
+    /** Waking for each request would take a processor from the venue. Any lateness is charged to the venue's latency. */
+    private static final long SHORTEST_WAIT_NANOS = 200_000;
+
     private static final long LATEST_RESEND_NANOS = 15_000_000_000L;
 
     private record Resend(long dueNanos, TraderSession session, DirectBuffer request) {}
@@ -48,7 +51,7 @@ final class Phases {
         sessionRandom = new SplittableRandom(share.seed(workload.seed(), 4));
     }
 
-    /** Takes the time on the timeline, and returns how long it is until the next request is due. */
+    /** Takes the time on the timeline, and returns how long the thread may wait. */
     long doWork(long nanos) {
         if (nanos < 0) {
             return -nanos;
@@ -70,7 +73,7 @@ final class Phases {
             sessions.get(sessionRandom.nextInt(sessions.size())).changeGateway();
             planReconnect(nextReconnectNanos);
         }
-        return Math.max(0, schedule.dueNanos() - nanos);
+        return schedule.dueNanos() <= nanos ? 0 : Math.max(SHORTEST_WAIT_NANOS, schedule.dueNanos() - nanos);
     }
 
     boolean areOver(long nanos) {

@@ -35,8 +35,8 @@ public final class NettyNetwork implements Network {
     static final int READS_PER_POLL = 4;
 
     private static final int CROWD_LINKS = 1_000;
-    private static final long NAP_NANOS = 60_000;
-    private static final int NAPS_BEFORE_BLOCKING = 8;
+    private static final long CROWD_PACE_NANOS = 200_000;
+    private static final int NAPS_BEFORE_BLOCKING = 4;
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -67,7 +67,7 @@ public final class NettyNetwork implements Network {
 
     private volatile Thread owner;
     private volatile boolean parked;
-    private int emptyNaps;
+    private int emptyNaps; private long polledNanos;
     private boolean mayReport;
     private boolean closed;
     private Throwable handlerFailure;
@@ -190,7 +190,8 @@ public final class NettyNetwork implements Network {
 
     /**
      * A thread with thousands of busy sockets naps instead of blocking on them. Blocked, it is woken by each sender, and
-     * Linux tends to queue it behind that sender on one processor while others idle (journal/006).
+     * Linux tends to queue it behind that sender on one processor while others idle (journal/006). It also looks no more
+     * often than it must, since a look costs the same for one socket as for ten (journal/009).
      */
     private int runLoop(long maxWaitNanos) {
         if (links.size() < CROWD_LINKS) {
@@ -199,13 +200,22 @@ public final class NettyNetwork implements Network {
                     : nap(maxWaitNanos);
         }
         boolean blocks = emptyNaps >= NAPS_BEFORE_BLOCKING && maxWaitNanos >= transport.shortestWaitNanos();
-        int work = blocks ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS) : nap(Math.min(maxWaitNanos, NAP_NANOS));
+        int work = blocks ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS) : keepPace(maxWaitNanos);
         if (work > 0) {
             emptyNaps = 0;
         } else if (maxWaitNanos > 0 && !blocks) {
             emptyNaps = Math.min(emptyNaps + 1, NAPS_BEFORE_BLOCKING);
         }
         return work;
+    }
+
+    private int keepPace(long maxWaitNanos) {
+        long waitNanos = Math.min(maxWaitNanos, polledNanos + CROWD_PACE_NANOS - System.nanoTime());
+        if (waitNanos > 0) {
+            park(waitNanos);
+        }
+        polledNanos = System.nanoTime();
+        return loop.runNow(TASK_BUDGET_NANOS);
     }
 
     private int nap(long nanos) {
