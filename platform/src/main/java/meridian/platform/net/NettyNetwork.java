@@ -67,7 +67,8 @@ public final class NettyNetwork implements Network {
 
     private volatile Thread owner;
     private volatile boolean parked;
-    private int emptyNaps; private long polledNanos;
+    private int emptyNaps;
+    private long polledNanos;
     private boolean mayReport;
     private boolean closed;
     private Throwable handlerFailure;
