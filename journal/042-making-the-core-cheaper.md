@@ -3,6 +3,7 @@
 **Problem.** Nineteen replicas run the core on one machine, and at peak it took 12 of 32 cores. A message cost about 1,350 ns
 alone; the goal is 500. **It now costs three quarters of what it did, and the goal is still missed by a factor of two.**
 Outputs, hashes and snapshots are unchanged, so the recorded histories were not recorded again.
+[044](044-cursors-and-an-index-for-each-account.md) goes on from here.
 
 **Method.** The machine was shared, and the same build varied by half from one second to the next. So each comparison loaded
 several builds into one JVM and gave them the same recorded `peak` traffic in turn, 20,000 messages at a time. Two copies of

@@ -11,7 +11,7 @@ code with `ptrace`. That covers only 110 to 280 messages a time, and is good to 
 
 **What the count showed.** A message took about 6,300 instructions, where we had guessed 3,500. A generated decoder spends 16
 on a field and an encoder 12; the library's hash about 150 on each message in or out; and every write to a row found its slab
-again. It now takes about 4,000.
+again. After the first three changes below it took about 4,400.
 
 On a quiet machine, each build in JVMs of its own with its own options, two runs:
 
@@ -21,7 +21,10 @@ On a quiet machine, each build in JVMs of its own with its own options, two runs
 | Five million | 995 (1,155); 1,165 (1,336) | 673 (790); 681 (797) |
 | 90% on one book | 907 (1,019); 1,013 (1,143) | 568 (664); 641 (736) |
 | 15% of limit orders cross, as in a sell-off | 1,224 (1,402); 1,252 (1,439) | 804 (954); 910 (1,079) |
-COPIES
+
+With thirty JVMs at once, so that every hyperthread is busy, the medians were 1,370 (1,564) before and 932 (1,127) after. There both
+builds took turns in each JVM, so both ran without compressed references. A first try with a JVM for each build gave 1,004 and 918;
+we distrust it, since nothing kept the new build's JVMs from finishing early and leaving the machine to the old.
 
 The cost inside a whole cluster was not measured here.
 

@@ -47,6 +47,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [041](041-where-the-cores-time-goes.md) Where the core's time goes, and why it misses two million a second
 - [042](042-making-the-core-cheaper.md) The core is a quarter cheaper, and still misses its goal
 - [043](043-no-lost-price-and-no-wrapped-total.md) A lost price and an overflowing total both stop the core
+- [044](044-cursors-and-an-index-for-each-account.md) Cursors and an index for each account take a third off the core
+- [045](045-the-core-grows-on-another-thread.md) The core's memory is made on another thread
 
 ## The reference model
 

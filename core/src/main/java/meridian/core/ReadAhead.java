@@ -85,7 +85,7 @@ public final class ReadAhead implements RecordHandler {
         }
     }
 
-    /** A short or malformed request is read together with what its slot held before, which gives a harmless hint. */
+    /** A short or malformed request is read together with whatever else its slot holds, which gives a harmless hint. */
     private void expect(int session, int slot) {
         header.moveTo(slot);
         switch (header.templateId()) {

@@ -7,8 +7,8 @@ import static meridian.core.store.Table.NONE;
  * A hash index over one table's rows. A bucket is only a row number; the rows carry the rest of the chain, under their
  * seals, and the newest comes first. It grows by splitting a few buckets at a time (linear hashing), so never pauses.
  *
- * <p>Sixteen consecutive keys share a cache line of buckets, since a session's recent references and a book's nearby
- * prices are wanted together. It cannot be iterated, since hash order must never reach an output.
+ * <p>Sixteen consecutive keys share a cache line of buckets, since a book's nearby prices are wanted together.
+ * It cannot be iterated, since hash order must never reach an output.
  */
 public final class Chains {
     /** The word of a row that holds its key's hash in the upper half, and the next row in the lower. */
