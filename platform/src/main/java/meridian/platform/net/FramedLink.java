@@ -271,6 +271,7 @@ abstract class FramedLink implements Link {
 
     /** Drops the connection and its buffers without telling the handler. */
     final void abandon() {
+        endReason = "its network is closed";
         closeReported = true;
         unflushed = false;
         dropUnread();

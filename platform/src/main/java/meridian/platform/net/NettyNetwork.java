@@ -69,6 +69,7 @@ public final class NettyNetwork implements Network {
     private volatile boolean parked;
     private int emptyNaps;
     private long polledNanos;
+    private boolean insideLoop;
     private boolean mayReport;
     private boolean closed;
     private Throwable handlerFailure;
@@ -178,9 +179,14 @@ public final class NettyNetwork implements Network {
                 link.startConnecting();
             }
         }
+        insideLoop = true;
         mayReport = true;
         int work = runLoop(toReport.isEmpty() ? maxWaitNanos : 0);
         mayReport = false;
+        insideLoop = false;
+        if (closed) {
+            endLoop();
+        }
         if (handlerFailure != null) {
             Throwable failure = handlerFailure;
             handlerFailure = null;
@@ -276,6 +282,13 @@ public final class NettyNetwork implements Network {
         List.copyOf(links).forEach(FramedLink::abandon);
         heldBack.forEach(FramedLink::abandon);
         toReport.clear();
+        // Below a handler, the loop has yet to go through the rest of its events, in memory that ending it would free.
+        if (!insideLoop) {
+            endLoop();
+        }
+    }
+
+    private void endLoop() {
         loop.shutdownGracefully(0, 0, TimeUnit.NANOSECONDS);
         while (!loop.isTerminated()) {
             loop.runNow();

@@ -3,6 +3,9 @@ package meridian.platform.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.stream.Stream;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +118,32 @@ class NettyNetworkTest {
         pollUntil(() -> client.heard.contains("close"));
         pollForAWhile();
         assertThat(server.heard).containsExactly("open", "one", "close");
+    }
+
+    @Test
+    void aHandlerMayCloseItsNetworkWhileOtherLinksAreReady() {
+        connect(Wire.PEER, Wire.PEER);
+        List<Recorder> callers = Stream.generate(Recorder::new).limit(8).toList();
+        callers.forEach(caller -> clientSide.connect(address, Wire.PEER, caller));
+        pollUntil(() -> server.heard.size() > callers.size() && callers.stream().allMatch(one -> one.link != null));
+        server.heard.clear();
+        server.afterFrame = link -> serverSide.close();
+        for (Recorder caller : callers) {
+            caller.say("one", "two");
+            caller.link.close();
+        }
+
+        PrintStream log = System.err;
+        ByteArrayOutputStream logged = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(logged));
+        try {
+            pollUntil(() -> client.heard.contains("close"));
+        } finally {
+            System.setErr(log);
+        }
+
+        assertThat(server.heard).containsExactly("one");
+        assertThat(logged.toString()).as("what Netty caught and logged").doesNotContain("Exception");
     }
 
     @Test
