@@ -18,6 +18,10 @@ to no question. Such a frame now costs its link, and the read goes to the other 
 **A garbled append stopped a follower** (the first run of `GarbledFramesTest`). Ratis throws `IllegalStateException` at a request
 without a group ID. The slow lane caught that; the fast lane, on the consensus thread, did not. Now both close the link.
 
+**Damage that the twin watch read stopped the process** (seed 307 with two desks, which is now seed -307). Each replica reads its own
+node's row to look for a twin, and did so outside the guard that turns a broken seal into a fence. For a while that run was not among
+the test's seeds, because the choice of seeds with two desks had changed; a review of that change ran it again.
+
 **Not a failure, but in the way.** Fetching a peer's checkpoint blocked a background thread on the consensus thread, which a
 single thread cannot do. It is now a chain of futures, and the link's own silence limit replaces its timeout.
 

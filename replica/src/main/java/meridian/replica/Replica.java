@@ -143,8 +143,12 @@ public final class Replica implements Duty {
     }
 
     private void lookForTwin() {
-        if (twinWatch.findsTwin(follower.core().control().node(node.config().id()))) {
-            node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
+        try {
+            if (twinWatch.findsTwin(follower.core().control().node(node.config().id()))) {
+                node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
+            }
+        } catch (DamagedStateException e) {
+            fence(e.getMessage(), List.of());
         }
     }
 

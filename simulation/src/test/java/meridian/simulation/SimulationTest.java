@@ -74,11 +74,11 @@ class SimulationTest {
         }
     }
 
-    /** A third of the seeds run negated as well, which gives each gateway two desks. */
+    /** The odd seeds run negated as well, which gives the same draws and each gateway two desks. */
     private static LongStream seeds() {
         return LongStream.concat(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS),
-                LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 3).map(seed -> -seed));
+                LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).filter(seed -> SEEDS > 1 && seed % 2 == 1).map(seed -> -seed));
     }
 
     @Test

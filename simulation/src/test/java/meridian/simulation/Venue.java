@@ -29,7 +29,7 @@ final class Venue implements AutoCloseable {
     private final long latencyNanos;
 
     Venue(long seed, Fabric.Tap tap) {
-        scheduler = new Scheduler(seed);
+        scheduler = new Scheduler(Math.abs(seed));
         trace = new Trace(scheduler);
         oracle = new Oracle(trace);
         fabric = new Fabric(scheduler, (wire, server, fromServer, frame) -> {
@@ -46,6 +46,8 @@ final class Venue implements AutoCloseable {
 
     /** A megabyte is a kilobyte here. */
     private ClusterConfig drawCluster(long seed) {
+        // Not drawn, because one more draw would change the run of every seed, including those that once found a bug.
+        int desks = seed < 0 ? 2 : 1;
         int feeds = scheduler.oneIn(3) ? 2 : 0;
         return new ClusterLayout(directory)
                 .basePort(1_000)
@@ -64,7 +66,7 @@ final class Venue implements AutoCloseable {
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, scheduler.between(50, 300))
                 .set(Setting.RETAIN_MESSAGES, scheduler.oneIn(4) ? Long.MAX_VALUE : scheduler.between(0, 200))
                 .set(Setting.GATEWAY_TIMEOUT_MS, 2_000)
-                .set(Setting.GATEWAY_DESKS, seed < 0 ? 2 : 1)
+                .set(Setting.GATEWAY_DESKS, desks)
                 .build();
     }
 
