@@ -157,6 +157,8 @@ class LoginTest {
 
         assertThat(thief.accepted).isFalse();
         assertThat(thief.closed).isTrue();
+        assertThat(thief.rejection).isEqualTo('S');
+        assertThat(thief.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
         assertThat(thief.responses).isEmpty();
         assertThat(venue.count(RecordKind.LOGOUT, ALICE)).isEqualTo(1);
     }
@@ -176,6 +178,13 @@ class LoginTest {
         venue.runMillis(700);
 
         assertThat(thief.closed && !thief.accepted).isTrue();
+        assertThat(thief.responses).isEmpty();
+        // A login that was already sequenced is only told to try again. It is the next attempt that is refused for good.
+        assertThat(thief.rejection).isEqualTo(heldUpInHistory ? 'A' : 'S');
+        assertThat(thief.codes()).containsExactly(heldUpInHistory ? Code.NOT_AUTHORIZED : Code.TRY_AGAIN);
+        BareClient again = loggedIn(venue, 2, ALICE, 1);
+        venue.runMillis(700);
+        assertThat(again.rejection).isEqualTo('A');
         assertThat(owner.accepted && !owner.closed).isTrue();
     }
 
