@@ -17,5 +17,6 @@ file at most: a stuck disk is a good reason to move the leadership away. What is
 **No rule changed.** The core has always ignored a node's record that it does not know, while its chain covers the bytes. So the
 core is untouched, old histories replay as before, and old and new binaries agree during a roll.
 
-**What it leaves.** A crash between the commit and the deletion records an action twice, with the same `requestedAt`. One that
+**What it leaves.** A crash between the sending and the deletion can record an action twice, with the same `requestedAt`; `NodeActionsTest`
+met that once, and `replay --actions` now lists such a pair as one. An action that
 is still unsequenced when its node's disk is lost is lost with it. Without keys, the name is only what the caller claims.

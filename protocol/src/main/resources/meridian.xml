@@ -284,7 +284,7 @@
   </sbe:message>
   <sbe:message name="NodeAction" id="67">
     <field name="requestedAt" id="1" type="int64"/>
-    <field name="operator" id="2" type="OperatorName"/>
+    <field name="requestedBy" id="2" type="OperatorName"/>
     <field name="action" id="3" type="ActionText"/>
   </sbe:message>
 

@@ -42,7 +42,7 @@ class NodeActionsTest {
             awaitRecorded(venue, gateway);
 
             venue.await("both to be read", () -> actions(venue).size() >= 2);
-            String by = " operator=" + AdminClient.operatorName();
+            String by = " requestedBy=" + AdminClient.operatorName();
             assertThat(actions(venue))
                     .satisfiesExactly(
                             line -> assertThat(line).contains("node " + risk.id(), by, "action=snapshot"),

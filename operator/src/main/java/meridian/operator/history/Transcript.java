@@ -2,6 +2,10 @@ package meridian.operator.history;
 
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.HashSet;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.MessageText;
@@ -14,6 +18,7 @@ import org.agrona.DirectBuffer;
 /** Prints records, and under each the output that it caused. */
 public final class Transcript implements RecordHandler, OutputHandler {
     private final PrintWriter out;
+    private final Set<List<?>> actionsShown = new HashSet<>();
 
     public Transcript(PrintWriter out) {
         this.out = out;
@@ -38,6 +43,7 @@ public final class Transcript implements RecordHandler, OutputHandler {
         out.println(sequence + "  " + Instant.EPOCH.plusNanos(timeNanos) + "  " + who + what);
     }
 
+    /** Shows each action once. A node that crashes before it hears of the commit sends the very same bytes again. */
     public void onRecordIfAction(
             long sequence,
             long timeNanos,
@@ -49,7 +55,11 @@ public final class Transcript implements RecordHandler, OutputHandler {
         if (kind == RecordKind.SERVICE
                 && length >= Envelope.HEADER_BYTES
                 && Envelope.templateId(payload, offset) == NodeActionDecoder.TEMPLATE_ID) {
-            onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            byte[] action = new byte[length];
+            payload.getBytes(offset, action);
+            if (actionsShown.add(List.of(writerId, ByteBuffer.wrap(action)))) {
+                onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+            }
         }
     }
 

@@ -65,7 +65,7 @@ public final class ActionRecorder implements Duty {
         byte[] message = new byte[MESSAGE_BYTES];
         Envelope.begin(new NodeActionEncoder(), new MessageHeaderEncoder(), new UnsafeBuffer(message), 0)
                 .requestedAt(requestedAtNanos)
-                .operator(shortened(operator, NodeActionEncoder.operatorLength()))
+                .requestedBy(shortened(operator, NodeActionEncoder.requestedByLength()))
                 .action(shortened(action, NodeActionEncoder.actionLength()));
         Path file = directory.resolve(Long.toString(requestedAtNanos));
         CompletableFuture<Void> saved = new CompletableFuture<>();
