@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+import fix
 import record
 import wire
 
@@ -209,7 +210,7 @@ class Subscriber(Client):
 
 
 class ClearingFirm(Client):
-    split = staticmethod(wire.split_fix)
+    split = staticmethod(fix.split)
 
     def __init__(self, recorder, replicas, session):
         super().__init__(recorder, replicas, session, 0)
@@ -217,27 +218,28 @@ class ClearingFirm(Client):
 
     def send(self, kind, fields):
         self.sent += 1
-        self.link.send(wire.fix(kind, self.sent, fields))
+        self.link.send(fix.encode(kind, self.sent, fields))
 
     def log_in(self):
         self.logged_on = False
-        self.send("A", {98: 0, 108: 2, 553: self.session, 554: wire.password(self.session)})
+        self.send(fix.LOGON, {fix.ENCRYPTION: 0, fix.HEARTBEAT_SECONDS: 2,
+                              fix.USERNAME: self.session, fix.PASSWORD: wire.password(self.session)})
 
     def heartbeat(self):
         if self.logged_on:
-            self.send("0", {})
+            self.send(fix.HEARTBEAT, {})
 
     def has_lost_patience(self):
         return time.monotonic() - self.link.heard > 3
 
     def on_packet(self, tags):
-        if int(tags["34"]) <= self.expected < wire.fix_next(tags):
-            self.expected = wire.fix_next(tags)
-            self.reports += tags["35"] == "8"
-        if tags["35"] == "A":
+        if fix.number(tags) <= self.expected < fix.next_number(tags):
+            self.expected = fix.next_number(tags)
+            self.reports += fix.is_report(tags)
+        if tags[fix.TYPE] == fix.LOGON:
             self.logged_on = True
-            if int(tags["34"]) > self.expected:
-                self.send("2", {7: self.expected, 16: 0})
+            if fix.number(tags) > self.expected:
+                self.send(fix.RESEND_REQUEST, {fix.BEGIN_NUMBER: self.expected, fix.END_NUMBER: 0})
 
     def progress(self):
         return self.reports

@@ -7,6 +7,7 @@ from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 from datetime import datetime
 
+import fix
 import record
 import wire
 
@@ -109,7 +110,7 @@ def read_record(path):
             notes.append(json.loads(data) | {"nanos": nanos})
         else:
             connection = connections[key]
-            split = wire.split_fix if connection.role == "dropcopy" else wire.split_soup
+            split = fix.split if connection.role == "dropcopy" else wire.split_soup
             packets, unread[key, kind] = split(unread[key, kind] + data)
             for packet in packets:
                 (connection.on_sent if kind == record.SENT else connection.on_received)(nanos, packet)

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import fix
 import promises
 import wire
 from evidence import Timed
@@ -25,8 +26,12 @@ def a(kind):
     return lambda timed: type(timed.message) is kind
 
 
+def mispriced(timed):
+    return [Timed(timed.nanos, timed.message | {fix.LAST_PRICE: "0.01"})]
+
+
 def a_report(timed):
-    return timed.message["35"] == "8"
+    return fix.is_report(timed.message)
 
 
 def with_fields(**fields):
@@ -77,7 +82,7 @@ FORGERIES = (
     (promises.feeds_match_the_replay, "wrong feed", lambda real: doctor(real, "marketdata", a(wire.BookOrderAdded), dropped)),
     (promises.drop_copy_matches_the_replay, "drop copy out of order", lambda real: doctor(real, "dropcopy", a_report, dropped)),
     (promises.drop_copy_matches_the_replay, "wrong report",
-     lambda real: doctor(real, "dropcopy", a_report, lambda timed: [Timed(timed.nanos, timed.message | {"31": "0.01"})])),
+     lambda real: doctor(real, "dropcopy", a_report, mispriced)),
     (promises.all_tell_of_the_same_trades, "trades differ",
      lambda real: doctor(real, "marketdata", a(wire.BookTrade), with_fields(price=1))),
     (promises.answered_in_time, "late", lambda real: doctor(

@@ -2,8 +2,8 @@
 
 import bisect
 from collections import Counter, defaultdict
-from datetime import datetime
 
+import fix
 import wire
 from clients import INSTRUMENTS
 from cluster import ROLES
@@ -134,14 +134,15 @@ def drop_copy_matches_the_replay(evidence):
     for connection in evidence.at("dropcopy"):
         expected = 0
         for _, tags in connection.received:
-            number = int(tags["34"])
-            if expected and (number > expected or number < expected and tags.get("43") != "Y"):
+            number = fix.number(tags)
+            if expected and (number > expected or number < expected and tags.get(fix.POSSIBLE_DUPLICATE) != "Y"):
                 yield "drop copy out of order", f"{connection}: #{number} came when {expected} was next"
-            expected = max(expected, wire.fix_next(tags))
-            covered = truth[number - 1:wire.fix_next(tags) - 1]
-            if tags["35"] == "8":
+            expected = max(expected, fix.next_number(tags))
+            covered = truth[number - 1:fix.next_number(tags) - 1]
+            if fix.is_report(tags):
                 reported.add(number)
-                if covered == [] or type(covered[0]) is not wire.ClearingFill or report_of(covered[0]) != read_report(tags):
+                is_fill = covered and type(covered[0]) is wire.ClearingFill
+                if not is_fill or fix.report_of(covered[0]) != fix.read_report(tags):
                     yield "wrong report", f"{connection}: {tags}, not {covered}"
             elif any(type(output) is wire.ClearingFill for output in covered):
                 yield "report passed over", f"{connection}: {tags}"
@@ -150,27 +151,15 @@ def drop_copy_matches_the_replay(evidence):
             yield "report missing", f"#{number} {output}"
 
 
-def report_of(fill):
-    return (f"{fill.executionId}-{fill.side}", fill.time // 10**6, fill.sequence, fill.orderId, fill.orderRef,
-            fill.sessionId, fill.accountId, fill.instrumentId, fill.side, fill.liquidity, fill.price, fill.quantity,
-            fill.openQuantity, fill.filledQuantity, fill.filledValue, fill.fee)
-
-
-def read_report(tags):
-    day = tags["60"]
-    millis = round(datetime.fromisoformat(f"{day[:4]}-{day[4:6]}-{day[6:8]}T{day[9:]}+00:00").timestamp() * 1000)
-    numbers = "527 37 11 526 1 48 54 851 31 32 151 14 381 12".split()
-    return (tags["17"], millis, *(int(tags[tag].replace(".", "")) for tag in numbers))
-
-
 def all_tell_of_the_same_trades(evidence):
     """Without the replay, which runs the same core as the replicas do."""
     printed = {(trade.executionId, side, trade.price, trade.quantity)
                for connection in evidence.at("marketdata") for _, trade in connection.received
                if type(trade) is wire.BookTrade and trade.sequence <= evidence.drained for side in (1, 2)}
-    cleared = {(int(tags["17"].split("-")[0]), int(tags["54"]), *(int(tags[tag].replace(".", "")) for tag in ("31", "32")))
-               for connection in evidence.at("dropcopy") for _, tags in connection.received
-               if tags["35"] == "8" and int(tags["527"]) <= evidence.drained}
+    reports = [fix.read_report(tags) for connection in evidence.at("dropcopy") for _, tags in connection.received
+               if fix.is_report(tags)]
+    cleared = {(int(report.exec_id.split("-")[0]), report.side, report.price, report.quantity)
+               for report in reports if report.sequence <= evidence.drained}
     filled = Counter((fill.executionId, fill.side, fill.price, fill.quantity) for _, fill in evidence.responses.values()
                      if type(fill) is wire.OrderFilled and fill.sequence <= evidence.drained)
     for trade in (printed ^ cleared) | (printed ^ filled.keys()) | {fill for fill, times in filled.items() if times > 1}:

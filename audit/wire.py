@@ -1,10 +1,8 @@
-"""SoupBinTCP, SBE and FIX, as docs/protocol.md, market-data.md and drop-copy.md describe them."""
+"""SoupBinTCP and SBE, as docs/protocol.md and market-data.md describe them."""
 
 import hashlib
 import os
-import re
 import struct
-import time
 from collections import namedtuple
 
 SCHEMA_ID, SCHEMA_VERSION = 7, 2
@@ -132,30 +130,3 @@ def split_soup(data):
         packets.append(data[at + 2:end])
         at = end
     return packets, data[at:]
-
-
-FIX_END = re.compile(rb"\x0110=\d{3}\x01")
-
-
-def fix(kind, number, fields):
-    header = {35: kind, 49: "AUDIT", 56: "MERIDIAN", 34: number, 52: time.strftime("%Y%m%d-%H:%M:%S", time.gmtime())}
-    body = "".join(f"{tag}={value}\x01" for tag, value in (header | fields).items())
-    text = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode()
-    return text + b"10=%03d\x01" % (sum(text) % 256)
-
-
-def split_fix(data):
-    """Returns the whole messages, each as a dictionary of tags, and the bytes that remain."""
-    messages, at = [], 0
-    for end in FIX_END.finditer(data):
-        text, at = data[at:end.end()], end.end()
-        tags = dict(field.split("=", 1) for field in text[:-1].decode().split("\x01"))
-        if int(tags["10"]) != sum(text[:-7]) % 256 or int(tags["9"]) != len(text) - 7 - text.index(b"35="):
-            raise ValueError(f"a wrong checksum or length: {text}")
-        messages.append(tags)
-    return messages, data[at:]
-
-
-def fix_next(tags):
-    """The number after this message, which for a gap fill is the one that it names."""
-    return int(tags["36"]) if tags["35"] == "4" else int(tags["34"]) + 1

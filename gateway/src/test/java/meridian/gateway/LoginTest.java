@@ -179,7 +179,8 @@ class LoginTest {
 
         assertThat(thief.closed && !thief.accepted).isTrue();
         assertThat(thief.responses).isEmpty();
-        // A login that was already sequenced is only told to try again. It is the next attempt that is refused for good.
+        // A login that was already sequenced is only told to try again. It is the next attempt that is refused for
+        // good.
         assertThat(thief.rejection).isEqualTo(heldUpInHistory ? 'A' : 'S');
         assertThat(thief.codes()).containsExactly(heldUpInHistory ? Code.NOT_AUTHORIZED : Code.TRY_AGAIN);
         BareClient again = loggedIn(venue, 2, ALICE, 1);

@@ -78,7 +78,9 @@ class SimulationTest {
     private static LongStream seeds() {
         return LongStream.concat(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS),
-                LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).filter(seed -> SEEDS > 1 && seed % 2 == 1).map(seed -> -seed));
+                LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                        .filter(seed -> SEEDS > 1 && seed % 2 == 1)
+                        .map(seed -> -seed));
     }
 
     @Test

@@ -106,15 +106,6 @@ final class Changes {
     }
 
     private static FaultOutcome over(Fault fault, List<NodeConfig> nodes, long beganNanos) {
-        long overNanos = RunClock.now();
-        List<String> names = nodes.stream().map(NodeConfig::name).toList();
-        return new FaultOutcome(
-                fault,
-                names,
-                true,
-                beganNanos,
-                overNanos,
-                Duration.ofNanos(overNanos - beganNanos).toMillis(),
-                0);
+        return FaultOutcome.overNow(fault, nodes.stream().map(NodeConfig::name).toList(), beganNanos, beganNanos, 0);
     }
 }

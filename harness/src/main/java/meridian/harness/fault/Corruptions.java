@@ -48,16 +48,8 @@ final class Corruptions {
             long fencedNanos = RunClock.now();
             long head = testbed.head();
             recovery.await(node, head + 1);
-            long overNanos = RunClock.now();
-            long caughtUpMillis = Duration.ofNanos(overNanos - fencedNanos).toMillis();
-            return new FaultOutcome(
-                    fault,
-                    List.of(node.name()),
-                    true,
-                    beganNanos,
-                    overNanos,
-                    caughtUpMillis,
-                    Math.max(0, head - victim.sequence()));
+            long messagesBehind = Math.max(0, head - victim.sequence());
+            return FaultOutcome.overNow(fault, List.of(node.name()), beganNanos, fencedNanos, messagesBehind);
         } finally {
             testbed.enable(node);
             victims.release(node, fault);

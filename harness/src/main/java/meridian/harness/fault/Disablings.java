@@ -1,13 +1,14 @@
 package meridian.harness.fault;
 
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import meridian.harness.load.RunClock;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Fault;
@@ -17,9 +18,6 @@ import meridian.platform.NodeConfig;
 
 /** Faults that take nodes out of service, and perhaps later give them back. */
 final class Disablings {
-    /** How long the effects of a node's loss are put down to it, if it never comes back. */
-    private static final long AFTERMATH_NANOS = Duration.ofSeconds(3).toNanos();
-
     /** @param keptSequence the oldest number that any of the victims is left at */
     record Episode(Fault fault, List<NodeStatus> victims, long keptSequence, long beganNanos) {
         List<String> names() {
@@ -58,8 +56,7 @@ final class Disablings {
         recovery.holdUntil(forGood ? phasesEndNanos : landedNanos + Math.round(fault.forS() * 1e9));
         // Without a service nothing could be drained or checked, so even a fault for good ends with the phases.
         if (forGood && !health.lacksAService()) {
-            return new FaultOutcome(
-                    fault, episode.names(), true, episode.beganNanos, episode.beganNanos + AFTERMATH_NANOS, 0, 0);
+            return FaultOutcome.lasting(fault, episode.names(), episode.beganNanos);
         }
         return end(episode, episode.beganNanos);
     }
@@ -68,8 +65,8 @@ final class Disablings {
         List<NodeStatus> claimed = victims.claim(fault);
         long beganNanos = RunClock.now();
         try {
-            long keptSequence = leastOfAllAtOnce(claimed, victim -> injuries.inflict(fault.action(), victim));
-            return new Episode(fault, claimed, keptSequence, beganNanos);
+            List<Long> keptSequences = atOnce(claimed, victim -> () -> injuries.inflict(fault.action(), victim));
+            return new Episode(fault, claimed, Collections.min(keptSequences), beganNanos);
         } catch (ExecutionException didNotLand) {
             claimed.forEach(victim -> withdraw(fault, victim.node(), didNotLand));
             throw didNotLand;
@@ -90,33 +87,24 @@ final class Disablings {
     FaultOutcome end(Episode episode, long beganNanos) throws InterruptedException, ExecutionException {
         long head = Math.max(testbed.head(), episode.keptSequence);
         long undoneNanos = RunClock.now();
-        leastOfAllAtOnce(episode.victims, victim -> {
-            injuries.undo(episode.fault.action(), victim.node());
-            testbed.enable(victim.node());
-            recovery.await(victim.node(), head + 1);
-            victims.release(victim.node(), episode.fault);
-            return 0;
-        });
-        long overNanos = RunClock.now();
-        long caughtUpMillis = Duration.ofNanos(overNanos - undoneNanos).toMillis();
-        return new FaultOutcome(
-                episode.fault,
-                episode.names(),
-                true,
-                beganNanos,
-                overNanos,
-                caughtUpMillis,
-                head - episode.keptSequence);
+        atOnce(episode.victims, victim -> Executors.callable(() -> giveBack(episode.fault, victim.node(), head + 1)));
+        return FaultOutcome.overNow(
+                episode.fault, episode.names(), beganNanos, undoneNanos, head - episode.keptSequence);
     }
 
-    private long leastOfAllAtOnce(List<NodeStatus> nodes, ToLongFunction<NodeStatus> action)
+    private void giveBack(Fault fault, NodeConfig node, long sequenceToReach) {
+        injuries.undo(fault.action(), node);
+        testbed.enable(node);
+        recovery.await(node, sequenceToReach);
+        victims.release(node, fault);
+    }
+
+    private <T> List<T> atOnce(List<NodeStatus> nodes, Function<NodeStatus, Callable<T>> task)
             throws InterruptedException, ExecutionException {
-        List<Callable<Long>> tasks = new ArrayList<>();
-        nodes.forEach(node -> tasks.add(() -> action.applyAsLong(node)));
-        long least = Long.MAX_VALUE;
-        for (Future<Long> result : threads.invokeAll(tasks)) {
-            least = Math.min(least, result.get());
+        List<T> results = new ArrayList<>();
+        for (Future<T> result : threads.invokeAll(nodes.stream().map(task).toList())) {
+            results.add(result.get());
         }
-        return least;
+        return results;
     }
 }

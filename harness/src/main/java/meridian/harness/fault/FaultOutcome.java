@@ -1,6 +1,8 @@
 package meridian.harness.fault;
 
+import java.time.Duration;
 import java.util.List;
+import meridian.harness.load.RunClock;
 import meridian.harness.workload.Fault;
 
 /**
@@ -15,4 +17,25 @@ public record FaultOutcome(
         long beganNanos,
         long overNanos,
         long caughtUpMillis,
-        long messagesBehind) {}
+        long messagesBehind) {
+
+    /** How long the effects of a node's loss are put down to it, if it never comes back. */
+    private static final long AFTERMATH_NANOS = Duration.ofSeconds(3).toNanos();
+
+    static FaultOutcome didNotLand(Fault fault, long dueNanos) {
+        return new FaultOutcome(fault, List.of(), false, dueNanos, RunClock.now(), 0, 0);
+    }
+
+    /** For nodes that never come back. */
+    static FaultOutcome lasting(Fault fault, List<String> nodes, long beganNanos) {
+        return new FaultOutcome(fault, nodes, true, beganNanos, beganNanos + AFTERMATH_NANOS, 0, 0);
+    }
+
+    /** @param undoneNanos when the nodes could begin to catch up, which they have just finished */
+    static FaultOutcome overNow(
+            Fault fault, List<String> nodes, long beganNanos, long undoneNanos, long messagesBehind) {
+        long nowNanos = RunClock.now();
+        long caughtUpMillis = Duration.ofNanos(nowNanos - undoneNanos).toMillis();
+        return new FaultOutcome(fault, nodes, true, beganNanos, nowNanos, caughtUpMillis, messagesBehind);
+    }
+}

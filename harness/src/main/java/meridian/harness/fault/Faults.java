@@ -109,7 +109,7 @@ public final class Faults implements AutoCloseable {
         } catch (Exception e) {
             Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
             testbed.violation(fault + " did not land: " + cause.getMessage());
-            return new FaultOutcome(fault, List.of(), false, dueNanos, RunClock.now(), 0, 0);
+            return FaultOutcome.didNotLand(fault, dueNanos);
         }
     }
 

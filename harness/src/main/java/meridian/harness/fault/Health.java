@@ -20,7 +20,7 @@ final class Health {
 
     private final ClusterConfig cluster;
     private final List<NodeConfig> witnesses;
-    private final Map<NodeConfig, Integer> injuries = new HashMap<>();
+    private final Map<NodeConfig, Integer> faultsByNode = new HashMap<>();
     private final List<Outage> outages = new ArrayList<>();
     private long outageSinceNanos = NEVER;
 
@@ -30,14 +30,14 @@ final class Health {
     }
 
     synchronized void hurt(NodeConfig node) {
-        injuries.merge(node, 1, Integer::sum);
+        faultsByNode.merge(node, 1, Integer::sum);
         if (outageSinceNanos == NEVER && isOutage()) {
             outageSinceNanos = RunClock.now();
         }
     }
 
     synchronized void healed(NodeConfig node) {
-        injuries.computeIfPresent(node, (same, count) -> count == 1 ? null : count - 1);
+        faultsByNode.computeIfPresent(node, (same, count) -> count == 1 ? null : count - 1);
         if (outageSinceNanos != NEVER && !isOutage()) {
             outages.add(new Outage(outageSinceNanos, RunClock.now()));
             outageSinceNanos = NEVER;
@@ -45,7 +45,7 @@ final class Health {
     }
 
     synchronized boolean isHurt(NodeConfig node) {
-        return injuries.containsKey(node);
+        return faultsByNode.containsKey(node);
     }
 
     /** Whether some client has nobody to turn to. */
@@ -61,7 +61,7 @@ final class Health {
     }
 
     private boolean lacksAll(NodeRole role) {
-        return injuries.keySet().containsAll(cluster.nodes(role));
+        return faultsByNode.keySet().containsAll(cluster.nodes(role));
     }
 
     synchronized List<Outage> outages() {
@@ -73,6 +73,9 @@ final class Health {
     }
 
     private boolean lacksMajority(Collection<NodeConfig> members) {
-        return members.stream().filter(member -> !injuries.containsKey(member)).count() <= members.size() / 2;
+        return members.stream()
+                        .filter(member -> !faultsByNode.containsKey(member))
+                        .count()
+                <= members.size() / 2;
     }
 }

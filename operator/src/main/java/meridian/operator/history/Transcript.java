@@ -1,9 +1,9 @@
 package meridian.operator.history;
 
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HashSet;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import meridian.protocol.Channel;

@@ -14,7 +14,8 @@ export async function showBook(sources) {
   const book = reply?.answer;
   byId('market').classList.toggle('stale', !book?.bids);
   if (!book?.bids) {
-    setText('book-status', location.protocol === 'https:' ? 'no market data, or no operator\'s certificate' : 'no market data');
+    const orRefused = location.protocol === 'https:' ? ', or no operator\'s certificate' : '';
+    setText('book-status', `no market data${orRefused}`);
   } else if (instrument === choice.value) {
     setText('book-status', `${book.status}, rules ${book.rules}, at ${count(book.sequence)}`);
     showLevels(book);

@@ -56,7 +56,8 @@ function drawLatency() {
   const low = Math.floor(Math.log10(Math.min(1000, ...samples.map(sample => sample.p50 ?? Infinity))));
   const high = Math.ceil(Math.log10(Math.max(10_000, ...samples.map(sample => sample.p99))));
   const decades = Array.from({length: high - low + 1}, (_, index) => 10 ** (low + index));
-  draw('latency-chart', decades, duration, micros => (Math.log10(micros) - low) / (high - low), {p99: 'second', p50: 'first'});
+  const scale = micros => (Math.log10(micros) - low) / (high - low);
+  draw('latency-chart', decades, duration, scale, {p99: 'second', p50: 'first'});
 }
 
 /** @param scale from a value to its height, 0 to 1 */

@@ -37,7 +37,9 @@ function lines() {
       && (line.sequence === event.sequence || event.kind === 'live'));
     if (same) {
       same.nodes.add(event.node);
-    } else if (found.push({...event, nodes: new Set([event.node])}) === LINES_SHOWN) {
+    } else if (found.length < LINES_SHOWN) {
+      found.push({...event, nodes: new Set([event.node])});
+    } else {
       break;
     }
   }

@@ -114,7 +114,10 @@ class NettyNetworkRandomTest {
     }
 
     private static byte[] prefix(int length) {
-        return ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(length).array();
+        return ByteBuffer.allocate(Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(length)
+                .array();
     }
 
     private final class Handler implements LinkHandler {
@@ -135,7 +138,9 @@ class NettyNetworkRandomTest {
         @Override
         public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
             End end = (End) link.attachment();
-            assertThat(end.paused || end.closed || end.closeHeard).as("paused or closed").isFalse();
+            assertThat(end.paused || end.closed || end.closeHeard)
+                    .as("paused or closed")
+                    .isFalse();
             meddle(end);
             // Only now, since the frame must outlast whatever its handler does.
             byte[] bytes = new byte[length];
@@ -154,7 +159,9 @@ class NettyNetworkRandomTest {
         }
 
         private void meddle(End end) {
-            assertThat(mayBeCalled).as("called from poll, and not from a call on a link").isTrue();
+            assertThat(mayBeCalled)
+                    .as("called from poll, and not from a call on a link")
+                    .isTrue();
             mayBeCalled = false;
             if (atRandom && random.nextInt(3) == 0) {
                 (random.nextBoolean() ? end : any(ends)).act();
@@ -206,7 +213,10 @@ class NettyNetworkRandomTest {
         void say(int length) {
             byte[] body = new byte[length];
             random.nextBytes(body);
-            byte[] framed = ByteBuffer.allocate(Integer.BYTES + length).put(prefix(length)).put(body).array();
+            byte[] framed = ByteBuffer.allocate(Integer.BYTES + length)
+                    .put(prefix(length))
+                    .put(body)
+                    .array();
             said.writeBytes(framed);
             if (wire == Wire.PEER) {
                 send(body);
