@@ -24,7 +24,7 @@ public final class Leadership implements ReplicatedLog {
 
     private static final long STEP_ASIDE_PAUSE_NANOS = 2_000_000_000L;
 
-    /** Complaints from before an election are about the last leader. */
+    /** Complaints from before it could serve, which after a restart is well after its election, are about the outage. */
     private static final long SETTLING_NANOS = 500_000_000;
 
     private final Node node;
@@ -122,8 +122,9 @@ public final class Leadership implements ReplicatedLog {
     }
 
     private Optional<String> whyOutOfReach(RatisServer ratis, long nowNanos) {
-        if (ratis.term() != reviewedTerm) {
-            reviewedTerm = ratis.term();
+        long term = leadingTerm();
+        if (term != reviewedTerm) {
+            reviewedTerm = term;
             leadsSinceNanos = nowNanos;
         }
         boolean outOfReach = nowNanos - leadsSinceNanos > SETTLING_NANOS
