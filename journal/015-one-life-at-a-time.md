@@ -47,4 +47,4 @@ stops one; the other two go on.
 
 **Other roles.** Witnesses are counted by ID, so twins count once (`CertifierTest`). Relays count the one sequencer that they have
 dialled. By reading, twin gateways cannot duplicate an order, as batches and logins carry the incarnation, but each has the other's sessions
-logged out. The sequence cannot say which is wanted, so replicas only report it (`TwinWatch`).
+logged out. The sequence cannot say which is wanted, so replicas only report it (`TwinWatch`). 093 has since dealt with gateways.

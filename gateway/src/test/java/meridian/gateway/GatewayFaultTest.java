@@ -169,6 +169,22 @@ class GatewayFaultTest {
     }
 
     @Test
+    void aGatewayThatRunsTwiceKeepsBothCopiesSessionsUntilOneFallsSilent() {
+        venue.runMillis(400);
+        int twin = venue.startTwin(1);
+        venue.runMillis(100);
+        BareClient cautious = withARestingOrder();
+        BareClient bob = loggedIn(venue, twin, BOB, 0);
+        venue.runMillis(8_000);
+        assertThat(cautious.closed || bob.closed).isFalse();
+
+        venue.gateway(1).frozen = true;
+        venue.runMillis(3_100);
+        assertThat(openOrders()).isZero();
+        assertThat(bob.closed).isFalse();
+    }
+
+    @Test
     void aDisconnectCancelsOrders() {
         withARestingOrder().link.close();
         venue.runMillis(5);

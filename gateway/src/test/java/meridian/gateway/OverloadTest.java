@@ -7,6 +7,7 @@ import static meridian.gateway.SteppedVenue.FIRST_OF_CROWD;
 import static meridian.gateway.SteppedVenue.LAST_OF_CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.client.Response;
@@ -136,6 +137,52 @@ class OverloadTest {
         venue.runMillis(50);
 
         assertThat(venue.gateway(1).gauge("requests_in_flight") - before).isEqualTo(2_000);
+    }
+
+    /** Each quiet session needs more than an equal share of the venue, but together they need only half of it. */
+    @Test
+    void atThreeTimesCapacityTheQuietKeepUpAndTheFloodsAreAnsweredInTheEnd() {
+        venue.setSocketBytes(1 << 20);
+        List<LibraryClient> all = new ArrayList<>();
+        for (int id = LAST_OF_CROWD + 1; all.size() < 200; id++) {
+            venue.openSession(id);
+            all.add(new LibraryClient(venue, id));
+        }
+        List<LibraryClient> quiet = all.subList(0, 80);
+        List<LibraryClient> loud = all.subList(80, 200);
+        venue.sequence.recordsPerMilli = 10;
+        for (int millis = 0; millis < 12_000; millis++) {
+            for (int i = 0; i < 30; i++) {
+                (i < 5 ? quiet.get((5 * millis + i) % 80) : loud.get((25 * millis + i) % 120)).order();
+            }
+            venue.runMillis(1);
+        }
+        venue.sequence.recordsPerMilli = 1_000;
+        venue.runMillis(1_000);
+
+        assertThat(quiet.stream().mapToLong(client -> client.longestWaitMillis).max().orElseThrow())
+                .isLessThan(2_000);
+        assertThat(all).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
+    }
+
+    @Test
+    void aGatewayThatLagsTooLittleToBeFarBehindButTooMuchToKeepUpIsLeftInTime() {
+        venue.setSocketBytes(1 << 20);
+        List<LibraryClient> crowd = crowd();
+        SteppedGateway slow = venue.gateway(1);
+        List<LibraryClient> busy =
+                crowd.stream().filter(client -> client.gateway() == slow).toList();
+        venue.runMillis(1_000);
+        for (int millis = 0; millis < 7_000; millis++) {
+            slow.lagNanos = MILLISECONDS.toNanos(Math.min(600, millis / 2));
+            for (int i = 0; i < 25; i++) {
+                busy.get((25 * millis + i) % busy.size()).order();
+            }
+            venue.runMillis(1);
+        }
+
+        assertThat(busy.stream().mapToLong(client -> client.longestWaitMillis).max().orElseThrow())
+                .isLessThan(2_000);
     }
 
     private List<SteppedGateway> gateways() {

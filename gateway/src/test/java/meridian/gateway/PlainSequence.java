@@ -25,6 +25,10 @@ final class PlainSequence {
 
     final List<Entry> entries = new ArrayList<>();
 
+    /** If not 0, all that is offered waits in one queue, of which so much is committed each millisecond. */
+    int recordsPerMilli;
+
+    private final Queue<Runnable> uncommitted = new ArrayDeque<>();
     private final Clock clock;
     private final Map<Integer, Writer> writers = new HashMap<>();
 
@@ -34,6 +38,12 @@ final class PlainSequence {
 
     void append(RecordKind kind, int writerId, DirectBuffer payload) {
         entries.add(new Entry(clock.epochNanos(), kind, writerId, payload));
+    }
+
+    void commitSome() {
+        for (int left = recordsPerMilli; left > 0 && !uncommitted.isEmpty(); left--) {
+            uncommitted.remove().run();
+        }
     }
 
     private void offer(RecordKind kind, int sessionId, int epoch, long clientOrderId, DirectBuffer payload) {
@@ -93,7 +103,11 @@ final class PlainSequence {
         @Override
         public int poll(long nowNanos) {
             while (available() && !pending.isEmpty()) {
-                pending.remove().run();
+                if (recordsPerMilli == 0) {
+                    pending.remove().run();
+                } else {
+                    uncommitted.add(pending.remove());
+                }
             }
             return 0;
         }

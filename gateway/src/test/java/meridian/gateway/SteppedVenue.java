@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
@@ -89,6 +90,14 @@ final class SteppedVenue implements Clock {
         gateways.set(number - 1, new SteppedGateway(this, gateway(number).config(), ++incarnations));
     }
 
+    /** Starts a second process under a gateway's name, on another machine, and returns the number that it goes by here. */
+    int startTwin(int number) {
+        NodeConfig first = gateway(number).config();
+        var moved = new NodeConfig(first.id(), first.name(), first.role(), "10.0.2.1", first.port(), first.directory());
+        gateways.add(new SteppedGateway(this, moved, ++incarnations));
+        return gateways.size();
+    }
+
     SimulatedNetwork newNetwork(String host) {
         return new SimulatedNetwork(fabric, new Host(host));
     }
@@ -106,6 +115,7 @@ final class SteppedVenue implements Clock {
             if (++millis % 100 == 0 && quorum) {
                 sequence.append(RecordKind.TICK, 0, new UnsafeBuffer(new byte[0]));
             }
+            sequence.commitSome();
             clients.forEach(client -> client.accept(nanoTime()));
             gateways.forEach(gateway -> gateway.step(nanoTime()));
         }

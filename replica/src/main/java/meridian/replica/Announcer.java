@@ -20,6 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** What a replica says in its own name in the sequence. */
 final class Announcer {
     private static final long ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long ALIVE_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long GENESIS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int FIRST_WITNESSES = 3;
 
@@ -37,19 +38,18 @@ final class Announcer {
         nextGenesisNanos = nextAliveNanos;
     }
 
-    /** Returns whether it was time to. */
-    boolean stayAlive(long nowNanos) {
+    void stayAlive(long nowNanos) {
         if (nowNanos - nextAliveNanos < 0 || !ingress.available()) {
-            return false;
+            return;
         }
-        nextAliveNanos = nowNanos + ALIVE_INTERVAL_NANOS;
+        // Out of step with any twin, so that neither's announcements can keep hiding behind the other's.
+        nextAliveNanos = nowNanos + ALIVE_INTERVAL_NANOS - node.incarnation() % ALIVE_SPREAD_NANOS;
         send(new NodeAliveEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .incarnation(node.incarnation())
                 .oldestRules((short) 1)
                 .newestRules((short) Core.newestRules())
                 .encodedLength());
-        return true;
     }
 
     /** Any matching replica that finds the venue unopened proposes this; the core takes the first. */

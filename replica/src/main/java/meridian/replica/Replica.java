@@ -47,6 +47,8 @@ public final class Replica implements Duty {
     private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final String SUPERSEDED = "a later start of this gateway is running";
+
     private final Node node;
     private final SlabSupply slabSupply;
     private final long startNanos;
@@ -76,6 +78,7 @@ public final class Replica implements Duty {
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
     private long nextStatusNanos;
+    private volatile boolean standingDown;
     private long idleNanos = IdlePace.OFF_PATH_NANOS;
 
     public static void start(Node node, RoleFactory roles) {
@@ -102,6 +105,7 @@ public final class Replica implements Duty {
         peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
         twinWatch = new TwinWatch(node.incarnation());
+        node.admin().readiness("twin", () -> standingDown ? Optional.of(SUPERSEDED) : Optional.empty());
         status = new ReplicaStatus(node);
         recent = new RecentOutput(roles.channels(), (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));
         fencing = new Fencing(node, peers, chains, announcer, status, mailbox);
@@ -133,22 +137,24 @@ public final class Replica implements Duty {
             load(nowNanos);
         }
         peers.expire(nowNanos);
-        if (follower != null || !is(NodeRole.GATEWAY)) {
+        if (!is(NodeRole.GATEWAY) || (follower != null && !standingDown)) {
             // A gateway without a core has dropped its clients; its silence lets the others end their sessions.
-            if (announcer.stayAlive(nowNanos) && serving != null) {
-                lookForTwin();
-            }
+            announcer.stayAlive(nowNanos);
         }
         return work + ingress.poll(nowNanos);
     }
 
+    /** A gateway that stands down keeps running: a supervisor would only restart it, as the later of the two. */
     private void lookForTwin() {
-        try {
-            if (twinWatch.findsTwin(follower.core().control().node(node.config().id()))) {
-                node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
-            }
-        } catch (DamagedStateException e) {
-            fence(e.getMessage(), List.of());
+        Core core = follower.core();
+        if (twinWatch.findsTwin(core.control().node(node.config().id()), core.timeNanos())) {
+            node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
+        }
+        standingDown = is(NodeRole.GATEWAY) && twinWatch.isSuperseded();
+        if (standingDown && serving != null) {
+            node.admin().event("stopped_serving", follower.applied(), SUPERSEDED);
+            stopServing();
+            status.enter(ReplicaState.CATCHING_UP);
         }
     }
 
@@ -222,6 +228,7 @@ public final class Replica implements Duty {
         if (nowNanos - nextStatusNanos >= 0) {
             nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;
             status.update(nowNanos, follower, progress, chains);
+            lookForTwin();
             review(nowNanos, witness);
         }
         return work;
@@ -231,7 +238,7 @@ public final class Replica implements Duty {
         Certifier certifier = follower.certifier();
         if (serving == null) {
             recent.release(certifier.certified(), OutputHandler.NOBODY);
-            if (warmUp.isDone() && progress.current(nowNanos) && certifier.certified() >= recent.lostThrough()) {
+            if (warmUp.isDone() && !standingDown && progress.current(nowNanos) && certifier.certified() >= recent.lostThrough()) {
                 Network guarded = new GuardedNetwork(network, damage -> damageFoundByRole = damage);
                 serving = new Serving(node, guarded, ingress, follower, recent, roles);
                 status.enter(ReplicaState.LIVE);

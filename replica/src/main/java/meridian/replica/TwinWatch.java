@@ -1,33 +1,69 @@
 package meridian.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import meridian.core.view.NodeView;
+import org.agrona.collections.IntHashSet;
 
 /**
- * Notices a second process under this node's ID, such as a replaced machine that has come back. The sequence cannot say
- * which of the two is wanted, so that is left to an operator.
+ * Notices a second process under this node's ID, such as a replaced machine that has come back, and tells which of the two
+ * started later: the sequence shows each its predecessors before its own first announcement.
  */
 final class TwinWatch {
     /** A dead predecessor's last announcements can arrive late, but they do not keep coming. */
     private static final int SIGHTINGS = 3;
 
     private static final int SIGHTINGS_BETWEEN_REPORTS = 60;
+    private static final long SHORTEST_SILENCE_NANOS = SECONDS.toNanos(4);
+    private static final int SILENCE_SPREAD_MILLIS = 4_000;
 
     private final int incarnation;
-    private long seenAliveNanos;
+    /** It differs from the twin's, so that two which have each taken the other for the later do not return together. */
+    private final long silenceNanos;
+
+    private final IntHashSet predecessors = new IntHashSet();
+    private boolean seenSelf;
+    private long seenTwinNanos;
     private long sightings;
+    private boolean superseded;
 
     TwinWatch(int incarnation) {
         this.incarnation = incarnation;
+        silenceNanos = SHORTEST_SILENCE_NANOS + MILLISECONDS.toNanos(incarnation % SILENCE_SPREAD_MILLIS);
     }
 
-    /** @param announced who last announced itself under this ID, as of this node's next announcement; null if nobody */
-    boolean findsTwin(NodeView announced) {
-        if (announced == null || announced.incarnation() == incarnation) {
+    /**
+     * Returns whether it is time to report a twin.
+     *
+     * @param announced who last announced itself under this ID; null if nobody
+     */
+    boolean findsTwin(NodeView announced, long venueNanos) {
+        if (venueNanos - seenTwinNanos > silenceNanos) {
             sightings = 0;
+            superseded = false;
+        }
+        if (announced == null) {
             return false;
         }
-        boolean fresh = announced.lastAliveNanos() > seenAliveNanos;
-        seenAliveNanos = announced.lastAliveNanos();
-        return fresh && ++sightings % SIGHTINGS_BETWEEN_REPORTS == SIGHTINGS;
+        if (announced.incarnation() == incarnation) {
+            seenSelf = true;
+            return false;
+        }
+        if (announced.lastAliveNanos() <= seenTwinNanos) {
+            return false;
+        }
+        seenTwinNanos = announced.lastAliveNanos();
+        if (!seenSelf) {
+            predecessors.add(announced.incarnation());
+            return false;
+        }
+        superseded = ++sightings >= SIGHTINGS && !predecessors.contains(announced.incarnation());
+        return sightings % SIGHTINGS_BETWEEN_REPORTS == SIGHTINGS;
+    }
+
+    /** Whether a later start of this node is alive. */
+    boolean isSuperseded() {
+        return superseded;
     }
 }

@@ -9,11 +9,13 @@ import org.junit.jupiter.api.Test;
 class TwinWatchTest {
     private static final int OWN = 1;
     private static final int OTHER = 2;
+    private static final long SECOND = 1_000_000_000;
 
     private final TwinWatch watch = new TwinWatch(OWN);
 
     @Test
     void aProcessThatKeepsAnnouncingItselfIsReportedOnceAMinute() {
+        sees(OWN, 0);
         assertThat(LongStream.rangeClosed(1, 100).filter(second -> sees(OTHER, second)))
                 .containsExactly(3L, 63L);
     }
@@ -24,9 +26,40 @@ class TwinWatchTest {
                 .isEmpty();
         assertThat(LongStream.rangeClosed(11, 20).filter(second -> sees(second == 12 ? OTHER : OWN, second)))
                 .isEmpty();
+        assertThat(watch.isSuperseded()).isFalse();
+    }
+
+    @Test
+    void theEarlierStartGivesWayUntilTheLaterFallsSilent() {
+        takeTurnsFor(3);
+        assertThat(watch.isSuperseded()).isTrue();
+
+        watch.findsTwin(announcement(OTHER, 3), 6 * SECOND);
+        assertThat(watch.isSuperseded()).isTrue();
+        watch.findsTwin(announcement(OTHER, 3), 12 * SECOND);
+        assertThat(watch.isSuperseded()).isFalse();
+    }
+
+    @Test
+    void theLaterStartNeverGivesWay() {
+        sees(OTHER, 1);
+        takeTurnsFor(10);
+
+        assertThat(watch.isSuperseded()).isFalse();
+    }
+
+    private void takeTurnsFor(int seconds) {
+        for (int second = 1; second <= seconds; second++) {
+            sees(OWN, second);
+            sees(OTHER, second);
+        }
     }
 
     private boolean sees(int incarnation, long aliveSeconds) {
-        return watch.findsTwin(new NodeView(7, incarnation, aliveSeconds * 1_000_000_000, 1, 1, true));
+        return watch.findsTwin(announcement(incarnation, aliveSeconds), aliveSeconds * SECOND);
+    }
+
+    private static NodeView announcement(int incarnation, long aliveSeconds) {
+        return new NodeView(7, incarnation, aliveSeconds * SECOND, 1, 1, true);
     }
 }

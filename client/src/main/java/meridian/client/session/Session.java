@@ -33,8 +33,8 @@ public final class Session implements Duty {
     private static final long LONGEST_SCOUTING_NANOS = SECONDS.toNanos(1);
     private static final int REQUESTS_PER_FLUSH = 256;
 
-    /** Twice what a gateway takes at once. More would only have to be sent again after each move. */
-    private static final int WINDOW = 8_192;
+    /** Just over the most that a gateway takes at once. More would only have to be sent again after each move. */
+    private static final int WINDOW = 32_768;
 
     private record Request(long clientOrderId, long madeNanos, DirectBuffer packet) {}
 

@@ -16,6 +16,7 @@ final class DeskStatus {
     private volatile int sessions;
     private volatile int connections;
     private volatile int inFlight;
+    private volatile int held;
     private volatile long requests;
     private volatile String notReady = "not listening yet";
 
@@ -24,6 +25,7 @@ final class DeskStatus {
         admin.gauge("sessions", "Sessions logged in here", sum(desks, desk -> desk.sessions));
         admin.gauge("connections", "Client connections, logged in or not", sum(desks, desk -> desk.connections));
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
+        admin.gauge("sessions_held", "Sessions that are not being read for want of room", sum(desks, desk -> desk.held));
         admin.counter("requests", "Requests offered to the sequence", sum(desks, desk -> desk.requests));
         for (Code code : Code.values()) {
             if (code.closes()) {
@@ -54,7 +56,8 @@ final class DeskStatus {
     void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
         sessions = sessionCount;
         connections = connectionCount;
-        inFlight = intake.inFlight();
+        inFlight = intake.admission().inFlight();
+        held = intake.admission().heldSessions();
         requests = intake.requests();
         notReady = whyNotReady;
     }

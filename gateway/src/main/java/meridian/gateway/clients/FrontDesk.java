@@ -88,7 +88,7 @@ public final class FrontDesk implements Duty {
             step(nowNanos);
         }
         connections.flush();
-        return work;
+        return work + intake.admission().giveTurns();
     }
 
     @Override
@@ -109,6 +109,7 @@ public final class FrontDesk implements Duty {
         }
         health.review(nowNanos, progress);
         actOnHealth(nowNanos);
+        intake.resizePool(nowNanos, health.lagNanos());
 
         Drain draining = drain;
         if (progress == null || cutOff || shedding != null || draining != null || isFull()) {

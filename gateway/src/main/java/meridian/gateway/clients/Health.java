@@ -29,6 +29,11 @@ final class Health {
     /** An election is over before clients are told of it. */
     private static final long UNAVAILABLE_NANOS = MILLISECONDS.toNanos(700);
 
+    /** A gateway that is only slow to work off a hiccup is given this long. */
+    private static final long TOO_SLOW_NANOS = MILLISECONDS.toNanos(1_000);
+    /** After an outage each gateway works off a backlog at its own pace, and moving clients would add logins to it. */
+    private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(5_000);
+
     private final PeerGateways peers;
     private final Intake intake;
 
@@ -41,19 +46,23 @@ final class Health {
     private long slowNanos;
     private long blamelessNanos;
     private long abreastNanos;
+    private long keptUpNanos;
+    private long outageNanos;
+    private long lagNanos;
 
     Health(PeerGateways peers, Intake intake, long nowNanos) {
         this.peers = peers;
         this.intake = intake;
         this.nowNanos = nowNanos;
-        awakeSinceNanos = workedNanos = slowNanos = blamelessNanos = abreastNanos = nowNanos;
+        awakeSinceNanos = workedNanos = slowNanos = blamelessNanos = abreastNanos = keptUpNanos = nowNanos;
+        outageNanos = nowNanos - RECOVERY_NANOS;
     }
 
     /** @param progress null while the replica has nothing to offer */
     void review(long reviewNanos, VenueFeed.Progress progress) {
         if (reviewNanos - nowNanos > STALLED_NANOS) {
             // What this thread knows is as old as its own absence.
-            awakeSinceNanos = slowNanos = blamelessNanos = abreastNanos = reviewNanos;
+            awakeSinceNanos = slowNanos = blamelessNanos = abreastNanos = keptUpNanos = reviewNanos;
         }
         nowNanos = reviewNanos;
         works = progress != null && nowNanos - progress.localNanos() < STALLED_NANOS && intake.flowing(nowNanos);
@@ -61,7 +70,7 @@ final class Health {
         if (works) {
             workedNanos = nowNanos;
         }
-        if (!works || intake.sampledWaitNanos(nowNanos) > STALLED_NANOS) {
+        if (!works || intake.roundTripNanos(nowNanos) > STALLED_NANOS || intake.admission().lacksRoom()) {
             slowNanos = nowNanos;
         }
         int prompt = peers.count(Condition.PROMPT, nowNanos);
@@ -69,13 +78,27 @@ final class Health {
         if (works || prompt + slow == 0) {
             blamelessNanos = nowNanos;
         }
-        if (!works || !peers.mostArePromptBeyond(progress.venueNanos() + FAR_BEHIND_NANOS, nowNanos)) {
-            abreastNanos = nowNanos;
+        if (venueUnavailable() && prompt + slow == 0) {
+            outageNanos = nowNanos;
         }
+        compareWithPeers(progress);
         // Once sent away, clients stay away, however slow their arrival makes the others.
         cutOff =
                 isAlone() || nowNanos - blamelessNanos > (cutOff || prompt > slow ? OWN_TROUBLE_NANOS : HOPELESS_NANOS);
         peers.poll(nowNanos, condition(), works ? progress.venueNanos() : 0);
+    }
+
+    private void compareWithPeers(VenueFeed.Progress progress) {
+        boolean recovering = nowNanos - outageNanos < RECOVERY_NANOS;
+        if (recovering || !works || !peers.mostArePromptBeyond(progress.venueNanos() + FAR_BEHIND_NANOS, nowNanos)) {
+            abreastNanos = nowNanos;
+        }
+        // Sessions that are held back fall further behind every second, although the round trip stays the same.
+        long tolerableNanos = intake.admission().heldSessions() > 0 ? STALLED_NANOS : FAR_BEHIND_NANOS;
+        if (recovering || intake.roundTripNanos(nowNanos) <= tolerableNanos || !peers.mostArePromptBeyond(0, nowNanos)) {
+            keptUpNanos = nowNanos;
+        }
+        lagNanos = works ? peers.lagNanos(progress.venueNanos(), nowNanos) : 0;
     }
 
     /** Gateways that are merely busy fall silent too, so their silence counts only together with the leader's. */
@@ -100,13 +123,18 @@ final class Health {
         return upToDate;
     }
 
+    /** How far its replica is behind those of the other gateways. */
+    long lagNanos() {
+        return lagNanos;
+    }
+
     boolean cutOff() {
         return cutOff;
     }
 
-    /** It works, but most other gateways are well ahead of it, and have room. */
+    /** Most other gateways are well ahead of it or much quicker, and have room. */
     boolean farBehind() {
-        return nowNanos - abreastNanos > OWN_TROUBLE_NANOS;
+        return nowNanos - abreastNanos > OWN_TROUBLE_NANOS || nowNanos - keptUpNanos > TOO_SLOW_NANOS;
     }
 
     boolean venueUnavailable() {

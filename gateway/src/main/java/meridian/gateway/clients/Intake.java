@@ -11,17 +11,8 @@ import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/**
- * The desk's way into the sequence, and the rule for who may use it. A request is <em>in flight</em> until its outcome
- * has come back through this gateway's own replica, so limiting those bounds every queue on the way, ours included.
- */
+/** The desk's way into the sequence, and how long the way there and back is taking. */
 final class Intake {
-    private static final int MAX_IN_FLIGHT_PER_SESSION = 4_096;
-    /** Every session may have this many, so one that waits for its outcomes is never held back by the others. */
-    private static final int ALLOWANCE = 2;
-    /** What all sessions together may have beyond their allowances, before those that want more must share. */
-    private static final int POOL = 8_192;
-
     /** A write for every request would cost the leader more than the requests do. */
     private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(200);
 
@@ -30,18 +21,17 @@ final class Intake {
 
     private final Ingress ingress;
     private final OutcomeTimer timer;
+    private final Pool pool;
+    private final Admission admission;
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final LoginEncoder login = new LoginEncoder();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     private long venueNanos;
     private long requests;
-    private int inFlight;
-    private int borrowed;
-    private int borrowers;
-    private double activity;
     private long sampledRequest;
     private long sampledNanos;
+    private long roundTripNanos;
     private boolean answered;
     private boolean unsent;
     private long sentNanos;
@@ -51,11 +41,17 @@ final class Intake {
     Intake(Ingress ingress, OutcomeTimer timer, long nowNanos) {
         this.timer = timer;
         this.ingress = ingress;
+        pool = new Pool(nowNanos);
+        admission = new Admission(pool);
         sentNanos = polledNanos = movedNanos = sampledNanos = nowNanos;
     }
 
     OutcomeTimer timer() {
         return timer;
+    }
+
+    Admission admission() {
+        return admission;
     }
 
     long venueNanos() {
@@ -83,13 +79,6 @@ final class Intake {
         answered = true;
     }
 
-    /** One session's count of requests in flight has changed. */
-    void recount(int before, int after) {
-        inFlight += after - before;
-        borrowed += Math.max(after, ALLOWANCE) - Math.max(before, ALLOWANCE);
-        borrowers += (after > ALLOWANCE ? 1 : 0) - (before > ALLOWANCE ? 1 : 0);
-    }
-
     void login(int sessionId, int replacedEpoch, int gatewayId, int incarnation, long token) {
         login.wrapAndApplyHeader(scratch, 0, header)
                 .gatewayId((short) gatewayId)
@@ -104,25 +93,10 @@ final class Intake {
         unsent = true;
     }
 
-    /** One session's count of recent requests has changed. */
-    void addActivity(double change) {
-        activity += change;
-    }
-
-    /**
-     * How many requests one session may have in flight just now. Equal shares alone would all but stop a market maker
-     * whenever thousands of small sessions are each a few requests behind.
-     */
-    int share(double sessionActivity) {
-        if (borrowed < POOL) {
-            return MAX_IN_FLIGHT_PER_SESSION;
-        }
-        int proportional = (int) (POOL * sessionActivity / Math.max(1, activity));
-        return Math.min(MAX_IN_FLIGHT_PER_SESSION, ALLOWANCE + Math.max(POOL / borrowers, proportional));
-    }
-
     void poll(long nowNanos) {
+        int inFlight = admission.inFlight();
         if (requests - inFlight >= sampledRequest) {
+            roundTripNanos = nowNanos - sampledNanos;
             sampledRequest = requests;
             sampledNanos = nowNanos;
         }
@@ -138,13 +112,18 @@ final class Intake {
         }
     }
 
+    /** @param lagNanos how far this gateway's replica is behind the others' */
+    void resizePool(long nowNanos, long lagNanos) {
+        pool.review(nowNanos, requests - admission.inFlight(), roundTripNanos(nowNanos), lagNanos);
+    }
+
     long nanosUntilSend(long nowNanos) {
         return unsent ? sentNanos + SEND_INTERVAL_NANOS - nowNanos : Long.MAX_VALUE;
     }
 
-    /** How long one request, picked whenever the last was answered, has waited so far. */
-    long sampledWaitNanos(long nowNanos) {
-        return nowNanos - sampledNanos;
+    /** What the last sampled request took, or what the next has waited so far if that is longer. */
+    long roundTripNanos(long nowNanos) {
+        return Math.max(roundTripNanos, nowNanos - sampledNanos);
     }
 
     boolean hearsLeader() {
@@ -158,10 +137,6 @@ final class Intake {
 
     boolean allCommitted() {
         return ingress.pendingBytes() == 0;
-    }
-
-    int inFlight() {
-        return inFlight;
     }
 
     long requests() {

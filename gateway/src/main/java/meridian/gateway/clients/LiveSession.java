@@ -22,6 +22,7 @@ final class LiveSession {
 
     private final Sessions sessions;
     private final Intake intake;
+    private final Admission admission;
     private final Connection connection;
     private final ResponseCursor cursor;
     private final int id;
@@ -30,6 +31,13 @@ final class LiveSession {
     private long nextClientOrderId;
     private int inFlight;
     private double activity;
+    /** From when it is stopped for want of room until its turn. */
+    private boolean held;
+
+    private boolean inLine;
+    private int leftInTurn;
+    /** From each turn until it is seen to have sent all that it had. */
+    private boolean backlogged;
     /** One request at a time is timed, which needs no queue. 0 if none is. */
     private long timedId;
 
@@ -47,6 +55,7 @@ final class LiveSession {
             long nextClientOrderId) {
         this.sessions = sessions;
         this.intake = sessions.intake();
+        admission = intake.admission();
         this.connection = connection;
         this.cursor = cursor;
         this.id = id;
@@ -65,6 +74,10 @@ final class LiveSession {
 
     int epoch() {
         return epoch;
+    }
+
+    double activity() {
+        return activity;
     }
 
     /** Whether the client is owed nothing. */
@@ -87,18 +100,42 @@ final class LiveSession {
         nextClientOrderId++;
         addActivity(1);
         setInFlight(inFlight + 1);
-        if (inFlight >= intake.share(activity)) {
+        if (leftInTurn > 0) {
+            leftInTurn--;
+            admission.onRequestInTurn();
+        }
+        if (inFlight >= admission.mostPerSession() || (leftInTurn == 0 && admission.isOverItsShare(inFlight, activity))) {
+            setHeld(true);
             connection.pause(true);
+            resumeIfAllowed();
         }
     }
 
+    /** Returns how many requests it may now send. */
+    int takeTurn() {
+        inLine = false;
+        if (connection.isClosed()) {
+            return 0;
+        }
+        setHeld(false);
+        backlogged = true;
+        leftInTurn = admission.turnLength(inFlight, activity);
+        resumeIfAllowed();
+        return leftInTurn;
+    }
+
+    private void setHeld(boolean hold) {
+        admission.countHeld(Boolean.compare(hold, held));
+        held = hold;
+    }
+
     private void addActivity(double change) {
-        intake.addActivity(change);
+        admission.addActivity(change);
         activity += change;
     }
 
     private void setInFlight(int count) {
-        intake.recount(inFlight, count);
+        admission.recount(inFlight, count);
         inFlight = count;
     }
 
@@ -141,8 +178,14 @@ final class LiveSession {
     }
 
     void visit(long nowNanos) {
+        if (!connection.paused()) {
+            leftInTurn = 0;
+            backlogged = false;
+        }
         waste = Math.max(0, waste - WASTE_PER_VISIT);
-        addActivity(activity < 1 ? -activity : -activity * ACTIVITY_DECAY);
+        if (!backlogged) { // Being held back must not make a flood look quiet.
+            addActivity(activity < 1 ? -activity : -activity * ACTIVITY_DECAY);
+        }
         resumeIfAllowed();
         leaving = false;
         cursor.catchUp();
@@ -152,10 +195,14 @@ final class LiveSession {
         }
     }
 
-    /** At half its share, so that a busy session does not cost two system calls a request. */
     private void resumeIfAllowed() {
-        if (connection.paused() && !leaving && waste <= WASTE_PER_VISIT && inFlight <= intake.share(activity) / 2) {
-            connection.pause(false);
+        if (!held) {
+            if (connection.paused() && !leaving && waste <= WASTE_PER_VISIT) {
+                connection.pause(false);
+            }
+        } else if (!inLine && inFlight <= admission.mostPerSession() / 2) {
+            inLine = true;
+            admission.awaitTurn(this, backlogged);
         }
     }
 
@@ -167,6 +214,7 @@ final class LiveSession {
 
     void end() {
         intake.logout(id, epoch);
+        setHeld(false);
         setInFlight(0);
         addActivity(-activity);
         sessions.remove(id);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import meridian.gateway.clients.Health.Condition;
 import meridian.platform.Node;
@@ -34,6 +35,7 @@ final class PeerGateways {
     private final List<Peer> peers;
     private final List<Link> listeners = new ArrayList<>();
     private final UnsafeBuffer report = new UnsafeBuffer(new byte[REPORT_BYTES]);
+    private final long[] sortedVenueNanos;
     private long reportedNanos;
 
     PeerGateways(Reception reception, Network network) {
@@ -44,6 +46,7 @@ final class PeerGateways {
                 .filter(gateway -> gateway.id() != node.config().id())
                 .map(gateway -> new Peer(gateway.extraAddress()))
                 .toList();
+        sortedVenueNanos = new long[peers.size()];
         reception.listen(network, node.config().extraAddress(), Wire.PEER, new Audience());
     }
 
@@ -80,6 +83,18 @@ final class PeerGateways {
             }
         }
         return false;
+    }
+
+    /** How far this is behind the middle one of the peers that work; 0 if it is not. */
+    long lagNanos(long venueNanos, long nowNanos) {
+        int working = 0;
+        for (Peer peer : peers) {
+            if (peer.heardLately(nowNanos) && peer.venueNanos != 0) {
+                sortedVenueNanos[working++] = peer.venueNanos;
+            }
+        }
+        Arrays.sort(sortedVenueNanos, 0, working);
+        return working == 0 ? 0 : Math.max(0, sortedVenueNanos[working / 2] - venueNanos);
     }
 
     boolean mostAreOutOfReach(long nowNanos) {

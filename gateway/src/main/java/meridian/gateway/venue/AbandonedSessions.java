@@ -10,27 +10,29 @@ import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.replica.ReplicaContext;
 
 /**
  * Logs out the sessions of a gateway that has fallen silent or restarted, so that cancel-on-disconnect still happens.
- * Every gateway does so: a logout names its epoch, which makes copies and latecomers harmless.
+ * Every gateway does so: a logout names its epoch, which makes copies and latecomers harmless. Each start of a gateway is
+ * judged by its own silence, so one that runs twice does not have both copies' sessions ended over and over.
  */
 final class AbandonedSessions {
-    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     private static final long STEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
     private static final int SESSIONS_PER_STEP = 200;
     /** The leader ticks every 100 ms, so a longer jump in venue time means that nobody could be heard for a while. */
     private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(600);
 
-    private static final int NOBODY = 0;
+    private record Start(int gatewayId, int incarnation) {}
 
     private final ReplicaContext replica;
     private final IntPredicate servedHere;
     private final long timeoutNanos;
-    /** For each gateway, the incarnation whose sessions may stay, or {@link #NOBODY}. */
-    private final Map<Integer, Integer> present = new HashMap<>();
+    /** When each start whose sessions may stay last announced itself. */
+    private final Map<Start, Long> present = new HashMap<>();
 
     private long reviewedNanos;
     private long steppedNanos;
@@ -38,12 +40,16 @@ final class AbandonedSessions {
     private long steadySinceVenueNanos;
     /** The sweep runs downwards and is over at 0. */
     private int nextSessionId;
+    /** The first sweep does not wait for this gateway's own earlier starts to time out. */
+    private boolean sweptOnce;
 
     AbandonedSessions(ReplicaContext replica, IntPredicate servedHere) {
         this.replica = replica;
         this.servedHere = servedHere;
         timeoutNanos = MILLISECONDS.toNanos(replica.node().cluster().get(Setting.GATEWAY_TIMEOUT_MS));
         reviewedNanos = steppedNanos = replica.node().clock().nanoTime();
+        nextSessionId = replica.core().highestSessionId();
+        review(replica.core());
     }
 
     int poll(long nowNanos) {
@@ -61,6 +67,7 @@ final class AbandonedSessions {
                 replica.ingress().logout(session.id(), session.epoch());
             }
         }
+        sweptOnce |= nextSessionId == 0;
         return 1;
     }
 
@@ -70,27 +77,31 @@ final class AbandonedSessions {
         }
         venueNanos = core.timeNanos();
         for (NodeConfig gateway : replica.node().cluster().nodes(NodeRole.GATEWAY)) {
-            Integer incarnation = presentIncarnation(gateway.id());
-            if (!incarnation.equals(present.put(gateway.id(), incarnation))) {
-                nextSessionId = core.highestSessionId();
+            NodeView announced = core.control().node(gateway.id());
+            if (announced != null && !isSilent(announced.lastAliveNanos())) {
+                present.put(new Start(gateway.id(), announced.incarnation()), announced.lastAliveNanos());
             }
+        }
+        if (present.values().removeIf(this::isSilent)) {
+            nextSessionId = core.highestSessionId();
         }
     }
 
     /** Silence counts only while the sequence has been flowing: after an outage everybody has been silent. */
-    private int presentIncarnation(int gatewayId) {
-        NodeView gateway = replica.core().control().node(gatewayId);
-        if (gateway == null) {
-            return NOBODY;
-        }
-        long silentNanos = venueNanos - Math.max(gateway.lastAliveNanos(), steadySinceVenueNanos);
-        return silentNanos > timeoutNanos ? NOBODY : gateway.incarnation();
+    private boolean isSilent(long lastAliveNanos) {
+        return venueNanos - Math.max(lastAliveNanos, steadySinceVenueNanos) > timeoutNanos;
     }
 
     private boolean isAbandoned(SessionView session) {
-        if (session.gatewayId() == replica.node().config().id()) {
+        Node node = replica.node();
+        if (session.gatewayId() == node.config().id()
+                && (!sweptOnce || session.gatewayIncarnation() == node.incarnation())) {
             return !servedHere.test(session.id());
         }
-        return session.gatewayIncarnation() != presentIncarnation(session.gatewayId());
+        NodeView announced = replica.core().control().node(session.gatewayId());
+        boolean newSinceReview = announced != null
+                && announced.incarnation() == session.gatewayIncarnation()
+                && !isSilent(announced.lastAliveNanos());
+        return !newSinceReview && !present.containsKey(new Start(session.gatewayId(), session.gatewayIncarnation()));
     }
 }
