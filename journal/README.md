@@ -84,6 +84,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [090](090-random-faults-on-real-processes.md) What random faults on real processes found
 - [091](091-faults-on-separate-machines.md) Faults on separate machines
+- [092](092-turns-for-a-crowded-gateway.md) A crowded gateway reads its sessions in turns
+- [093](093-a-gateway-that-runs-twice.md) Of a gateway that runs twice, the earlier start stands down
 
 ## Simulation and the console
 
