@@ -10,7 +10,7 @@ one slow gateway. The last two now have stepped tests in `OverloadTest`, which f
 | A gateway that lagged by 600 ms was not far behind, which took 700, but its pool then carried half its traffic | 3.5 s after 7 s in a stepped test. That this is what happened in 091 is inferred | The pool grows with its lag. It sheds clients after a second of slow round trips with sessions held |
 | A backlog came in two or three requests at a time, each with its own system calls | By reading | A turn is 64 or more |
 | Gateways that were slower to work off an outage shed their clients | 14,074 moves in one run | No shedding for 5 s after an outage |
-| A restarted leader replays its log before it serves, and then handed over at once for the complaints made meanwhile | Three of six power losses; once it cost 1.3 s | Its half second to settle starts when it can serve. There is no test of this |
+| A restarted leader replays its log before it serves, and then handed over at once for the complaints made meanwhile | The logs of three power losses | Its half second to settle starts when it can serve. It has no test. In the one run since there was no handover, but the venue still stalled for 0.9 s |
 
 **What failed**, in order. Figures with a wait only are the stepped test's worst for a quiet session.
 
