@@ -160,7 +160,10 @@ class OverloadTest {
         venue.sequence.recordsPerMilli = 1_000;
         venue.runMillis(1_000);
 
-        assertThat(quiet.stream().mapToLong(client -> client.longestWaitMillis).max().orElseThrow())
+        assertThat(quiet.stream()
+                        .mapToLong(client -> client.longestWaitMillis)
+                        .max()
+                        .orElseThrow())
                 .isLessThan(2_000);
         assertThat(all).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
     }
@@ -181,7 +184,10 @@ class OverloadTest {
             venue.runMillis(1);
         }
 
-        assertThat(busy.stream().mapToLong(client -> client.longestWaitMillis).max().orElseThrow())
+        assertThat(busy.stream()
+                        .mapToLong(client -> client.longestWaitMillis)
+                        .max()
+                        .orElseThrow())
                 .isLessThan(2_000);
     }
 

@@ -238,7 +238,10 @@ public final class Replica implements Duty {
         Certifier certifier = follower.certifier();
         if (serving == null) {
             recent.release(certifier.certified(), OutputHandler.NOBODY);
-            if (warmUp.isDone() && !standingDown && progress.current(nowNanos) && certifier.certified() >= recent.lostThrough()) {
+            if (warmUp.isDone()
+                    && !standingDown
+                    && progress.current(nowNanos)
+                    && certifier.certified() >= recent.lostThrough()) {
                 Network guarded = new GuardedNetwork(network, damage -> damageFoundByRole = damage);
                 serving = new Serving(node, guarded, ingress, follower, recent, roles);
                 status.enter(ReplicaState.LIVE);

@@ -25,7 +25,8 @@ final class DeskStatus {
         admin.gauge("sessions", "Sessions logged in here", sum(desks, desk -> desk.sessions));
         admin.gauge("connections", "Client connections, logged in or not", sum(desks, desk -> desk.connections));
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
-        admin.gauge("sessions_held", "Sessions that are not being read for want of room", sum(desks, desk -> desk.held));
+        admin.gauge(
+                "sessions_held", "Sessions that are not being read for want of room", sum(desks, desk -> desk.held));
         admin.counter("requests", "Requests offered to the sequence", sum(desks, desk -> desk.requests));
         for (Code code : Code.values()) {
             if (code.closes()) {

@@ -70,7 +70,9 @@ final class Health {
         if (works) {
             workedNanos = nowNanos;
         }
-        if (!works || intake.roundTripNanos(nowNanos) > STALLED_NANOS || intake.admission().lacksRoom()) {
+        if (!works
+                || intake.roundTripNanos(nowNanos) > STALLED_NANOS
+                || intake.admission().lacksRoom()) {
             slowNanos = nowNanos;
         }
         int prompt = peers.count(Condition.PROMPT, nowNanos);
@@ -95,7 +97,9 @@ final class Health {
         }
         // Sessions that are held back fall further behind every second, although the round trip stays the same.
         long tolerableNanos = intake.admission().heldSessions() > 0 ? STALLED_NANOS : FAR_BEHIND_NANOS;
-        if (recovering || intake.roundTripNanos(nowNanos) <= tolerableNanos || !peers.mostArePromptBeyond(0, nowNanos)) {
+        if (recovering
+                || intake.roundTripNanos(nowNanos) <= tolerableNanos
+                || !peers.mostArePromptBeyond(0, nowNanos)) {
             keptUpNanos = nowNanos;
         }
         lagNanos = works ? peers.lagNanos(progress.venueNanos(), nowNanos) : 0;

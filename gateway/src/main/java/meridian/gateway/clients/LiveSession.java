@@ -104,7 +104,8 @@ final class LiveSession {
             leftInTurn--;
             admission.onRequestInTurn();
         }
-        if (inFlight >= admission.mostPerSession() || (leftInTurn == 0 && admission.isOverItsShare(inFlight, activity))) {
+        if (inFlight >= admission.mostPerSession()
+                || (leftInTurn == 0 && admission.isOverItsShare(inFlight, activity))) {
             setHeld(true);
             connection.pause(true);
             resumeIfAllowed();

@@ -8,9 +8,9 @@ import java.util.function.IntPredicate;
 import meridian.core.Core;
 import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
+import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.replica.ReplicaContext;
 
