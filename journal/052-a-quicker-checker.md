@@ -28,3 +28,7 @@ made afresh.
 | Judge the recordings while the model runs | It saves the second column at best, and judges could no longer tell "never" from "not yet" |
 
 **What failed.** A young generation of 256 MB, to stay in the cache, spent 1.9 s collecting and gained nothing.
+
+Compact object headers (JDK 25) were switched on for the run's own process and taken off again. With them, one run opened every session
+after the 12,847th with a credential that did not match its password. We suspect compiled code, and have not shown it: two smaller runs with the
+flag passed, and so did loops that only make credentials.

@@ -54,6 +54,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [050](050-an-independent-model.md) A second exchange, written from the rules alone
 - [051](051-what-the-checker-keeps.md) Whole messages from clients, digests from the model
+- [052](052-a-quicker-checker.md) A quicker checker, with a model that is still plain
 
 ## The gateway
 
