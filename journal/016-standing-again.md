@@ -21,6 +21,7 @@ slow, and only in some runs, which is why it had passed for noise.
 | Working off what gathered meanwhile | The rest |
 
 The run above had a heap of 384 MB, meant to shorten the first row. Its new leaders committed about 100 ms after the kill, against 120 to 130
-before, but those earlier elections were also slowed by the logging. A sequencer's resident memory fell from 1.2 GB to 0.6.
+before, but those earlier elections were also slowed by the logging. At that size the collector took a third of a processor, so the heap is now 512 MB,
+and a sequencer's resident memory is 0.75 GB instead of 1.2.
 
 **Not done:** a shorter timeout for silence. It would help a frozen leader, but one stall of a busy machine would then cause an election.

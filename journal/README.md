@@ -13,6 +13,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [006](006-one-machine-at-peak.md) One machine at peak is short of processor, not of design
 - [007](007-snapshots-and-what-may-be-forgotten.md) What may be forgotten, and who says so
 - [008](008-the-baseline.md) The baseline
+- [009](009-the-tail-at-peak.md) From a p99 of 100 ms at peak to under 10
 
 ## The sequencer
 
@@ -40,6 +41,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [032](032-two-authorities.md) Two certificate authorities, and passwords for the venue
 - [033](033-start-up-and-collector.md) How nodes are started
 - [034](034-plain-sockets.md) Plain sockets go past Netty's channels
+- [035](035-compact-headers.md) Compact object headers, and passwords that were wrong
 
 ## The core
 
