@@ -61,9 +61,14 @@ public final class BlockRing {
     public boolean read(long sequence, Block into) {
         long endSlot = nextSlot();
         long slot = firstSlotReaching(sequence, endSlot);
-        if (slot >= endSlot) {
-            return false;
-        }
+        return slot < endSlot && read(slot, sequence, into);
+    }
+
+    /**
+     * For a caller that keeps the slot from being overwritten, so that false means damage. A search can also fail by chance,
+     * on passing through old slots just as they are reused.
+     */
+    boolean read(long slot, long sequence, Block into) {
         int length = lengthAt(slot);
         if (length < Block.HEADER_BYTES || length > Block.MAX_BYTES) {
             return false;
@@ -77,8 +82,13 @@ public final class BlockRing {
         byte[] bytes = into.reserve(length);
         buffer.getBytes(DATA + start, bytes, 0, beforeWrap);
         buffer.getBytes(DATA, bytes, beforeWrap, length - beforeWrap);
+        return isStillKept(slot) && into.contains(sequence) && into.checksumMatches();
+    }
+
+    /** Whether what has just been read of the slot can be believed. */
+    private boolean isStillKept(long slot) {
         VarHandle.acquireFence();
-        return slot >= oldestSlot() && into.contains(sequence) && into.checksumMatches();
+        return slot >= oldestSlot();
     }
 
     private long firstSlotReaching(long sequence, long endSlot) {
@@ -87,9 +97,7 @@ public final class BlockRing {
         // Nearly every reader wants one of the newest blocks, whose slots share a cache line or two.
         if (high - NEWEST_SLOTS >= low && lastSequenceAt(high - NEWEST_SLOTS) < sequence) {
             low = high - NEWEST_SLOTS + 1;
-        } else if (low < high && lastSequenceAt(low) >= sequence) {
-            return low;
-        }
+        } else if (low < high && lastSequenceAt(low) >= sequence && isStillKept(low)) { return low; }
         while (low < high) {
             long middle = (low + high) >>> 1;
             if (lastSequenceAt(middle) < sequence) {

@@ -220,7 +220,7 @@ public final class StreamLog implements AutoCloseable {
                 length += ring.lengthAt(slot++);
             }
             long sequence = ring.lastSequenceAt(slot - 1);
-            if (!ring.read(sequence, lastWritten)) {
+            if (!ring.read(slot - 1, sequence, lastWritten)) {
                 throw new IOException("the block that ends at " + sequence + " was damaged in memory");
             }
             files.write(ring.bytesOf(unwrittenSlot, length), length, sequence, lastWritten.digest());

@@ -1,5 +1,9 @@
 package meridian.stream.log;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import meridian.protocol.RecordKind;
+import meridian.stream.block.BlockBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +59,24 @@ class StreamLogTest {
             History.extend(log, 300_000, 0);
         }
         assertThat(replay(1, Long.MAX_VALUE)).isEqualTo(300_000);
+    }
+
+    /** Small blocks use up the ring's slots before its bytes, so each append overwrites the oldest slot. */
+    @Test
+    void aReplayOfSmallBlocksBesideTheWriterIsNotTakenForDamage() {
+        ExecutorService disk = Executors.newSingleThreadExecutor();
+        BlockRing ring = new BlockRing(ByteBuffer.allocateDirect(BlockRing.bytesFor(64 * SEGMENT_BYTES)));
+        try (StreamLog log = new StreamLog(directory, 64 * SEGMENT_BYTES, null, ring, disk)) {
+            BlockBuilder builder = new BlockBuilder();
+            for (long sequence = 1; sequence <= 3_000_000; sequence++) {
+                log.append(builder.begin(sequence, log.lastDigest())
+                        .add(RecordKind.TICK, 0, null, 0, 0)
+                        .finish(sequence, 0));
+            }
+            log.force();
+        } finally {
+            disk.shutdown();
+        }
     }
 
     @Test
