@@ -184,6 +184,9 @@ class OverloadTest {
             venue.runMillis(1);
         }
 
+        venue.runMillis(2_000);
+
+        assertThat(busy).allMatch(client -> client.session.unanswered() == 0);
         assertThat(busy.stream()
                         .mapToLong(client -> client.longestWaitMillis)
                         .max()

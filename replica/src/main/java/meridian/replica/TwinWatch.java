@@ -17,6 +17,8 @@ final class TwinWatch {
     private static final int SIGHTINGS_BETWEEN_REPORTS = 60;
     private static final long SHORTEST_SILENCE_NANOS = SECONDS.toNanos(4);
     private static final int SILENCE_SPREAD_MILLIS = 4_000;
+    /** Venue time jumps further only over an outage, in which nobody could be heard. */
+    private static final long LONGEST_STEP_NANOS = SECONDS.toNanos(1);
 
     private final int incarnation;
     /** It differs from the twin's, so that two which have each taken the other for the later do not return together. */
@@ -25,6 +27,8 @@ final class TwinWatch {
     private final IntHashSet predecessors = new IntHashSet();
     private boolean seenSelf;
     private long seenTwinNanos;
+    private long watchedNanos;
+    private long silentNanos;
     private long sightings;
     private boolean superseded;
 
@@ -39,7 +43,9 @@ final class TwinWatch {
      * @param announced who last announced itself under this ID; null if nobody
      */
     boolean findsTwin(NodeView announced, long venueNanos) {
-        if (venueNanos - seenTwinNanos > silenceNanos) {
+        silentNanos += Math.min(venueNanos - watchedNanos, LONGEST_STEP_NANOS);
+        watchedNanos = venueNanos;
+        if (silentNanos > silenceNanos) {
             sightings = 0;
             superseded = false;
         }
@@ -54,6 +60,7 @@ final class TwinWatch {
             return false;
         }
         seenTwinNanos = announced.lastAliveNanos();
+        silentNanos = 0;
         if (!seenSelf) {
             predecessors.add(announced.incarnation());
             return false;

@@ -34,10 +34,18 @@ class TwinWatchTest {
         takeTurnsFor(3);
         assertThat(watch.isSuperseded()).isTrue();
 
-        watch.findsTwin(announcement(OTHER, 3), 6 * SECOND);
+        hearsNothingNew(4, 6);
         assertThat(watch.isSuperseded()).isTrue();
-        watch.findsTwin(announcement(OTHER, 3), 12 * SECOND);
+        hearsNothingNew(7, 12);
         assertThat(watch.isSuperseded()).isFalse();
+    }
+
+    @Test
+    void anOutageIsNotTheTwinsSilence() {
+        takeTurnsFor(3);
+        hearsNothingNew(60, 61);
+
+        assertThat(watch.isSuperseded()).isTrue();
     }
 
     @Test
@@ -53,6 +61,11 @@ class TwinWatchTest {
             sees(OWN, second);
             sees(OTHER, second);
         }
+    }
+
+    private void hearsNothingNew(long fromSecond, long toSecond) {
+        LongStream.rangeClosed(fromSecond, toSecond)
+                .forEach(second -> watch.findsTwin(announcement(OTHER, 3), second * SECOND));
     }
 
     private boolean sees(int incarnation, long aliveSeconds) {

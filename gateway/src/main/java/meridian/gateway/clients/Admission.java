@@ -49,7 +49,7 @@ final class Admission {
 
     /** Whether a session that has no turn must stop here. */
     boolean isOverItsShare(int sessionInFlight, double sessionActivity) {
-        return (borrowed >= pool.size() || !line.isEmpty()) && sessionInFlight >= ALLOWANCE + share(sessionActivity);
+        return (borrowed >= pool.size() || !line.isEmpty()) && sessionInFlight > ALLOWANCE + share(sessionActivity);
     }
 
     /** Equal shares would all but stop a market maker whenever thousands of small sessions are a few requests behind. */

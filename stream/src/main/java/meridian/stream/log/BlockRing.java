@@ -97,7 +97,9 @@ public final class BlockRing {
         // Nearly every reader wants one of the newest blocks, whose slots share a cache line or two.
         if (high - NEWEST_SLOTS >= low && lastSequenceAt(high - NEWEST_SLOTS) < sequence) {
             low = high - NEWEST_SLOTS + 1;
-        } else if (low < high && lastSequenceAt(low) >= sequence && isStillKept(low)) { return low; }
+        } else if (low < high && lastSequenceAt(low) >= sequence && isStillKept(low)) {
+            return low;
+        }
         while (low < high) {
             long middle = (low + high) >>> 1;
             if (lastSequenceAt(middle) < sequence) {

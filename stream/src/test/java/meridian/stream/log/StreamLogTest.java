@@ -1,9 +1,5 @@
 package meridian.stream.log;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import meridian.protocol.RecordKind;
-import meridian.stream.block.BlockBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,9 +10,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import meridian.protocol.RecordKind;
 import meridian.stream.Disks;
 import meridian.stream.History;
 import meridian.stream.block.Block;
+import meridian.stream.block.BlockBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
