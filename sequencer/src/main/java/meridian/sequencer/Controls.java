@@ -37,7 +37,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.fact("fences", applier::fences);
         admin.fact("members", this::memberNames);
         admin.readiness("consensus", consensus::whyNotServing);
-        admin.readiness("stream", applier::whyNotCurrent);
+        admin.readiness("stream", applier::whyNotReady);
 
         admin.action("transfer", this::transfer);
         admin.action("members", this::changeMembers);

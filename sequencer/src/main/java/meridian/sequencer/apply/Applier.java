@@ -44,7 +44,7 @@ public final class Applier implements Duty {
     private Membership membership;
 
     /** At a start, the stream is cut back only when there is something to put in its place. */
-    private boolean streamAligned;
+    private volatile boolean streamAligned;
 
     /** A dispute that no majority settled, until the replay reaches it. */
     private Fingerprints.Doubt undecided;
@@ -261,6 +261,12 @@ public final class Applier implements Duty {
             return Optional.of("applying its log; " + Math.max(behind, 0) + " entries to go");
         }
         return Optional.empty();
+    }
+
+    /** Until it has heard of a commit, a restarted member cannot tell how much of its log it has yet to replay. */
+    public Optional<String> whyNotReady() {
+        boolean replayBegun = streamAligned;
+        return whyNotCurrent().or(() -> replayBegun ? Optional.empty() : Optional.of("it has yet to replay its log"));
     }
 
     /** A member whose memory has just proved unreliable should not lead. */

@@ -53,7 +53,7 @@ public final class SimulatedConsensus implements Duty {
         Applier applier = new Applier(node, streamNetwork, stream, seat, checkpoints, exchange, fingerprints);
         node.admin().gauge("sequence", "", applier::sequence);
         node.admin().fact("digest", stream::lastDigest);
-        node.admin().readiness("stream", applier::whyNotCurrent);
+        node.admin().readiness("stream", applier::whyNotReady);
         node.admin().fault("corrupt", parameters -> {
             applier.corrupt();
             return null;
