@@ -10,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import meridian.client.OperatorClient;
 import meridian.core.Core;
 import meridian.harness.load.RunClock;
@@ -17,6 +18,7 @@ import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Fault;
 import meridian.operator.OperatorException;
+import meridian.operator.cluster.Await;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.RollingUpgrade;
@@ -25,6 +27,9 @@ import meridian.platform.NodeConfig;
 /** What operators do on purpose: hand over the lead, replace the binaries, switch the rules. */
 final class Changes {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration SUCCESSION_PATIENCE = Duration.ofSeconds(2);
+    /** Another fault has made it give up the lead. That does not count as this handover, so its successor is asked. */
+    private static final Pattern ALREADY_LEAVING = Pattern.compile("a handover is under way|is not the leader");
 
     private final Testbed testbed;
     private final Monitor monitor;
@@ -49,16 +54,35 @@ final class Changes {
     FaultOutcome transfer(Fault fault) {
         NodeStatus before = claimLeader();
         long beganNanos = RunClock.now();
+        boolean asked = true;
         try {
             testbed.cluster().action(before.node(), "transfer", Map.of());
+        } catch (OperatorException refusal) {
+            if (!ALREADY_LEAVING.matcher(refusal.getMessage()).find()) {
+                throw refusal;
+            }
+            asked = false;
         } finally {
             testbed.enable(before.node());
+        }
+        if (!asked) {
+            awaitSuccessor(before);
+            return transfer(fault);
         }
         // Another fault may fell its successor, and have it elected again.
         if (monitor.note(testbed.awaitLeader(PATIENCE)).number("term") == before.number("term")) {
             throw new OperatorException(before.name() + " still leads");
         }
         return over(fault, List.of(before.node()), beganNanos);
+    }
+
+    private void awaitSuccessor(NodeStatus leaving) {
+        Await.until(
+                "a successor",
+                SUCCESSION_PATIENCE,
+                () -> Await.unless(
+                        testbed.awaitLeader(PATIENCE).number("term") > leaving.number("term"),
+                        leaving.name() + " refused to hand over, and still leads"));
     }
 
     /** Or a fault that is due at the same moment could kill it before it has heard the order. */
