@@ -33,6 +33,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [023](023-around-the-core.md) What a replica spends around its core
 - [024](024-bulk-writes-at-peak.md) At peak, the bulk writers are not what an fsync waits for
 - [025](025-a-quicker-way-back.md) A returning replica has a snapshot taken for it
+- [026](026-a-search-that-lost-a-race.md) A search that lost a race was taken for damage
 
 ## Platform and operations
 
