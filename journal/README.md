@@ -90,6 +90,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [091](091-faults-on-separate-machines.md) Faults on separate machines
 - [092](092-turns-for-a-crowded-gateway.md) A crowded gateway reads its sessions in turns
 - [093](093-a-gateway-that-runs-twice.md) Of a gateway that runs twice, the earlier start stands down
+- [094](094-how-much-outage-can-be-worked-off.md) How much outage can be worked off, and a sequencer that was ready too soon
+- [095](095-an-empty-machine-and-half-an-hour.md) An empty machine, half an hour, and an installation
+- [096](096-collapse-at-scale.md) At full scale, overload feeds itself
 
 ## Simulation and the console
 
