@@ -1,4 +1,4 @@
-# 009: From a p99 of 100 ms at peak to under 10
+# 009: From a p99 of 100 ms at peak to about 9
 
 **Problem.** Journal 006 left peak at a p50 of 10 ms and a p99 of 95 to 165, and proposed a new kind of process. Before building that, we ran
 the same build at 200,000 a second. It used 21 processors instead of 25.5, and most seconds had a p50 of 2.7 ms and a p99 of 5 to 7. So the
@@ -57,6 +57,9 @@ looks like two of them left on one processor. The nap above was aimed at that, b
 **The second machine** is slower in the kernel: sockets alone take 12.7 processors there, against 11.2. With the cheaper core's first version
 it was 26 to 28 busy, and its host withheld up to 4 more. [docs/performance.md](../docs/performance.md) has the outcome. Socket-only front ends would
 now save about 1.6 processors, which would not close that gap.
+
+**The yardstick moved.** We worked towards 9 ms, from bare consensus on the second machine. Measured afterwards on the first, it has a p99 of 3.0,
+so the goal there is 4.6 ms. The venue is near that at 200,000 a second (4.8 to 5.3), and not at peak.
 
 **Wrong guesses.** That the gateway's logins made its loss slow (034). That the disk made an election slow (016), or set the tail (024).
 That a spike in p99 meant a stall in some thread.

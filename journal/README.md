@@ -13,7 +13,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [006](006-one-machine-at-peak.md) One machine at peak is short of processor, not of design
 - [007](007-snapshots-and-what-may-be-forgotten.md) What may be forgotten, and who says so
 - [008](008-the-baseline.md) The baseline
-- [009](009-the-tail-at-peak.md) From a p99 of 100 ms at peak to under 10
+- [009](009-the-tail-at-peak.md) From a p99 of 100 ms at peak to about 9
 
 ## The sequencer
 
