@@ -68,7 +68,7 @@ public final class NettyNetwork implements Network {
     private volatile Thread owner;
     private volatile boolean parked;
     private int emptyNaps;
-    private long polledNanos;
+    private long lookedNanos;
     private boolean insideLoop;
     private boolean mayReport;
     private boolean closed;
@@ -195,19 +195,27 @@ public final class NettyNetwork implements Network {
         return work;
     }
 
+    private int runLoop(long maxWaitNanos) {
+        boolean mayBlock = maxWaitNanos >= transport.shortestWaitNanos();
+        if (links.size() >= CROWD_LINKS) {
+            return runCrowdedLoop(maxWaitNanos, mayBlock && emptyNaps >= NAPS_BEFORE_BLOCKING);
+        }
+        if (mayBlock) {
+            return loop.run(maxWaitNanos, TASK_BUDGET_NANOS);
+        }
+        int work = loop.runNow(TASK_BUDGET_NANOS);
+        return work > 0 || maxWaitNanos <= 0 ? work : napAndLook(maxWaitNanos);
+    }
+
     /**
      * A thread with thousands of busy sockets naps instead of blocking on them. Blocked, it is woken by each sender, and
      * Linux tends to queue it behind that sender on one processor while others idle (journal/006). It also looks no more
      * often than it must, since a look costs the same for one socket as for ten (journal/009).
      */
-    private int runLoop(long maxWaitNanos) {
-        if (links.size() < CROWD_LINKS) {
-            return maxWaitNanos >= transport.shortestWaitNanos()
-                    ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS)
-                    : nap(maxWaitNanos);
-        }
-        boolean blocks = emptyNaps >= NAPS_BEFORE_BLOCKING && maxWaitNanos >= transport.shortestWaitNanos();
-        int work = blocks ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS) : keepPace(maxWaitNanos);
+    private int runCrowdedLoop(long maxWaitNanos, boolean blocks) {
+        int work = blocks
+                ? loop.run(maxWaitNanos, TASK_BUDGET_NANOS)
+                : napAndLook(Math.min(maxWaitNanos, lookedNanos + CROWD_PACE_NANOS - System.nanoTime()));
         if (work > 0) {
             emptyNaps = 0;
         } else if (maxWaitNanos > 0 && !blocks) {
@@ -216,21 +224,16 @@ public final class NettyNetwork implements Network {
         return work;
     }
 
-    private int keepPace(long maxWaitNanos) {
-        long waitNanos = Math.min(maxWaitNanos, polledNanos + CROWD_PACE_NANOS - System.nanoTime());
-        if (waitNanos > 0) {
-            park(waitNanos);
+    /** Only {@link #wakeUp} cuts a nap short; a socket does not. */
+    private int napAndLook(long napNanos) {
+        if (napNanos > 0) {
+            parked = true;
+            if (!wakeUpQueued.get()) {
+                LockSupport.parkNanos(napNanos);
+            }
+            parked = false;
         }
-        polledNanos = System.nanoTime();
-        return loop.runNow(TASK_BUDGET_NANOS);
-    }
-
-    private int nap(long nanos) {
-        int work = loop.runNow(TASK_BUDGET_NANOS);
-        if (work > 0 || nanos <= 0) {
-            return work;
-        }
-        park(nanos);
+        lookedNanos = System.nanoTime();
         return loop.runNow(TASK_BUDGET_NANOS);
     }
 
@@ -243,14 +246,6 @@ public final class NettyNetwork implements Network {
             LockSupport.parkNanos(Math.min(maxWaitNanos, ISOLATION_CHECK_NANOS));
         }
         return 0;
-    }
-
-    private void park(long nanos) {
-        parked = true;
-        if (!wakeUpQueued.get()) {
-            LockSupport.parkNanos(nanos);
-        }
-        parked = false;
     }
 
     @Override
