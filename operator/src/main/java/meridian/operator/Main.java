@@ -8,6 +8,7 @@ import meridian.client.RejectedException;
 import meridian.client.SessionException;
 import meridian.client.query.QueryException;
 import meridian.operator.cli.Commands;
+import meridian.platform.Daemons;
 import meridian.platform.config.ConfigException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -60,12 +61,9 @@ public final class Main {
 
     @Option(names = SUPERVISED_OPTION, hidden = true, scope = ScopeType.INHERIT)
     void superviseThroughStandardInput(boolean supervised) {
-        if (!supervised) {
-            return;
+        if (supervised) {
+            new Daemons("supervised").newThread(Main::haltWhenInputEnds).start();
         }
-        Thread watcher = new Thread(Main::haltWhenInputEnds, "supervised");
-        watcher.setDaemon(true);
-        watcher.start();
     }
 
     private static void haltWhenInputEnds() {

@@ -21,6 +21,7 @@ import meridian.harness.workload.Fault;
 import meridian.harness.workload.Fault.Action;
 import meridian.harness.workload.Workload;
 import meridian.operator.cluster.NodeStatus;
+import meridian.platform.Daemons;
 import meridian.platform.NodeConfig;
 import meridian.reference.check.Evidence.Outage;
 
@@ -29,11 +30,7 @@ public final class Faults implements AutoCloseable {
     private final Workload workload;
     private final Testbed testbed;
     private final Consumer<String> progress;
-    private final ExecutorService threads = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "fault");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final ExecutorService threads = Executors.newCachedThreadPool(new Daemons("fault"));
     private final Health health;
     private final OldDisks oldDisks;
     private final Corruptions corruptions;

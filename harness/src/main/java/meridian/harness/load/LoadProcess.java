@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import meridian.harness.load.ControlLink.Command;
 import meridian.operator.Subcommand;
+import meridian.platform.Daemons;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.reference.record.Recorder;
@@ -93,9 +94,9 @@ public final class LoadProcess implements Subcommand {
                     ? new Subscribers(assignment, network, recorder)
                     : new Traders(assignment, network, recorder);
             Queue<Command> commands = new ConcurrentLinkedQueue<>();
-            Thread listener = new Thread(() -> listen(control, commands, network), "control");
-            listener.setDaemon(true);
-            listener.start();
+            new Daemons("control")
+                    .newThread(() -> listen(control, commands, network))
+                    .start();
             obey(load, commands, network, control);
             return load.measurements();
         }

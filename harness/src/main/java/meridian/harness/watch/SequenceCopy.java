@@ -20,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import meridian.harness.load.RunClock;
 import meridian.operator.OperatorException;
+import meridian.platform.Daemons;
 import meridian.platform.net.Network;
 import meridian.protocol.RecordHandler;
 import meridian.stream.block.Block;
@@ -36,11 +37,7 @@ public final class SequenceCopy implements AutoCloseable {
     private static final long PATIENCE_NANOS = 60_000_000_000L;
 
     private final Path directory;
-    private final ExecutorService threads = Executors.newFixedThreadPool(2, task -> {
-        Thread thread = new Thread(task, "sequence-copy");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final ExecutorService threads = Executors.newFixedThreadPool(2, new Daemons("sequence-copy"));
     /** An empty element ends it. */
     private final BlockingQueue<Optional<Path>> files = new LinkedBlockingQueue<>();
 

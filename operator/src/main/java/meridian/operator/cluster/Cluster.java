@@ -16,17 +16,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import meridian.operator.OperatorException;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Daemons;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 
 /** A running cluster, on this machine or on others, as seen through its admin ports. */
 public final class Cluster {
-    private static final Executor QUESTIONS = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "status");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private static final Executor QUESTIONS = Executors.newCachedThreadPool(new Daemons("status"));
 
     private final ClusterConfig config;
     private final AdminClient admin;

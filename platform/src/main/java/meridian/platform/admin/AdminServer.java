@@ -29,6 +29,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import meridian.platform.Admin;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Daemons;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.Tls;
@@ -53,11 +54,7 @@ public final class AdminServer implements AutoCloseable {
     private final AdminRegistry registry;
     private final Optional<Keys> keys;
     private final HttpServer server;
-    private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, task -> {
-        Thread thread = new Thread(task, "admin");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, new Daemons("admin"));
 
     private volatile Set<String> clusterOrigins;
 

@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Daemons;
 import meridian.platform.Duty;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
@@ -211,8 +212,7 @@ public final class LiveNode implements Node, AutoCloseable {
     }
 
     private Thread newBackgroundThread(Runnable task) {
-        Thread thread = new Thread(task, config.name() + "/background");
-        thread.setDaemon(true);
+        Thread thread = new Daemons(config.name() + "/background").newThread(task);
         thread.setUncaughtExceptionHandler((failed, failure) -> fail(failure));
         return thread;
     }
