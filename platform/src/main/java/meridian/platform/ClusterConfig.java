@@ -1,5 +1,6 @@
 package meridian.platform;
 
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,15 @@ public record ClusterConfig(
 
     public List<NodeConfig> nodes(NodeRole role) {
         return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    public List<NodeConfig> replicas() {
+        return nodes.stream().filter(node -> node.role().isReplica()).toList();
+    }
+
+    /** Where clients reach the nodes of a role. */
+    public List<InetSocketAddress> serviceAddresses(NodeRole role) {
+        return nodes(role).stream().map(NodeConfig::serviceAddress).toList();
     }
 
     public Optional<NodeConfig> node(int id) {

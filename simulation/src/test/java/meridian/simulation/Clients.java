@@ -8,7 +8,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
-import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
@@ -41,7 +40,7 @@ final class Clients implements Duty {
         this.scheduler = scheduler;
         this.process = process;
         SimulatedNetwork network = process.newNetwork();
-        List<InetSocketAddress> gateways = addresses(cluster, NodeRole.GATEWAY);
+        List<InetSocketAddress> gateways = cluster.serviceAddresses(NodeRole.GATEWAY);
         subscribers = cluster.nodes(NodeRole.MARKETDATA).isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Subscribers(oracle, network, process, cluster));
@@ -53,10 +52,6 @@ final class Clients implements Duty {
         traderCount = scheduler.between(2, 5);
         meanGapNanos = scheduler.microseconds(15_000, 100_000);
         process.run(network, this);
-    }
-
-    static List<InetSocketAddress> addresses(ClusterConfig cluster, NodeRole role) {
-        return cluster.nodes(role).stream().map(NodeConfig::serviceAddress).toList();
     }
 
     /** From now on, an outcome that is no rejection must come within two seconds. */

@@ -39,14 +39,14 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
         marketData = new MarketDataClient(
                 network,
                 clock,
-                Clients.addresses(cluster, NodeRole.MARKETDATA),
+                cluster.serviceAddresses(NodeRole.MARKETDATA),
                 Listings.OPERATOR,
                 Messages.PASSWORD,
                 this);
         dropCopy = new DropCopyClient(
                 network,
                 clock,
-                Clients.addresses(cluster, NodeRole.DROPCOPY),
+                cluster.serviceAddresses(NodeRole.DROPCOPY),
                 Listings.CLEARING,
                 Messages.PASSWORD,
                 1,

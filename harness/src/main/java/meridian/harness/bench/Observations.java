@@ -41,9 +41,7 @@ record Observations(
                 verdict.fills(),
                 verdict.liquidations(),
                 measurements.count(Measurements.SESSIONS_CONNECTED),
-                (int) testbed.cluster().config().nodes().stream()
-                        .filter(node -> node.role().isReplica())
-                        .count(),
+                testbed.cluster().config().replicas().size(),
                 figures.measuredRate(),
                 monitor.elections(),
                 figures.measuredLatency(),

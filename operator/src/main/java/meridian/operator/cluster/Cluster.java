@@ -49,9 +49,8 @@ public final class Cluster {
                                 config.nodes().stream().map(NodeConfig::name).toList())));
     }
 
-    /** Where clients reach the nodes of a role. */
     public List<InetSocketAddress> addresses(NodeRole role) {
-        return config.nodes(role).stream().map(NodeConfig::serviceAddress).toList();
+        return config.serviceAddresses(role);
     }
 
     public NodeStatus status(NodeConfig node) {

@@ -125,9 +125,7 @@ public final class Demo {
     }
 
     private void checkAgreement(long sequence) {
-        List<NodeConfig> replicas = local.config().nodes().stream()
-                .filter(node -> node.role().isReplica())
-                .toList();
+        List<NodeConfig> replicas = local.config().replicas();
         Await.until(
                 "every replica",
                 PATIENCE,

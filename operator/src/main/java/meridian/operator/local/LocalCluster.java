@@ -210,9 +210,7 @@ public final class LocalCluster implements AutoCloseable {
     public void stop() {
         traders().stop();
         indexFeed().stop();
-        stopTogether(config().nodes().stream()
-                .filter(node -> node.role().isReplica())
-                .toList());
+        stopTogether(config().replicas());
         stopTogether(config().nodes());
     }
 

@@ -30,9 +30,7 @@ public final class HashesCommand extends ClusterCommand {
     @Override
     public Integer call() {
         Cluster cluster = target.cluster();
-        List<NodeConfig> replicas = cluster.config().nodes().stream()
-                .filter(node -> node.role().isReplica())
-                .toList();
+        List<NodeConfig> replicas = cluster.config().replicas();
         long sequence = at != null
                 ? at
                 : cluster.statuses(replicas).stream()
