@@ -41,8 +41,7 @@ final class Corruptions {
         NodeConfig node = victim.node();
         long beganNanos = RunClock.now();
         try {
-            testbed.cluster()
-                    .fault(node, "corrupt", Map.of("seed", seed * 1_000_003 + Math.round(fault.atS() * 1_000)));
+            testbed.cluster().fault(node, "corrupt", Map.of("seed", damageSeed(fault)));
             testbed.enable(node);
             awaitFence(victim, beganNanos);
             long fencedNanos = RunClock.now();
@@ -58,6 +57,11 @@ final class Corruptions {
 
     OptionalLong detectionMillis(Fence fence) {
         return detectionMillis.containsKey(fence) ? OptionalLong.of(detectionMillis.get(fence)) : OptionalLong.empty();
+    }
+
+    /** Differs from one fault of a run to the next, and is the same when the run is repeated. */
+    private long damageSeed(Fault fault) {
+        return seed * 1_000_003 + Math.round(fault.atS() * 1_000);
     }
 
     private void awaitFence(NodeStatus victim, long beganNanos) {

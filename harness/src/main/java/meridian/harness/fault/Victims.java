@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Fault.Action;
 import meridian.harness.workload.Fault.Target;
 import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -43,16 +43,13 @@ final class Victims {
 
     /** Waits, if need be, for a node that fits. The result is disabled and hurt, and holds each node's last status. */
     List<NodeStatus> claim(Fault fault) {
-        AtomicReference<List<NodeStatus>> claimed = new AtomicReference<>();
-        Await.until("a " + Fault.label(fault.target()) + " to aim at", PATIENCE, () -> {
+        return Await.found("a " + Fault.label(fault.target()) + " to aim at", PATIENCE, "none fits", () -> {
             List<NodeConfig> running =
                     fault.target() == Target.ALL ? testbed.enabled() : testbed.enabled(role(fault.target()));
             List<NodeStatus> statuses = testbed.cluster().statuses(running);
             statuses.forEach(monitor::note);
-            claimed.set(claim(fault, statuses));
-            return Await.unless(!claimed.get().isEmpty(), "none fits");
+            return Optional.of(claimAmong(statuses, fault)).filter(claimed -> !claimed.isEmpty());
         });
-        return claimed.get();
     }
 
     synchronized void release(NodeConfig node, Fault fault) {
@@ -62,7 +59,7 @@ final class Victims {
         health.healed(node);
     }
 
-    private synchronized List<NodeStatus> claim(Fault fault, List<NodeStatus> statuses) {
+    private synchronized List<NodeStatus> claimAmong(List<NodeStatus> statuses, Fault fault) {
         List<NodeStatus> chosen = fault.target() == Target.ALL
                 ? statuses
                 : choose(fault, statuses).stream().toList();
@@ -85,7 +82,7 @@ final class Victims {
             return Optional.empty();
         }
         if (fault.target() == Target.LEADER) {
-            return Testbed.leaderAmong(statuses);
+            return Cluster.leaderAmong(statuses);
         }
         List<NodeStatus> candidates = new ArrayList<>(statuses);
         candidates.removeIf(status -> status.leads() || (fault.action() == Action.CORRUPT_STATE && !isHealthy(status)));

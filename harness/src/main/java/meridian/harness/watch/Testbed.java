@@ -2,14 +2,12 @@ package meridian.harness.watch;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -93,18 +91,7 @@ public final class Testbed {
 
     /** Asks only enabled sequencers, since a paused one would keep the caller waiting. */
     public NodeStatus awaitLeader(Duration patience) {
-        AtomicReference<Optional<NodeStatus>> leader = new AtomicReference<>();
-        Await.until("a leader", patience, () -> {
-            leader.set(leaderAmong(cluster.statuses(enabled(NodeRole.SEQUENCER))));
-            return Await.unless(leader.get().isPresent(), "no sequencer leads");
-        });
-        return leader.get().orElseThrow();
-    }
-
-    public static Optional<NodeStatus> leaderAmong(List<NodeStatus> sequencers) {
-        return sequencers.stream()
-                .filter(NodeStatus::leads)
-                .max(Comparator.comparingLong(status -> status.number("term")));
+        return cluster.awaitLeader(patience, () -> enabled(NodeRole.SEQUENCER));
     }
 
     /** A replica that is not live, or stops being so, is left out. */

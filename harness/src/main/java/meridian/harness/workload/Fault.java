@@ -20,7 +20,7 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         ROLL,
         DOWN_FROM_START;
 
-        public boolean losesData() {
+        boolean losesData() {
             return this == WIPE || this == STALE_DISK || this == CORRUPT_STATE;
         }
     }

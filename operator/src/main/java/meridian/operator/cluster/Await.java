@@ -2,6 +2,7 @@ package meridian.operator.cluster;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import meridian.operator.OperatorException;
 
@@ -20,6 +21,16 @@ public final class Await {
             }
             pause(RETRY_INTERVAL);
         }
+    }
+
+    /** Returns the first thing that a search finds; after the timeout, throws with the reason. */
+    public static <T> T found(String goal, Duration timeout, String whyNot, Supplier<Optional<T>> search) {
+        AtomicReference<Optional<T>> found = new AtomicReference<>();
+        until(goal, timeout, () -> {
+            found.set(search.get());
+            return unless(found.get().isPresent(), whyNot);
+        });
+        return found.get().orElseThrow();
     }
 
     public static Optional<String> unless(boolean satisfied, String reason) {

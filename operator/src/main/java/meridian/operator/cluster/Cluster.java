@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import meridian.operator.OperatorException;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
@@ -73,20 +73,24 @@ public final class Cluster {
         return answers.stream().map(CompletableFuture::join).toList();
     }
 
-    /** A deposed leader may not know it yet, so the claim with the highest term counts. */
     public Optional<NodeStatus> leader() {
-        return statuses(config.nodes(NodeRole.SEQUENCER)).stream()
+        return leaderAmong(statuses(config.nodes(NodeRole.SEQUENCER)));
+    }
+
+    /** A deposed leader may not know it yet, so the claim with the highest term counts. */
+    public static Optional<NodeStatus> leaderAmong(List<NodeStatus> sequencers) {
+        return sequencers.stream()
                 .filter(NodeStatus::leads)
                 .max(Comparator.comparingLong(status -> status.number("term")));
     }
 
     public NodeStatus awaitLeader(Duration timeout) {
-        var found = new AtomicReference<NodeStatus>();
-        Await.until("a leader", timeout, () -> {
-            found.set(leader().orElse(null));
-            return Await.unless(found.get() != null, "no sequencer leads");
-        });
-        return found.get();
+        return awaitLeader(timeout, () -> config.nodes(NodeRole.SEQUENCER));
+    }
+
+    /** @param sequencers whom to ask, at each attempt */
+    public NodeStatus awaitLeader(Duration timeout, Supplier<List<NodeConfig>> sequencers) {
+        return Await.found("a leader", timeout, "no sequencer leads", () -> leaderAmong(statuses(sequencers.get())));
     }
 
     public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters) {
