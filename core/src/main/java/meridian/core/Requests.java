@@ -2,6 +2,7 @@ package meridian.core;
 
 import java.util.function.Function;
 import meridian.core.admin.Administration;
+import meridian.core.admin.Control;
 import meridian.core.admin.Markets;
 import meridian.core.admin.Members;
 import meridian.core.admin.RuleSwitch;
@@ -69,7 +70,10 @@ final class Requests {
         this.ruleSwitch = admin.ruleSwitch();
         this.activate = input.bind(new ActivateDecoder()::wrap);
         routeTraders(trading.entry(), trading.cancels());
-        routeOperators(admin);
+        routeMarkets(admin.markets());
+        routeMembers(admin.members());
+        routeTreasury(admin.treasury());
+        routeControl(admin.control());
         route(
                 IndexPriceDecoder.TEMPLATE_ID,
                 IndexPriceDecoder.BLOCK_LENGTH,
@@ -139,10 +143,7 @@ final class Requests {
                 id -> cancels.onMassCancel(session, id, massCancel));
     }
 
-    private void routeOperators(Administration admin) {
-        Markets markets = admin.markets();
-        Members members = admin.members();
-        Treasury treasury = admin.treasury();
+    private void routeMarkets(Markets markets) {
         operator(
                 ListAssetDecoder.TEMPLATE_ID,
                 ListAssetDecoder.BLOCK_LENGTH,
@@ -158,6 +159,9 @@ final class Requests {
                 SetInstrumentStatusDecoder.BLOCK_LENGTH,
                 new SetInstrumentStatusDecoder()::wrap,
                 markets::onSetStatus);
+    }
+
+    private void routeMembers(Members members) {
         operator(
                 OpenAccountDecoder.TEMPLATE_ID,
                 OpenAccountDecoder.BLOCK_LENGTH,
@@ -178,6 +182,9 @@ final class Requests {
                 BlockAccountDecoder.BLOCK_LENGTH,
                 new BlockAccountDecoder()::wrap,
                 members::onBlockAccount);
+    }
+
+    private void routeTreasury(Treasury treasury) {
         operator(
                 DepositDecoder.TEMPLATE_ID,
                 DepositDecoder.BLOCK_LENGTH,
@@ -193,6 +200,9 @@ final class Requests {
                 FundInsuranceDecoder.BLOCK_LENGTH,
                 new FundInsuranceDecoder()::wrap,
                 treasury::onFundInsurance);
+    }
+
+    private void routeControl(Control control) {
         operator(
                 ActivateDecoder.TEMPLATE_ID,
                 ActivateDecoder.BLOCK_LENGTH,
@@ -202,7 +212,7 @@ final class Requests {
                 SetWitnessDecoder.TEMPLATE_ID,
                 SetWitnessDecoder.BLOCK_LENGTH,
                 new SetWitnessDecoder()::wrap,
-                admin.control()::onSetWitness);
+                control::onSetWitness);
     }
 
     private <D> void operator(

@@ -8,7 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A private copy of the record being applied, which is both what is hashed and what is decoded. */
 public final class Input {
-    public static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
+    private static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
 
     private static final int KIND = 0;
     private static final int WRITER = 4;

@@ -13,6 +13,14 @@ public final class Summary {
 
     public static String of(Report report) {
         Formatter out = new Formatter(new StringBuilder(), Locale.ROOT);
+        describeTraffic(report, out);
+        describePhases(report, out);
+        describeIncidents(report, out);
+        describeTotals(report, out);
+        return out + headline(report);
+    }
+
+    private static void describeTraffic(Report report, Formatter out) {
         Report.Traffic traffic = report.traffic();
         out.format("Mix sent      %s%n", list(traffic.mix()));
         out.format(
@@ -22,6 +30,9 @@ public final class Summary {
         out.format("Disconnected  %s%n", list(traffic.disconnections()));
         out.format("Cores         %s%n", list(report.cpuCores()));
         out.format("Memory, MB    %s%n", list(report.maxRssMb()));
+    }
+
+    private static void describePhases(Report report, Formatter out) {
         int number = 1;
         for (Report.PhaseResult phase : report.phases()) {
             out.format(
@@ -32,6 +43,9 @@ public final class Summary {
                     phase.shed(),
                     phase.measured() ? "" : " (warm-up)");
         }
+    }
+
+    private static void describeIncidents(Report report, Formatter out) {
         for (Report.FaultResult fault : report.faults()) {
             out.format("Fault         %s %s at %.1f s: ", fault.action(), fault.target(), fault.beganS());
             out.format(
@@ -51,6 +65,9 @@ public final class Summary {
         report.violations().stream()
                 .limit(VIOLATIONS_SHOWN)
                 .forEach(violation -> out.format("VIOLATION     %s%n", violation));
+    }
+
+    private static void describeTotals(Report report, Formatter out) {
         out.format(
                 "Counts        %,d sent, %,d unanswered, %,d shed, %,d rejected, %,d fills, %,d liquidations%n",
                 report.sent(),
@@ -66,7 +83,6 @@ public final class Summary {
                 "Lag           market data %s; drop copy %s; the generator's own %s%n",
                 lag(report.marketdataLagUs()), lag(report.dropcopyLagUs()), lag(report.sendLatenessUs()));
         out.format("Orders        %,d/s, %s%n", report.rateAchieved(), latency(report.latencyUs()));
-        return out + headline(report);
     }
 
     public static String headline(Report report) {

@@ -10,6 +10,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
 import meridian.operator.history.Past;
 import meridian.platform.NodeConfig;
 import meridian.protocol.OutputHandler;
@@ -31,13 +32,7 @@ public final class HashesCommand extends ClusterCommand {
     public Integer call() {
         Cluster cluster = target.cluster();
         List<NodeConfig> replicas = cluster.config().replicas();
-        long sequence = at != null
-                ? at
-                : cluster.statuses(replicas).stream()
-                        .filter(status -> status.ready())
-                        .mapToLong(status -> status.number("certified"))
-                        .min()
-                        .orElseThrow(() -> new OperatorException("no replica is live"));
+        long sequence = at != null ? at : newestCertifiedByAll(cluster.statuses(replicas));
         Set<String> hashes = new HashSet<>();
         Table table = new Table("REPLICA", "HASH", "");
         for (NodeConfig replica : replicas) {
@@ -61,14 +56,23 @@ public final class HashesCommand extends ClusterCommand {
             }
         }
         table.print(out());
-        out().printf(
-                        "At %d: %s.%n",
-                        sequence,
-                        switch (hashes.size()) {
-                            case 0 -> "no replica remembers; try --replay";
-                            case 1 -> "all that answered agree";
-                            default -> "THEY DIFFER";
-                        });
+        out().printf("At %d: %s.%n", sequence, verdict(hashes));
         return hashes.size() == 1 ? 0 : 1;
+    }
+
+    private static long newestCertifiedByAll(List<NodeStatus> replicas) {
+        return replicas.stream()
+                .filter(NodeStatus::ready)
+                .mapToLong(status -> status.number("certified"))
+                .min()
+                .orElseThrow(() -> new OperatorException("no replica is live"));
+    }
+
+    private static String verdict(Set<String> hashes) {
+        return switch (hashes.size()) {
+            case 0 -> "no replica remembers; try --replay";
+            case 1 -> "all that answered agree";
+            default -> "THEY DIFFER";
+        };
     }
 }
