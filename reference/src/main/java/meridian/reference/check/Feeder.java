@@ -11,12 +11,10 @@ import org.agrona.ExpandableArrayBuffer;
 final class Feeder implements RecordHandler {
     private final Exchange model;
     private final ReadAhead readAhead;
-    private final Held[] held = new Held[ReadAhead.MAX_REQUESTS];
+    private final Runnable[] held = new Runnable[ReadAhead.MAX_REQUESTS];
     private final ExpandableArrayBuffer payloads = new ExpandableArrayBuffer();
     private int count;
     private int payloadBytes;
-
-    private record Held(long sequence, long timeNanos, RecordKind kind, int writerId, int offset, int length) {}
 
     Feeder(Exchange model) {
         this.model = model;
@@ -32,8 +30,9 @@ final class Feeder implements RecordHandler {
             DirectBuffer payload,
             int offset,
             int length) {
-        payloads.putBytes(payloadBytes, payload, offset, length);
-        held[count++] = new Held(sequence, timeNanos, kind, writerId, payloadBytes, length);
+        int copyOffset = payloadBytes;
+        payloads.putBytes(copyOffset, payload, offset, length);
+        held[count++] = () -> model.onRecord(sequence, timeNanos, kind, writerId, payloads, copyOffset, length);
         payloadBytes += length;
         if (kind == RecordKind.REQUEST) {
             readAhead.expect(writerId, payload, offset, length);
@@ -46,8 +45,7 @@ final class Feeder implements RecordHandler {
     void flush() {
         readAhead.read();
         for (int index = 0; index < count; index++) {
-            Held next = held[index];
-            model.onRecord(next.sequence, next.timeNanos, next.kind, next.writerId, payloads, next.offset, next.length);
+            held[index].run();
         }
         count = 0;
         payloadBytes = 0;
