@@ -50,7 +50,7 @@ final class Clients implements Duty {
         };
         operator = newClient.apply(Listings.OPERATOR);
         traderCount = scheduler.between(2, 5);
-        meanGapNanos = scheduler.microseconds(15_000, 100_000);
+        meanGapNanos = scheduler.nanosBetweenMicros(15_000, 100_000);
         process.run(network, this);
     }
 

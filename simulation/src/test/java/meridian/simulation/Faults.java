@@ -50,6 +50,8 @@ final class Faults {
     private static final Set<Kind> SEVERE =
             EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS);
 
+    private static final Runnable NOTHING = () -> {};
+
     private final Venue venue;
     private final Scheduler scheduler;
     private final List<Kind> kinds;
@@ -82,8 +84,8 @@ final class Faults {
         String name = victim.config().name();
         String label = kind.name().toLowerCase(Locale.ROOT);
         long durationNanos = scheduler.oneIn(4)
-                ? scheduler.microseconds(1_000, 300_000)
-                : scheduler.microseconds(300_000, 4_000_000);
+                ? scheduler.nanosBetweenMicros(1_000, 300_000)
+                : scheduler.nanosBetweenMicros(300_000, 4_000_000);
         venue.trace.note(name, label, "for " + NANOSECONDS.toMillis(durationNanos) + " ms");
         Runnable undo = inject(kind, victim);
         underWay++;
@@ -114,7 +116,7 @@ final class Faults {
         return switch (kind) {
             case KILL -> kill(victim);
             case KILL_ROLE ->
-                all(venue
+                undoAll(venue
                         .machines(other -> other.is(victim.config().role())
                                 && other.process().isAlive())
                         .stream()
@@ -124,22 +126,23 @@ final class Faults {
             case PAUSE -> process.pause();
             case ISOLATE -> victim.host().isolate();
             case PARTITION -> partition(victim.host());
-            case RESET_LINKS -> once(() -> process.resetLinks(() -> scheduler.oneIn(2)));
+            case RESET_LINKS -> needsNoUndoing(() -> process.resetLinks(() -> scheduler.oneIn(2)));
             case SLOW_LINKS -> slowLinks(victim.host());
             case SLOW_DISK -> {
-                process.slowDisk(scheduler.microseconds(10_000, 1_000_000));
+                process.slowDisk(scheduler.nanosBetweenMicros(10_000, 1_000_000));
                 yield () -> process.slowDisk(0);
             }
             case HIT_CLIENTS -> hitClients(venue.clients.process());
-            case RESTART_CLIENT -> once(venue.clients::restartOne);
-            case CHANGE_LEADER -> once(venue.log::depose);
+            case RESTART_CLIENT -> needsNoUndoing(venue.clients::restartOne);
+            case CHANGE_LEADER -> needsNoUndoing(venue.log::depose);
             case SKEW_CLOCK -> {
                 process.skewClock(isFirst("skew") ? HOURS.toNanos(scheduler.oneIn(2) ? 1 : -1) : 0);
                 yield () -> process.skewClock(0);
             }
-            case CORRUPT -> once(() -> corrupt(victim));
-            case SWITCH_RULES -> once(() -> switchRules(victim));
-            case CHANGE_WITNESS -> once(() -> changeWitness(victim.config().id()));
+            case CORRUPT -> needsNoUndoing(() -> corrupt(victim));
+            case SWITCH_RULES -> needsNoUndoing(() -> switchRules(victim));
+            case CHANGE_WITNESS ->
+                needsNoUndoing(() -> changeWitness(victim.config().id()));
             case DRAIN -> {
                 victim.admin().begin("drain", Map.of("seconds", "0.2"));
                 yield () -> victim.admin().begin("drain", Map.of("on", "false"));
@@ -179,22 +182,23 @@ final class Faults {
     }
 
     private boolean mayLoseData(Machine victim) {
-        boolean keepsOnlyCopies = victim.is(NodeRole.SEQUENCER) || victim.is(NodeRole.SNAPSHOTTER);
-        return !keepsOnlyCopies || isFirst("harm to a " + victim.config().role());
+        boolean keepsIrreplaceableData = victim.is(NodeRole.SEQUENCER) || victim.is(NodeRole.SNAPSHOTTER);
+        return !keepsIrreplaceableData || isFirst("harm to a " + victim.config().role());
     }
 
     /** From some of the others, and perhaps in one direction only. */
     private Runnable partition(Host victim) {
         int ways = scheduler.between(1, 3);
-        return all(venue.machines(machine -> scheduler.oneIn(2)).stream()
+        boolean outward = ways != 1;
+        boolean inward = ways != 2;
+        return undoAll(venue.machines(machine -> scheduler.oneIn(2)).stream()
                 .map(Machine::host)
-                .map(other -> all(Stream.of(
-                        ways == 1 ? () -> {} : victim.cutWayTo(other),
-                        ways == 2 ? () -> {} : other.cutWayTo(victim)))));
+                .map(other -> undoAll(Stream.of(
+                        outward ? victim.cutWayTo(other) : NOTHING, inward ? other.cutWayTo(victim) : NOTHING))));
     }
 
     private Runnable slowLinks(Host host) {
-        venue.delay(host, scheduler.microseconds(10_000, 1_500_000));
+        venue.delay(host, scheduler.nanosBetweenMicros(10_000, 1_500_000));
         return () -> venue.delay(host, 0);
     }
 
@@ -203,7 +207,7 @@ final class Faults {
             case 1 -> clients.pause();
             case 2 -> partition(clients.host());
             case 3 -> slowLinks(clients.host());
-            default -> once(() -> clients.resetLinks(() -> true));
+            default -> needsNoUndoing(() -> clients.resetLinks(() -> true));
         };
     }
 
@@ -246,12 +250,12 @@ final class Faults {
         return usedUp.add(fault);
     }
 
-    private static Runnable once(Runnable fault) {
+    private static Runnable needsNoUndoing(Runnable fault) {
         fault.run();
-        return () -> {};
+        return NOTHING;
     }
 
-    private static Runnable all(Stream<Runnable> undoings) {
+    private static Runnable undoAll(Stream<Runnable> undoings) {
         List<Runnable> made = undoings.toList();
         return () -> made.forEach(Runnable::run);
     }

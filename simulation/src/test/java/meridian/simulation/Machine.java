@@ -101,16 +101,19 @@ final class Machine implements AutoCloseable {
         node.run("replica", network, new Replica(node, network, tail, new SequencerClient(node, network), roles));
     }
 
+    /** Rare paths that announce themselves with no event, so that the test can tell that its seeds reach them. */
+    void noteCoverage() {
+        if (!config.role().isReplica() && admin().number("stream_oldest") > 1) {
+            venue.trace.saw("history_expired");
+        } else if (is(NodeRole.SNAPSHOTTER) && admin().number("archive_reads") > 0) {
+            venue.trace.saw("archive_read");
+        }
+    }
+
     /** Holds at every moment. */
     void checkSafety() {
         if (!config.role().isReplica()) {
-            if (admin().number("stream_oldest") > 1) {
-                venue.trace.saw("history_expired");
-            }
             return;
-        }
-        if (is(NodeRole.SNAPSHOTTER) && admin().number("archive_reads") > 0) {
-            venue.trace.saw("archive_read");
         }
         Violation.unless(
                 corrupted || admin().number("times_fenced") == 0, () -> config.name() + " was sound, and is fenced");

@@ -83,7 +83,7 @@ public final class SimulatedLog {
         if (from == leader && from.leadingTerm() == term) {
             entries.add(new Committed(new Position(term, index), ByteBuffer.wrap(input), null));
             long appendedTerm = term;
-            scheduler.after(scheduler.microseconds(200, 20_000), () -> commit(appendedTerm, index));
+            scheduler.after(scheduler.nanosBetweenMicros(200, 20_000), () -> commit(appendedTerm, index));
         }
     }
 
@@ -96,7 +96,7 @@ public final class SimulatedLog {
         }
         // Those that made the majority hold the entries, whether or not they live to hear of the commit.
         leader.followers(seats.values()).forEach(follower -> follower.hold(committedIndex));
-        seats.values().forEach(seat -> scheduler.after(scheduler.microseconds(20, 5_000), () -> inform(seat)));
+        seats.values().forEach(seat -> scheduler.after(scheduler.nanosBetweenMicros(20, 5_000), () -> inform(seat)));
     }
 
     private void inform(Seat seat) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import meridian.simulator.Fabric;
 import meridian.simulator.Scheduler;
 import meridian.simulator.Trace;
 
@@ -38,7 +39,7 @@ public final class Simulation {
     }
 
     static Outcome run(long seed) {
-        try (Venue venue = new Venue(seed, (wire, server, fromServer, frame) -> frame)) {
+        try (Venue venue = new Venue(seed, Fabric.Tap.NONE)) {
             try {
                 new Simulation(venue).run();
                 return new Outcome(seed, venue.trace, null);
@@ -93,7 +94,7 @@ public final class Simulation {
             awaitOpening();
         }
         Faults faults = new Faults(venue, false);
-        long stormNanos = scheduler.microseconds(1_000_000, 8_000_000);
+        long stormNanos = scheduler.nanosBetweenMicros(1_000_000, 8_000_000);
         for (int left = scheduler.between(2, 16); left > 0; left--) {
             scheduler.after(scheduler.upTo(stormNanos), faults::injectOne);
         }
@@ -129,6 +130,7 @@ public final class Simulation {
 
     private void advance() {
         scheduler.runFor(CHECK_NANOS);
+        venue.machines.forEach(Machine::noteCoverage);
         venue.machines.forEach(Machine::checkSafety);
     }
 }

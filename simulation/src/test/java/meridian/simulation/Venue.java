@@ -36,8 +36,8 @@ final class Venue implements AutoCloseable {
             trace.mix((long) server.getPort() << Integer.SIZE | frame.length);
             return tap.onFrame(wire, server, fromServer, frame);
         });
-        oversleepNanos = scheduler.microseconds(15_000, 60_000);
-        latencyNanos = scheduler.microseconds(100, 5_000);
+        oversleepNanos = scheduler.nanosBetweenMicros(15_000, 60_000);
+        latencyNanos = scheduler.nanosBetweenMicros(100, 5_000);
         cluster = drawCluster(seed);
         log = new SimulatedLog(scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
         machines = cluster.nodes().stream().map(node -> new Machine(this, node)).toList();

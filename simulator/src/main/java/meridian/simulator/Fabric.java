@@ -14,6 +14,8 @@ public final class Fabric {
     /** Sees each frame as it is sent, and says what arrives. */
     @FunctionalInterface
     public interface Tap {
+        Tap NONE = (wire, server, fromServer, frame) -> frame;
+
         byte[] onFrame(Wire wire, InetSocketAddress server, boolean fromServer, byte[] frame);
     }
 
@@ -27,11 +29,11 @@ public final class Fabric {
     int socketBytes = 16 << 10;
 
     private final Map<InetSocketAddress, List<Listener>> listeners = new HashMap<>();
-    private int dialled;
-    private int answered;
+    private int linksDialled;
+    private int linksAnswered;
 
     public Fabric(Clock clock) {
-        this(clock, (wire, server, fromServer, frame) -> frame);
+        this(clock, Tap.NONE);
     }
 
     public Fabric(Clock clock, Tap tap) {
@@ -50,10 +52,10 @@ public final class Fabric {
     /** Null if nobody listens there. */
     Listener whoAnswers(InetSocketAddress address) {
         List<Listener> sharing = listeners(address);
-        return sharing.isEmpty() ? null : sharing.get(answered++ % sharing.size());
+        return sharing.isEmpty() ? null : sharing.get(linksAnswered++ % sharing.size());
     }
 
     int nextEphemeralPort() {
-        return 40_000 + dialled++ % 20_000;
+        return 40_000 + linksDialled++ % 20_000;
     }
 }

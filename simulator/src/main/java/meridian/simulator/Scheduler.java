@@ -48,8 +48,9 @@ public final class Scheduler implements Clock {
     }
 
     /** Every order of magnitude in the range is as likely as any other. */
-    public long microseconds(long least, long most) {
-        return (long) (1_000 * least * StrictMath.exp(random.nextDouble() * StrictMath.log((double) most / least)));
+    public long nanosBetweenMicros(long least, long most) {
+        double spread = StrictMath.log((double) most / least);
+        return (long) (1_000 * least * StrictMath.exp(random.nextDouble() * spread));
     }
 
     public long upTo(long most) {

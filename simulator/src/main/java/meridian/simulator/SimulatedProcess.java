@@ -52,7 +52,7 @@ public final class SimulatedProcess implements Clock {
 
     /** Tasks may overtake each other, as on a pool of threads. */
     public void inBackground(Runnable task) {
-        scheduler.after(scheduler.microseconds(20, 10_000) + scheduler.upTo(slowDiskNanos), () -> perform(task));
+        scheduler.after(scheduler.nanosBetweenMicros(20, 10_000) + scheduler.upTo(slowDiskNanos), () -> perform(task));
     }
 
     /** Returns what undoes it. Pauses may overlap. */
@@ -60,7 +60,7 @@ public final class SimulatedProcess implements Clock {
         pauses++;
         return () -> {
             pauses--;
-            heldUp.forEach(task -> scheduler.after(scheduler.microseconds(1, 1_000), () -> perform(task)));
+            heldUp.forEach(task -> scheduler.after(scheduler.nanosBetweenMicros(1, 1_000), () -> perform(task)));
             heldUp.clear();
         };
     }
