@@ -1,0 +1,2 @@
+/** Operators' requests, logins, witnesses and the switch of rules. */
+package meridian.core.admin;

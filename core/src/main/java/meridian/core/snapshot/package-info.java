@@ -1,0 +1,2 @@
+/** Saving and loading the logical state. */
+package meridian.core.snapshot;

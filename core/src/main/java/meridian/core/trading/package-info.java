@@ -1,0 +1,2 @@
+/** What happens to an order: checks, matching, margin, settlement, cancels and liquidation. */
+package meridian.core.trading;

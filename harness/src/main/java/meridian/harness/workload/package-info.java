@@ -1,0 +1,2 @@
+/** The workload file: phases, the mix of requests, and faults. */
+package meridian.harness.workload;

@@ -1,0 +1,2 @@
+/** A running cluster, as seen through its admin ports. */
+package meridian.operator.cluster;

@@ -1,0 +1,2 @@
+/** The web console that every node serves. */
+package meridian.operator.console;

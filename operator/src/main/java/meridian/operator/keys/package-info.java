@@ -1,0 +1,2 @@
+/** Making the certificates of nodes and operators. */
+package meridian.operator.keys;

@@ -1,0 +1,2 @@
+/** Reading, checking and writing the cluster file. */
+package meridian.platform.config;

@@ -1,0 +1,2 @@
+/** A node with real threads, sockets and time. */
+package meridian.platform.node;
