@@ -17,6 +17,7 @@ import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Workload;
 import meridian.harness.workload.WorkloadFile;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.console.Console;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
 import meridian.platform.config.ClusterFile;
@@ -53,6 +54,7 @@ public final class Bench {
             } else {
                 testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
             }
+            progress("the console is at " + Console.address(testbed.cluster().config()));
             int shares = options.loadProcesses == 0
                     ? sizing.loadShares()
                     : Math.min(options.loadProcesses, workload.sessions());

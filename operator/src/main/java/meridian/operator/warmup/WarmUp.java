@@ -45,7 +45,8 @@ public final class WarmUp {
         node.onStop(() -> over.complete(null));
         node.background().execute(() -> {
             try {
-                LOG.info("warmed up: {}", run(node.config().role(), roles, duration, over::isDone));
+                Result result = run(node.config().role(), roles, duration, over::isDone);
+                LOG.info("warmed up with {} requests and {} messages to clients", result.requests(), result.received());
             } catch (IOException | RuntimeException e) {
                 LOG.warn("could not warm up", e);
             } finally {
