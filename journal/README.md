@@ -100,6 +100,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [101](101-what-the-simulation-found.md) What the simulation and the fuzzers found
 - [105](105-the-console-has-no-server.md) The console has no server of its own
 - [106](106-what-the-runbooks-found.md) Following the runbooks found two ways to be stuck
+- [107](107-the-units-under-systemd.md) The units under systemd
 
 ## The audit
 

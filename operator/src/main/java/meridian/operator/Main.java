@@ -80,7 +80,7 @@ public final class Main {
             throws Exception {
         if (EXPECTED.stream().anyMatch(type -> type.isInstance(failure))) {
             command.getErr().println("meridian: " + failure.getMessage());
-            return 1;
+            return failure instanceof ConfigException ? ConfigException.EXIT_STATUS : 1;
         }
         throw failure;
     }

@@ -23,13 +23,25 @@ class NodeCommandTest {
         Files.writeString(file, Files.readString(file).replace("operator_credential = \"\"", credential));
         assertThat(refusal(file)).contains("make it with 'meridian keys'");
 
+        Shell.run("keys", "--cluster", file.toString());
+        Files.writeString(directory.resolve("keys/nodes/gateway-a.key"), "cut short");
+        assertThat(refusal(file)).contains("gateway-a.key", "copy it to this machine again");
+
         Files.writeString(file, Files.readString(file).replace("keys = \"keys\"", ""));
         assertThat(refusal(file)).contains("would listen on 10.0.0.1 without TLS", "--insecure");
+
+        Files.writeString(file, Files.readString(file).replace("gateway-a", "gateway-z"));
+        assertThat(refusal(file)).contains("no node 'gateway-a'");
+
+        Files.writeString(file, Files.readString(file).replace("election_timeout_ms", "election_timeout"));
+        assertThat(refusal(file)).contains("election_timeout");
     }
 
-    private static String refusal(Path file) {
+    /** Systemd must not start it again and again. */
+    private static String refusal(Path file) throws IOException {
         Shell.Result result = Shell.run("node", "gateway-a", "--cluster", file.toString());
-        assertThat(result.status()).isEqualTo(1);
+        assertThat(Files.readAllLines(Path.of("../deploy/systemd/meridian@.service")))
+                .contains("RestartPreventExitStatus=" + result.status());
         return result.output();
     }
 }

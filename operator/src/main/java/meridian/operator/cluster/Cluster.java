@@ -38,15 +38,12 @@ public final class Cluster {
     }
 
     public NodeConfig node(String name) {
-        return nodeNamed(config, name);
+        return config.node(name).orElseThrow(() -> new OperatorException(noSuchNode(config, name)));
     }
 
-    public static NodeConfig nodeNamed(ClusterConfig config, String name) {
-        return config.node(name)
-                .orElseThrow(() -> new OperatorException("the cluster has no node '" + name + "'; its nodes are "
-                        + String.join(
-                                ", ",
-                                config.nodes().stream().map(NodeConfig::name).toList())));
+    public static String noSuchNode(ClusterConfig config, String name) {
+        List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
+        return "the cluster has no node '" + name + "'; its nodes are " + String.join(", ", names);
     }
 
     public List<InetSocketAddress> addresses(NodeRole role) {

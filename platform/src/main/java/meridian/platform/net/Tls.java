@@ -8,7 +8,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
+import meridian.platform.config.ConfigException;
 
 /** Whom a network trusts, and who it claims to be. */
 public final class Tls {
@@ -48,9 +48,13 @@ public final class Tls {
     }
 
     public static Tls forNode(ClusterConfig cluster, String name) {
-        return cluster.keys()
-                .map(keys -> forNode(keys.node(name), keys.nodeAuthority().certificate()))
-                .orElse(NONE);
+        try {
+            return cluster.keys()
+                    .map(keys -> forNode(keys.node(name), keys.nodeAuthority().certificate()))
+                    .orElse(NONE);
+        } catch (IllegalArgumentException unparsable) {
+            throw new ConfigException(unparsable.getMessage() + "; copy it to this machine again");
+        }
     }
 
     private static Tls forNode(Keys.Identity node, Path authority) {
@@ -118,8 +122,8 @@ public final class Tls {
 
     private static File readable(Path file) {
         if (!Files.isReadable(file)) {
-            String problem = "cannot read " + file + "; make it with 'meridian keys' and copy it to this machine";
-            throw new UncheckedIOException(problem, new IOException(problem));
+            throw new ConfigException(
+                    "cannot read " + file + "; make it with 'meridian keys' and copy it to this machine");
         }
         return file.toFile();
     }

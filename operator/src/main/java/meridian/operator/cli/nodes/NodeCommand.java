@@ -2,6 +2,7 @@ package meridian.operator.cli.nodes;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.util.Map;
 import meridian.operator.OperatorException;
 import meridian.operator.Roles;
@@ -12,8 +13,10 @@ import meridian.operator.local.Distribution;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
+import meridian.platform.config.ConfigException;
 import meridian.platform.node.LiveNode;
 import meridian.stream.ingress.ActionRecorder;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,7 +25,10 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "node",
         description = "Run one process of a cluster file, in the foreground, until SIGTERM.",
-        footer = {"", "Exits " + LiveNode.HALT_STATUS + " if the node stops itself because carrying on could be wrong."
+        footer = {
+            "",
+            "Exits " + LiveNode.HALT_STATUS + " if the node stops itself because carrying on could be wrong, and "
+                    + ConfigException.EXIT_STATUS + " if its configuration is."
         })
 public final class NodeCommand extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "Its name in the cluster file.")
@@ -42,7 +48,8 @@ public final class NodeCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         ClusterConfig cluster = ClusterFile.read(target.file());
-        NodeConfig config = Cluster.nodeNamed(cluster, name);
+        NodeConfig config =
+                cluster.node(name).orElseThrow(() -> new ConfigException(Cluster.noSuchNode(cluster, name)));
         refuseUnsafeSetup(cluster, config);
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
@@ -51,8 +58,12 @@ public final class NodeCommand extends ClusterCommand {
         Console.serve(cluster, node.admin());
         node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-        LoggerFactory.getLogger(NodeCommand.class)
-                .info("{} starts: build {} on Java {}", name, build, Runtime.version());
+        Logger log = LoggerFactory.getLogger(NodeCommand.class);
+        log.info("{} starts: build {} on Java {}", name, build, Runtime.version());
+        if (!Files.isWritable(config.directory())) {
+            // Only a warning, since most replicas can serve without a disk.
+            log.warn("{} cannot write to {}; under systemd, name it in ReadWritePaths", name, config.directory());
+        }
         Roles.start(node, newCluster);
         node.markStarted();
         node.haltReason().join(); // A halt or a signal ends the process first.
@@ -71,16 +82,17 @@ public final class NodeCommand extends ClusterCommand {
 
     private void refuseUnsafeSetup(ClusterConfig cluster, NodeConfig config) {
         if (cluster.operatorCredential().isEmpty()) {
-            throw new OperatorException(
+            throw new ConfigException(
                     target.file() + ": 'operator_credential' is empty; 'meridian credential' makes one");
         }
         InetAddress address = config.adminAddress().getAddress();
         if (address == null) {
+            // Not put down to the configuration, since a name server may only be late.
             throw new OperatorException(target.file() + ": the 'host' of " + name + ", " + config.host()
                     + ", does not resolve; give an address of this machine");
         }
         if (!address.isLoopbackAddress() && cluster.keys().isEmpty() && !insecure) {
-            throw new OperatorException(name + " would listen on " + config.host()
+            throw new ConfigException(name + " would listen on " + config.host()
                     + " without TLS, where anybody could write to the sequence." + " Add keys = \"keys\" to "
                     + target.file() + " and run 'meridian keys', or pass --insecure");
         }
