@@ -18,7 +18,7 @@ commit index, and Ratis keeps none on disk, so until the new leader commits that
 | **Not ready until it has heard of a commit beyond its checkpoint** | Chosen. The outage is no shorter; it is only reported truly |
 
 In the one run since, the stream moved within 0.15 s of a majority being ready. But **one follower still said so for one look of 0.1 s, at the start of
-its replay**. Our guess is that the leader's later checkpoint counted as a commit. Asking for a commit of the current term would close that. The change has no test of its own.
+its replay**. Our guess is that the leader's later checkpoint counted as a commit. Asking for a commit of the current term would close that. The change has no test of its own. (That guess was only half of it: see 017.)
 
 **Chaos seed 49** failed once in three runs. A corrupted leader was already stepping aside when the harness asked it to hand over, and it
 refused, rightly. The harness now waits up to 2 s for the successor and asks that. The handover must still land, and any other refusal still fails.

@@ -137,6 +137,11 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     }
 
     @Override
+    public Position last() {
+        return lastIndex < 0 ? Position.NONE : log.entry(lastIndex).position();
+    }
+
+    @Override
     public int leaderId() {
         return leaderId;
     }

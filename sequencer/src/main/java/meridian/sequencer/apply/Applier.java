@@ -44,7 +44,12 @@ public final class Applier implements Duty {
     private Membership membership;
 
     /** At a start, the stream is cut back only when there is something to put in its place. */
-    private volatile boolean streamAligned;
+    private boolean streamAligned;
+
+    /** Where the log ended when the stream was cut back. */
+    private Position replayEnd = Position.NONE;
+
+    private volatile boolean replayed;
 
     /** A dispute that no majority settled, until the replay reaches it. */
     private Fingerprints.Doubt undecided;
@@ -125,6 +130,10 @@ public final class Applier implements Duty {
         applied = entry.position();
         fingerprints.add(applied.index(), numbering.fingerprint(), numbering.sequence());
         checkpointer.onEntry(length);
+        // An entry of a later term counts too: if the log's end was never committed, that has taken its place.
+        if (!replayed && !applied.isBefore(replayEnd)) {
+            replayed = true;
+        }
         if (undecided != null && undecided.index() == applied.index()) {
             if (fingerprints.at(applied.index()) != undecided.fingerprint()) {
                 fence(undecided.firstSuspectSequence(), "its own replay disagreed with it");
@@ -143,6 +152,7 @@ public final class Applier implements Duty {
         }
         stopRefill();
         streamAligned = true;
+        replayEnd = raft.last();
         return 1;
     }
 
@@ -229,6 +239,7 @@ public final class Applier implements Duty {
         checkpointer.reset();
         stopRefill();
         streamAligned = false;
+        replayed = false;
     }
 
     private void stopRefill() {
@@ -263,10 +274,9 @@ public final class Applier implements Duty {
         return Optional.empty();
     }
 
-    /** Until it has heard of a commit, a restarted member cannot tell how much of its log it has yet to replay. */
+    /** Being near the commit index is not enough: after a start that is only a checkpoint, its own or the leader's. */
     public Optional<String> whyNotReady() {
-        boolean replayBegun = streamAligned;
-        return whyNotCurrent().or(() -> replayBegun ? Optional.empty() : Optional.of("it has yet to replay its log"));
+        return whyNotCurrent().or(() -> replayed ? Optional.empty() : Optional.of("it has yet to replay its log"));
     }
 
     /** A member whose memory has just proved unreliable should not lead. */

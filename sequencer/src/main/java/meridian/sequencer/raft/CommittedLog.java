@@ -11,6 +11,9 @@ public interface CommittedLog extends Standing {
     /** Null unless the entry is committed and in the log. May read the disk. */
     Committed committed(long index);
 
+    /** Where this member's log ends, committed or not. */
+    Position last();
+
     /** 0 if none is known. */
     int leaderId();
 

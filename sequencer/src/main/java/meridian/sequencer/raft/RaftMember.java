@@ -286,6 +286,12 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     }
 
     @Override
+    public Position last() {
+        RatisServer open = server;
+        return open == null ? Position.NONE : open.last();
+    }
+
+    @Override
     public void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
         purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, replication.oldestWantedIndex() - 1)));
         files.freeSpent();

@@ -1,0 +1,147 @@
+package meridian.sequencer.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Network;
+import meridian.platform.node.LiveNode;
+import meridian.sequencer.numbering.Entry;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.raft.Committed;
+import meridian.sequencer.raft.CommittedLog;
+import meridian.sequencer.rejoin.Position;
+import meridian.stream.log.StreamLog;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A member has started again with a log to replay. The test plays Raft, and steps the applier. */
+class ReadinessTest implements CommittedLog {
+    private static final int ENTRIES_AT_START = 1_000;
+    private static final int CYCLES_TO_SETTLE = 10;
+
+    private final List<Position> entries = new ArrayList<>();
+    private long committedIndex = -1;
+    private LiveNode node;
+    private Applier applier;
+
+    @BeforeEach
+    void start(@TempDir Path directory) throws IOException {
+        while (entries.size() < ENTRIES_AT_START) {
+            append(1);
+        }
+        ClusterLayout layout =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).set(Setting.SEGMENT_MB, 1);
+        node = LiveNode.embedded(layout.build(), "sequencer-1");
+        Network network = node.newNetwork();
+        node.onStop(network);
+        StreamLog stream = StreamLog.open(node);
+        node.onStop(stream);
+        CheckpointFile file = new CheckpointFile(node, stream);
+        CheckpointExchange exchange = new CheckpointExchange(new Peers(node, network), file);
+        applier = new Applier(node, network, stream, this, file, exchange, new Fingerprints());
+        node.onStop(applier);
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @Test
+    void itIsNotReadyBeforeItHasHeardOfACommit() {
+        assertThat(isReadyAfterHearingOf(-1)).isFalse();
+    }
+
+    /** A new leader's commit index starts at its own checkpoint, which may be any of these. */
+    @Test
+    void itIsNotReadyOnHearingOfAnOldCommit() {
+        for (int index = 0; index < ENTRIES_AT_START - 1; index++) {
+            assertThat(isReadyAfterHearingOf(index)).as("at entry %d", index).isFalse();
+        }
+        assertThat(isReadyAfterHearingOf(ENTRIES_AT_START - 1)).isTrue();
+    }
+
+    @Test
+    void itDoesNotWaitForEntriesThatANewLeaderHasDropped() {
+        assertThat(isReadyAfterHearingOf(900)).isFalse();
+
+        entries.subList(901, entries.size()).clear();
+        append(2);
+
+        assertThat(isReadyAfterHearingOf(901)).isTrue();
+    }
+
+    @Test
+    void entriesThatComeLaterDoNotMakeItUnready() {
+        assertThat(isReadyAfterHearingOf(ENTRIES_AT_START - 1)).isTrue();
+
+        append(1);
+
+        assertThat(isReadyAfterHearingOf(ENTRIES_AT_START - 1)).isTrue();
+    }
+
+    private void append(long term) {
+        entries.add(new Position(term, entries.size()));
+    }
+
+    private boolean isReadyAfterHearingOf(long index) {
+        committedIndex = index;
+        for (int cycle = 0; cycle < CYCLES_TO_SETTLE; cycle++) {
+            applier.doWork(node.clock().nanoTime());
+        }
+        assertThat(applier.appliedIndex()).isEqualTo(index);
+        return applier.whyNotReady().isEmpty();
+    }
+
+    @Override
+    public long committedIndex() {
+        return committedIndex;
+    }
+
+    @Override
+    public Committed committed(long index) {
+        byte[] tick = new byte[Entry.HEADER_BYTES];
+        Entry.putHeader(new UnsafeBuffer(tick), true, index);
+        return index > committedIndex ? null : new Committed(entries.get((int) index), ByteBuffer.wrap(tick), null);
+    }
+
+    @Override
+    public Position last() {
+        return entries.get(entries.size() - 1);
+    }
+
+    @Override
+    public int leaderId() {
+        return 2;
+    }
+
+    @Override
+    public boolean leads() {
+        return false;
+    }
+
+    @Override
+    public int members() {
+        return 3;
+    }
+
+    @Override
+    public void reopenSoon() {
+        throw new AssertionError("nothing was fetched from a peer");
+    }
+
+    @Override
+    public void compact(Position checkpoint, long spareIndex, long overdueIndex) {
+        throw new AssertionError("no peer has confirmed a checkpoint");
+    }
+}
