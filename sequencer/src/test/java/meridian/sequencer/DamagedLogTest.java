@@ -1,5 +1,6 @@
 package meridian.sequencer;
 
+import static meridian.sequencer.RejoinTest.LONG_ENOUGH_TO_ELECT_MILLIS;
 import static meridian.sequencer.RejoinTest.PAST_COMPACTION;
 import static meridian.sequencer.RejoinTest.assertAllWaitForAnOperatorAtEveryStart;
 import static meridian.sequencer.RejoinTest.oldest;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -52,6 +54,40 @@ class DamagedLogTest {
             }
 
             assertAllWaitForAnOperatorAtEveryStart(cluster, members);
+        }
+    }
+
+    enum Holder {
+        LEADER,
+        FOLLOWER
+    }
+
+    /** Nothing on the disk shows the loss, so the member counts as intact, and with the laggard it is a majority. */
+    @ParameterizedTest
+    @EnumSource
+    void damageThatPassesForATornTailOnOneHolderLosesNothing(Holder holder) throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String laggard = cluster.followers().get(0);
+            cluster.crash(laggard);
+            cluster.trade(500);
+            String damaged = holder == Holder.LEADER ? cluster.leader() : cluster.followers().get(0);
+            List<String> holders = new ArrayList<>(cluster.names());
+            holders.forEach(cluster::crash);
+            holders.remove(damaged);
+            Path home = cluster.directory(damaged);
+            FileUtils.deleteFully(StreamLog.directoryIn(home));
+            Files.delete(home.resolve("raft-synced"));
+            inflict(Damage.A_SHORTER_FILE, home);
+
+            cluster.start(damaged);
+            cluster.start(laggard);
+            Cluster.pause(LONG_ENOUGH_TO_ELECT_MILLIS);
+            assertThat(cluster.leaders()).isEmpty();
+            cluster.start(holders.get(0));
+
+            cluster.trade(500);
+            assertThat(cluster.status(damaged).get("events").toString()).doesNotContain("damage");
+            cluster.stopAndCheckStreams();
         }
     }
 

@@ -24,7 +24,7 @@ class RejoinTest {
     static final int PAST_COMPACTION = 20_000;
 
     /** Several times what an election takes. */
-    private static final long LONG_ENOUGH_TO_ELECT_MILLIS = 1_500;
+    static final long LONG_ENOUGH_TO_ELECT_MILLIS = 1_500;
 
     @TempDir
     Path directory;

@@ -1,14 +1,18 @@
 package meridian.sequencer.rejoin;
 
+import static java.util.Collections.frequency;
 import static meridian.sequencer.rejoin.Report.Flag.LEADS;
 import static meridian.sequencer.rejoin.Report.Flag.LOST_DATA;
 import static meridian.sequencer.rejoin.Report.Flag.SURVEYED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import meridian.sequencer.peer.Lives;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The guard is always member 1's. */
 class RejoinGuardTest {
@@ -102,6 +106,46 @@ class RejoinGuardTest {
 
         founder.consider(report(1, 0, -1), List.of(report(2, 1, -1, SURVEYED), report(3, 1, 0, SURVEYED)));
         assertThat(founder.isSurveyed()).as("the last of three true founders").isTrue();
+    }
+
+    /** What a power cut left of one member's copy of an acknowledged entry. */
+    private enum Copy {
+        NEVER_HAD,
+        KEPT,
+        LOST_UNAWARES,
+        LOST_KNOWINGLY
+    }
+
+    /** The limit in {@code docs/sequencer.md}, over every combination of disks. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void anEntryIsLostOnlyIfAMajorityLosesItAndNoMajorityKnows(int members) {
+        membership = members == 3 ? THREE : FIVE;
+        int majority = members / 2 + 1;
+        for (int combination = 0; combination < 1 << 2 * members; combination++) {
+            List<Copy> copies = new ArrayList<>();
+            List<Report> reports = new ArrayList<>();
+            for (int id = 1; id <= members; id++) {
+                Copy copy = Copy.values()[combination >> 2 * (id - 1) & 3];
+                copies.add(copy);
+                reports.add(
+                        copy == Copy.LOST_KNOWINGLY
+                                ? report(id, 4, 89, LOST_DATA)
+                                : report(id, 4, copy == Copy.KEPT ? 90 : 89));
+            }
+            if (members - frequency(copies, Copy.NEVER_HAD) < majority) {
+                continue;
+            }
+            RejoinGuard restarted = new RejoinGuard(false);
+            for (int answered = 0; answered < members; answered++) {
+                restarted.consider(reports.get(0), reports.subList(1, 1 + answered));
+            }
+
+            boolean raftWouldVote = copies.get(0) != Copy.KEPT;
+            assertThat(raftWouldVote && restarted.mayVote(5, new Position(4, 89)))
+                    .as("a vote for a log without the entry, given %s", copies)
+                    .isEqualTo(!copies.contains(Copy.KEPT) && frequency(copies, Copy.LOST_KNOWINGLY) < majority);
+        }
     }
 
     private Report report(int id, long term, long lastIndex, Report.Flag... flags) {
