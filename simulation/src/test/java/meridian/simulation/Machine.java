@@ -2,6 +2,7 @@ package meridian.simulation;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ import meridian.stream.relay.Relay;
 
 /** One node of the cluster through all its lives, with its disk and its place on the network. */
 final class Machine implements AutoCloseable {
+    private static final int TWIN_PORT_OFFSET = 1_000;
+
     private final Venue venue;
     private final NodeConfig config;
     private final Host host;
@@ -37,6 +40,14 @@ final class Machine implements AutoCloseable {
         this.venue = venue;
         this.config = config;
         host = venue.newHost(config.id());
+    }
+
+    /** Another machine, with its own disk and ports, for the same node. */
+    Machine newTwin() {
+        Path directory = config.directory().resolveSibling(config.name() + "-twin");
+        int port = config.port() + TWIN_PORT_OFFSET;
+        return new Machine(
+                venue, new NodeConfig(config.id(), config.name(), config.role(), config.host(), port, directory));
     }
 
     NodeConfig config() {

@@ -33,7 +33,7 @@ public final class Simulation {
     private final Venue venue;
     private final Scheduler scheduler;
 
-    private Simulation(Venue venue) {
+    Simulation(Venue venue) {
         this.venue = venue;
         scheduler = venue.scheduler;
     }
@@ -65,6 +65,11 @@ public final class Simulation {
         } else {
             strikeInAStorm();
         }
+        settle();
+    }
+
+    /** Every client must get its answers, every node must come level, and the money must add up. */
+    void settle() {
         venue.clients.stopTrading();
         venue.trace.note("the run", "calm", "at " + venue.oracle.sequence());
         await(venue.clients::whatTheyAwait);
@@ -104,16 +109,16 @@ public final class Simulation {
         }
     }
 
-    private void awaitOpening() {
+    void awaitOpening() {
         await(() -> venue.clients.whatTheyAwait().filter(reason -> !venue.clients.areTrading()));
     }
 
-    private void awaitEveryNode() {
+    void awaitEveryNode() {
         long sequence = venue.oracle.sequence();
         await(() -> laggards(sequence).findFirst());
     }
 
-    private void await(Supplier<Optional<String>> whyNot) {
+    void await(Supplier<Optional<String>> whyNot) {
         long deadlineNanos = scheduler.nanoTime() + RECOVERY_NANOS;
         while (whyNot.get().isPresent()) {
             Violation.unless(
@@ -128,7 +133,7 @@ public final class Simulation {
         return venue.machines.stream().flatMap(machine -> machine.whyNotAt(sequence).stream());
     }
 
-    private void advance() {
+    void advance() {
         scheduler.runFor(CHECK_NANOS);
         venue.machines.forEach(Machine::noteCoverage);
         venue.machines.forEach(Machine::checkSafety);

@@ -1,8 +1,10 @@
 package meridian.simulation;
 
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -29,6 +31,11 @@ final class Venue implements AutoCloseable {
     private final long latencyNanos;
 
     Venue(long seed, Fabric.Tap tap) {
+        this(seed, tap, UnaryOperator.identity());
+    }
+
+    /** @param change is made to the cluster file that the seed has drawn */
+    Venue(long seed, Fabric.Tap tap, UnaryOperator<ClusterConfig> change) {
         scheduler = new Scheduler(Math.abs(seed));
         trace = new Trace(scheduler);
         oracle = new Oracle(trace);
@@ -38,7 +45,7 @@ final class Venue implements AutoCloseable {
         });
         oversleepNanos = scheduler.nanosBetweenMicros(15_000, 60_000);
         latencyNanos = scheduler.nanosBetweenMicros(100, 5_000);
-        cluster = drawCluster(seed);
+        cluster = change.apply(drawCluster(seed));
         log = new SimulatedLog(scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
         machines = cluster.nodes().stream().map(node -> new Machine(this, node)).toList();
         clients = new Clients(scheduler, oracle, trace, newProcess("the clients", newHost(0)), cluster);
@@ -84,6 +91,10 @@ final class Venue implements AutoCloseable {
         return new SimulatedProcess(scheduler, fabric, host, oversleepNanos, failure -> {
             throw new Violation(name + " stopped: " + failure, failure);
         });
+    }
+
+    boolean isListening(InetSocketAddress address) {
+        return fabric.isListening(address);
     }
 
     List<Machine> machines(Predicate<Machine> wanted) {

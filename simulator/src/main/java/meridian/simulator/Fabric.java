@@ -45,6 +45,10 @@ public final class Fabric {
         socketBytes = bytes;
     }
 
+    public boolean isListening(InetSocketAddress address) {
+        return !listeners(address).isEmpty();
+    }
+
     List<Listener> listeners(InetSocketAddress address) {
         return listeners.computeIfAbsent(address, unheard -> new ArrayList<>());
     }

@@ -35,6 +35,10 @@ public final class SimulatedAdmin implements Admin {
                 .findFirst();
     }
 
+    public Optional<String> whyNotReady(String condition) {
+        return conditions.get(condition).get();
+    }
+
     /** Starts an action or a fault, if the node has it yet. Waiting for the result would stop the only thread. */
     public void begin(String name, Map<String, String> parameters) {
         Thread.currentThread().interrupt();

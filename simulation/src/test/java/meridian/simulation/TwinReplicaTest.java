@@ -1,0 +1,154 @@
+package meridian.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import meridian.platform.NodeRole;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One node runs on two machines at once, as when a replaced machine comes back. Clients trade throughout. */
+class TwinReplicaTest {
+    private static final String SUPERSEDED = "a later start of this gateway is running";
+
+    private final List<Machine> twins = new ArrayList<>();
+    private Venue venue;
+    private Simulation simulation;
+
+    /** Negative seeds give each gateway two desks. */
+    static LongStream seeds() {
+        return LongStream.rangeClosed(-10, 20);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theEarlierStartOfAGatewayStandsDownUntilTheLaterIsGone(long seed) {
+        open(seed);
+        Machine earlier = venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
+        await("it to serve", () -> venue.isListening(earlier.config().serviceAddress()));
+        int earlierIncarnation = announcedIncarnation(earlier);
+
+        Machine later = startTwinOf(earlier);
+        await("the earlier start to stand down", () -> earlier.admin().whyNotReady("twin").equals(Optional.of(SUPERSEDED)));
+
+        runFor(2, () -> {}); // Its last announcement may be on its way.
+        Set<Integer> announced = new HashSet<>();
+        runFor(10, () -> { // Longer than any silence after which it would return.
+            announced.add(announcedIncarnation(earlier));
+            assertThat(venue.isListening(earlier.config().serviceAddress())).isFalse();
+            assertThat(later.admin().whyNotReady("twin")).isEmpty();
+        });
+        assertThat(venue.trace.story()).filteredOn(line -> line.contains(SUPERSEDED)).hasSize(1);
+        // Not at every instant: the rings are so small here that a burst makes every gateway reopen its role.
+        await("the later start to serve", () -> later.admin().whyNotReady().isEmpty());
+        assertThat(announced).hasSize(1).doesNotContain(earlierIncarnation);
+
+        later.process().kill();
+        await("the earlier start to serve again", () -> venue.isListening(earlier.config().serviceAddress()));
+        await("it to announce itself", () -> announcedIncarnation(earlier) == earlierIncarnation);
+        simulation.settle();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aWitnessAndItsTwinAreNoMajority(long seed) {
+        open(seed);
+        List<Machine> witnesses = venue.machines(machine -> machine.is(NodeRole.MATCHING)).subList(0, 3);
+        Machine twin = startTwinOf(witnesses.get(0));
+
+        witnesses.get(1).process().kill();
+        witnesses.get(2).process().kill();
+        long lastAttested = venue.oracle.sequence();
+        runFor(4, () -> {
+            for (Machine replica : venue.machines(machine -> machine.config().role().isReplica())) {
+                assertThat(replica.admin().number("certified")).isLessThanOrEqualTo(lastAttested);
+            }
+        });
+        assertThat(witnesses.get(0).admin().number("sequence")).isGreaterThan(lastAttested);
+        assertThat(twin.admin().number("sequence")).isGreaterThan(lastAttested);
+
+        // The twin's word does count: with one other witness, it is enough.
+        witnesses.get(0).process().kill();
+        witnesses.get(1).start();
+        long held = venue.oracle.sequence();
+        Machine gateway = venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
+        await("output to be certified again", () -> gateway.admin().number("certified") > held);
+
+        witnesses.get(0).start();
+        witnesses.get(2).start();
+        simulation.settle();
+    }
+
+    /** Were they two, they would be a majority, and would certify each other and fence everybody else. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void twinWitnessesThatGoWrongAlikeAreOutvoted(long seed) {
+        open(seed);
+        Machine witness = venue.machines(machine -> machine.is(NodeRole.MATCHING)).get(0);
+        List<Machine> both = List.of(witness, startTwinOf(witness));
+        venue.clients.stopTrading();
+        runFor(2, () -> {}); // So that the next order is the same one for both.
+
+        both.forEach(machine -> machine.corrupt("misread", Map.of()));
+        venue.clients.sendOneOrderEach();
+
+        await("both to be fenced", () -> both.stream().allMatch(machine -> machine.admin().number("times_fenced") == 1));
+        assertThat(both.stream().map(TwinReplicaTest::firstDivergence).distinct()).hasSize(1);
+        simulation.settle();
+    }
+
+    private static Object firstDivergence(Machine fenced) {
+        return ((Map<?, ?>) ((List<?>) fenced.admin().value("fences")).get(0)).get("first_divergent_seq");
+    }
+
+    private void open(long seed) {
+        venue = new Venue(seed, (wire, server, fromServer, frame) -> frame);
+        simulation = new Simulation(venue);
+        venue.machines.forEach(Machine::start);
+        simulation.awaitOpening();
+        simulation.awaitEveryNode();
+        runFor(2, () -> {}); // Every node has announced itself.
+    }
+
+    private Machine startTwinOf(Machine original) {
+        Machine twin = original.newTwin();
+        twins.add(twin);
+        twin.start();
+        await("the twin to be ready", () -> twin.admin().whyNotReady().isEmpty());
+        return twin;
+    }
+
+    private int announcedIncarnation(Machine machine) {
+        return venue.oracle.control().node(machine.config().id()).incarnation();
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        simulation.await(() -> {
+            twins.forEach(Machine::checkSafety);
+            return condition.getAsBoolean() ? Optional.empty() : Optional.of("waiting for " + what);
+        });
+    }
+
+    private void runFor(int seconds, Runnable check) {
+        long endNanos = venue.scheduler.nanoTime() + SECONDS.toNanos(seconds);
+        await("time to pass", () -> {
+            check.run();
+            return venue.scheduler.nanoTime() >= endNanos;
+        });
+    }
+
+    @AfterEach
+    void close() {
+        twins.forEach(Machine::close);
+        venue.close();
+    }
+}
