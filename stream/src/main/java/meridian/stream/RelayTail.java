@@ -3,6 +3,7 @@ package meridian.stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -11,18 +12,22 @@ import meridian.protocol.RecordHandler;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.net.RelayConnection;
+import meridian.stream.net.Source;
 import meridian.stream.relay.LocalRelay;
 
 /**
  * Takes each block from whichever relay of this machine has it first, so losing one costs no time. Following live
- * makes no system call; a reader that has fallen out of the relays' memory reads their files.
+ * makes no system call; a reader that has fallen out of the relays' memory reads their files. One that is far
+ * ahead of them all, as on a new machine, takes a {@link Detour}.
  */
 public final class RelayTail implements StreamTail {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final int DETOUR_BEYOND = Miniature.size((int) Source.FAR_BEHIND, 100);
 
     private final Node node;
     private final LocalRelay[] relays;
     private final RelayConnection[] connections;
+    private final Detour detour;
     private final Block block = new Block();
     private final RecordCursor records = new RecordCursor();
     private boolean chained;
@@ -49,6 +54,7 @@ public final class RelayTail implements StreamTail {
         }
         this.relays = local.toArray(LocalRelay[]::new);
         this.connections = all.toArray(RelayConnection[]::new);
+        this.detour = new Detour(node, network);
         this.upkeepNanos = nowNanos - UPKEEP_NANOS;
     }
 
@@ -59,6 +65,7 @@ public final class RelayTail implements StreamTail {
         }
         records.moveTo(sequence);
         chained = false;
+        detour.close();
     }
 
     @Override
@@ -75,6 +82,29 @@ public final class RelayTail implements StreamTail {
 
     private boolean openNextBlock() {
         long sequence = records.nextSequence();
+        if (openLocalBlock(sequence)) {
+            if (detour.isOpen()) {
+                detour.close();
+                node.admin().event("stream_detour_ended", sequence, "this machine's relay has caught up");
+            }
+            return true;
+        }
+        long newest = newestLocalSequence();
+        // Without a running relay no attestations would reach this machine, and the stream alone is of no use.
+        if (newest > 0 && sequence - newest > DETOUR_BEYOND) {
+            detour.open(sequence);
+        }
+        if (!detour.read(sequence, block)) {
+            return false;
+        }
+        if (openIfChained(sequence)) {
+            return true;
+        }
+        detour.distrust();
+        return false;
+    }
+
+    private boolean openLocalBlock(long sequence) {
         for (LocalRelay relay : relays) {
             if (relay.readRecent(sequence, block) && openIfChained(sequence)) {
                 return true;
@@ -108,6 +138,7 @@ public final class RelayTail implements StreamTail {
             for (LocalRelay relay : relays) {
                 head = Math.max(head, relay.head());
             }
+            head = Math.max(head, detour.head());
         }
         return head;
     }
@@ -115,10 +146,7 @@ public final class RelayTail implements StreamTail {
     @Override
     public long oldest() {
         isInTouch();
-        long newest = 0;
-        for (LocalRelay relay : relays) {
-            newest = Math.max(newest, relay.lastSequence());
-        }
+        long newest = newestLocalSequence();
         // The old files of a relay that ends before the reader's position are no help.
         long oldest = Long.MAX_VALUE;
         for (LocalRelay relay : relays) {
@@ -127,6 +155,14 @@ public final class RelayTail implements StreamTail {
             }
         }
         return oldest == Long.MAX_VALUE ? 1 : oldest;
+    }
+
+    private long newestLocalSequence() {
+        long newest = 0;
+        for (LocalRelay relay : relays) {
+            newest = Math.max(newest, relay.lastSequence());
+        }
+        return newest;
     }
 
     @Override
@@ -164,6 +200,7 @@ public final class RelayTail implements StreamTail {
 
     @Override
     public void close() {
+        detour.close();
         for (LocalRelay relay : relays) {
             relay.close();
         }

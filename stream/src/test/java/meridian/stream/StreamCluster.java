@@ -35,15 +35,22 @@ public final class StreamCluster implements AutoCloseable {
     private long retainFrom;
 
     public StreamCluster(Path directory, int sequencers, int relays) {
-        config = new ClusterLayout(directory)
-                .nodes(NodeRole.SEQUENCER, sequencers)
-                .nodes(NodeRole.RELAY, relays)
-                .nodes(NodeRole.MATCHING, 1)
-                .set(Setting.SEGMENT_MB, 1)
-                .build();
+        this(layout(directory, sequencers, relays).build());
+    }
+
+    public StreamCluster(ClusterConfig config) {
+        this.config = config;
         config.nodes().forEach(node -> start(node.name()));
         network = node("matching-1").newNetwork();
         tail = new RelayTail(node("matching-1"), network);
+    }
+
+    public static ClusterLayout layout(Path directory, int sequencers, int relays) {
+        return new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, sequencers)
+                .nodes(NodeRole.RELAY, relays)
+                .nodes(NodeRole.MATCHING, 1)
+                .set(Setting.SEGMENT_MB, 1);
     }
 
     public void start(String name) {
