@@ -24,6 +24,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [014](014-torn-or-damaged.md) A mark and the shape of the tail tell a torn write from damage
 - [015](015-one-life-at-a-time.md) Only one process at a time stands for a sequencer
 - [016](016-standing-again.md) The first leader's death took five times as long
+- [017](017-what-a-restart-replays.md) A sequencer is ready when it has replayed its own log, and the replay stays as long as it was
+- [018](018-hidden-damage-takes-a-majority.md) Damage that passes for a torn write loses an order only on a majority
+- [019](019-a-detour-for-an-empty-machine.md) On an empty machine, replicas read another machine's relay until their own has caught up
 
 ## The stream
 
@@ -111,3 +114,4 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [114](114-caught-up-in-time.md) Caught up in time, without trusting a clock
 - [115](115-stand-ins-for-a-snapshotter.md) Stand-ins for a missing snapshotter
 - [116](116-actions-in-the-sequence.md) Actions on a node, in the sequence
+- [117](117-replicas-that-run-twice.md) Gateways and witnesses that run twice, in the simulation
