@@ -10,7 +10,7 @@ every 2 ms ([experiments/cold-start](../experiments/cold-start)). They shared ei
 
 "Ready" meant: the replay has begun, and is within 256 entries of the commit index. That is wrong in two ways.
 
-- **256 entries can be the whole replay.** Entries grow with the backlog, up to 1 MiB. In six cold starts, 12 of 18 members were ready with
+- **256 entries can be the whole replay.** Entries grow with the backlog, up to 1 MiB. In six cold starts, 13 of 18 members were ready with
   2,000 to 250,000 records to go. The worst two were near the start of a replay of 300 entries.
 - **The commit index is at first only a checkpoint.** Members' checkpoints differ, by up to six entries in these runs, so a follower can
   take the new leader's for news. This was 094's guess. We did not catch it on real processes, but `ReadinessTest` shows that it is enough.

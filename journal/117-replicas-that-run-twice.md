@@ -13,5 +13,5 @@
 They found no fault in the venue.
 
 **Our own mistake.** The first version also wanted the later gateway to be listening at every instant, and failed in three seeds. In each, a burst had
-overflowed the miniature output ring, and *every* gateway had reopened its role within 40 ms, as they did before there was a twin. It now asserts that the
+overflowed the miniature output ring, and *every* gateway had reopened its role within 40 ms; in one, that also happened before there was a twin. It now asserts that the
 later start is never superseded at any instant, that only one start ever stands down, and that the later is ready at the end.

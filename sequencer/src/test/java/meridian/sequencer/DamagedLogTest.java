@@ -70,7 +70,9 @@ class DamagedLogTest {
             String laggard = cluster.followers().get(0);
             cluster.crash(laggard);
             cluster.trade(500);
-            String damaged = holder == Holder.LEADER ? cluster.leader() : cluster.followers().get(0);
+            String damaged = holder == Holder.LEADER
+                    ? cluster.leader()
+                    : cluster.followers().get(0);
             List<String> holders = new ArrayList<>(cluster.names());
             holders.forEach(cluster::crash);
             holders.remove(damaged);

@@ -32,7 +32,8 @@ class EmptyMachineTest {
             Simulation simulation = new Simulation(venue);
             venue.machines.forEach(Machine::start);
             simulation.awaitOpening();
-            List<Machine> emptied = venue.machines(node -> ON_THE_MACHINE.contains(node.config().name()));
+            List<Machine> emptied =
+                    venue.machines(node -> ON_THE_MACHINE.contains(node.config().name()));
             emptied.forEach(node -> node.process().kill());
             emptied.forEach(Machine::wipe);
             while (venue.oracle.sequence() < HISTORY) {
@@ -43,7 +44,8 @@ class EmptyMachineTest {
             Machine relay = named(venue, "relay-2");
             relay.process().slowDisk(SECONDS.toNanos(10));
             Machine gateway = named(venue, "gateway-1");
-            simulation.await(() -> gateway.whyNotAt(HISTORY).or(() -> named(venue, "matching-1").whyNotAt(HISTORY)));
+            simulation.await(() -> gateway.whyNotAt(HISTORY)
+                    .or(() -> named(venue, "matching-1").whyNotAt(HISTORY)));
 
             // From here on no client is answered without the new machine's gateway and witness.
             List<Machine> stopped = venue.machines(node -> node.is(NodeRole.GATEWAY) && node != gateway
@@ -72,7 +74,8 @@ class EmptyMachineTest {
     private static ClusterConfig twoMachines(ClusterConfig drawn) {
         List<NodeConfig> nodes = drawn.nodes().stream()
                 .map(node -> ON_THE_MACHINE.contains(node.name())
-                        ? new NodeConfig(node.id(), node.name(), node.role(), "localhost", node.port(), node.directory())
+                        ? new NodeConfig(
+                                node.id(), node.name(), node.role(), "localhost", node.port(), node.directory())
                         : node)
                 .toList();
         Map<Setting, Long> settings = new EnumMap<>(drawn.settings());

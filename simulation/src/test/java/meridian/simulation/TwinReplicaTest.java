@@ -33,27 +33,37 @@ class TwinReplicaTest {
     @MethodSource("seeds")
     void theEarlierStartOfAGatewayStandsDownUntilTheLaterIsGone(long seed) {
         open(seed);
-        Machine earlier = venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
+        Machine earlier =
+                venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
         await("it to serve", () -> venue.isListening(earlier.config().serviceAddress()));
         int earlierIncarnation = announcedIncarnation(earlier);
 
         Machine later = startTwinOf(earlier);
-        await("the earlier start to stand down", () -> earlier.admin().whyNotReady("twin").equals(Optional.of(SUPERSEDED)));
+        await(
+                "the earlier start to stand down",
+                () -> earlier.admin().whyNotReady("twin").equals(Optional.of(SUPERSEDED)));
 
         runFor(2, () -> {}); // Its last announcement may be on its way.
         Set<Integer> announced = new HashSet<>();
-        runFor(10, () -> { // Longer than any silence after which it would return.
-            announced.add(announcedIncarnation(earlier));
-            assertThat(venue.isListening(earlier.config().serviceAddress())).isFalse();
-            assertThat(later.admin().whyNotReady("twin")).isEmpty();
-        });
-        assertThat(venue.trace.story()).filteredOn(line -> line.contains(SUPERSEDED)).hasSize(1);
+        runFor(
+                10,
+                () -> { // Longer than any silence after which it would return.
+                    announced.add(announcedIncarnation(earlier));
+                    assertThat(venue.isListening(earlier.config().serviceAddress()))
+                            .isFalse();
+                    assertThat(later.admin().whyNotReady("twin")).isEmpty();
+                });
+        assertThat(venue.trace.story())
+                .filteredOn(line -> line.contains(SUPERSEDED))
+                .hasSize(1);
         // Not at every instant: the rings are so small here that a burst makes every gateway reopen its role.
         await("the later start to serve", () -> later.admin().whyNotReady().isEmpty());
         assertThat(announced).hasSize(1).doesNotContain(earlierIncarnation);
 
         later.process().kill();
-        await("the earlier start to serve again", () -> venue.isListening(earlier.config().serviceAddress()));
+        await(
+                "the earlier start to serve again",
+                () -> venue.isListening(earlier.config().serviceAddress()));
         await("it to announce itself", () -> announcedIncarnation(earlier) == earlierIncarnation);
         simulation.settle();
     }
@@ -62,14 +72,16 @@ class TwinReplicaTest {
     @MethodSource("seeds")
     void aWitnessAndItsTwinAreNoMajority(long seed) {
         open(seed);
-        List<Machine> witnesses = venue.machines(machine -> machine.is(NodeRole.MATCHING)).subList(0, 3);
+        List<Machine> witnesses =
+                venue.machines(machine -> machine.is(NodeRole.MATCHING)).subList(0, 3);
         Machine twin = startTwinOf(witnesses.get(0));
 
         witnesses.get(1).process().kill();
         witnesses.get(2).process().kill();
         long lastAttested = venue.oracle.sequence();
         runFor(4, () -> {
-            for (Machine replica : venue.machines(machine -> machine.config().role().isReplica())) {
+            for (Machine replica :
+                    venue.machines(machine -> machine.config().role().isReplica())) {
                 assertThat(replica.admin().number("certified")).isLessThanOrEqualTo(lastAttested);
             }
         });
@@ -80,7 +92,8 @@ class TwinReplicaTest {
         witnesses.get(0).process().kill();
         witnesses.get(1).start();
         long held = venue.oracle.sequence();
-        Machine gateway = venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
+        Machine gateway =
+                venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
         await("output to be certified again", () -> gateway.admin().number("certified") > held);
 
         witnesses.get(0).start();
@@ -93,7 +106,8 @@ class TwinReplicaTest {
     @MethodSource("seeds")
     void twinWitnessesThatGoWrongAlikeAreOutvoted(long seed) {
         open(seed);
-        Machine witness = venue.machines(machine -> machine.is(NodeRole.MATCHING)).get(0);
+        Machine witness =
+                venue.machines(machine -> machine.is(NodeRole.MATCHING)).get(0);
         List<Machine> both = List.of(witness, startTwinOf(witness));
         venue.clients.stopTrading();
         runFor(2, () -> {}); // So that the next order is the same one for both.
@@ -101,8 +115,11 @@ class TwinReplicaTest {
         both.forEach(machine -> machine.corrupt("misread", Map.of()));
         venue.clients.sendOneOrderEach();
 
-        await("both to be fenced", () -> both.stream().allMatch(machine -> machine.admin().number("times_fenced") == 1));
-        assertThat(both.stream().map(TwinReplicaTest::firstDivergence).distinct()).hasSize(1);
+        await(
+                "both to be fenced",
+                () -> both.stream().allMatch(machine -> machine.admin().number("times_fenced") == 1));
+        assertThat(both.stream().map(TwinReplicaTest::firstDivergence).distinct())
+                .hasSize(1);
         simulation.settle();
     }
 

@@ -118,7 +118,8 @@ class DetourTest {
                 .build();
         List<NodeConfig> nodes = one.nodes().stream()
                 .map(node -> node.role() == NodeRole.RELAY && !node.name().equals("relay-1")
-                        ? new NodeConfig(node.id(), node.name(), node.role(), "localhost", node.port(), node.directory())
+                        ? new NodeConfig(
+                                node.id(), node.name(), node.role(), "localhost", node.port(), node.directory())
                         : node)
                 .toList();
         return new StreamCluster(new ClusterConfig(one.name(), one.operatorCredential(), nodes, one.settings()));
