@@ -158,6 +158,11 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public long unreadBytes() {
+        return receivedBytes;
+    }
+
+    @Override
     public void pauseReading(boolean pause) {
         if (paused && !pause) {
             network.wakeUp();

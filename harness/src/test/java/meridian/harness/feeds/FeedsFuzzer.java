@@ -112,6 +112,11 @@ public final class FeedsFuzzer {
         public void flush() {}
 
         @Override
+        public long unreadBytes() {
+            return 0;
+        }
+
+        @Override
         public long queuedBytes() {
             return 0;
         }

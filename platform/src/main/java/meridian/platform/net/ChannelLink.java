@@ -91,6 +91,11 @@ final class ChannelLink extends FramedLink {
     }
 
     @Override
+    int receivedBytes() {
+        return channel == null ? 0 : ReceiveQueue.bytes(channel);
+    }
+
+    @Override
     void onPauseChanged() {
         if (channel != null) {
             channel.config().setAutoRead(!isPaused());

@@ -56,6 +56,9 @@ abstract class FramedLink implements Link {
     /** While this holds, frames may as well gather in one batch. Whoever ends it must then {@link #flush}. */
     abstract boolean awaitsRoom();
 
+    /** What the socket has received and not handed over. */
+    abstract int receivedBytes();
+
     abstract void onPauseChanged();
 
     /** Drops whatever is still queued. It may be called twice, or before there is a socket. */
@@ -107,6 +110,11 @@ abstract class FramedLink implements Link {
             sealBatch();
         }
         writeQueued();
+    }
+
+    @Override
+    public final long unreadBytes() {
+        return (unread == null ? 0 : unread.readableBytes()) + receivedBytes();
     }
 
     @Override

@@ -17,6 +17,9 @@ public interface Link {
     /** While paused no frame is delivered, not even one already read, and TCP holds the peer back. */
     void pauseReading(boolean paused);
 
+    /** About how many bytes have arrived and wait to be delivered. It costs a system call or two. */
+    long unreadBytes();
+
     boolean isOpen();
 
     InetSocketAddress remoteAddress();

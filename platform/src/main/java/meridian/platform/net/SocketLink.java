@@ -218,6 +218,11 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     }
 
     @Override
+    int receivedBytes() {
+        return socket == null ? 0 : ReceiveQueue.bytes(socket);
+    }
+
+    @Override
     void onPauseChanged() {
         if (registration != null && connectTimeout == null) {
             watch();

@@ -107,6 +107,21 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aPausedLinkKnowsHowMuchWaitsBothInItsBufferAndInTheSocket() {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.afterFrame = link -> link.pauseReading(true);
+        client.say("one", "two");
+        pollUntil(() -> server.heard.size() > 1);
+        client.say("three");
+        pollUntil(() -> server.link.unreadBytes() == 2 * Short.BYTES + "twothree".length());
+
+        server.afterFrame = link -> {};
+        server.link.pauseReading(false);
+        pollUntil(() -> server.heard.contains("three"));
+        assertThat(server.link.unreadBytes()).isZero();
+    }
+
+    @Test
     void closingStopsDeliveryAndIsReportedOnceFromPoll() {
         connect(Wire.SOUP, Wire.SOUP);
         server.afterFrame = link -> {
