@@ -18,5 +18,10 @@ public interface History {
 
         /** The first message asked for is no longer retained anywhere. */
         void onGone(long oldestRetained);
+
+        /** Once this is false the read may be ended with nothing, so that it does not hold up those who still wait. */
+        default boolean isWanted() {
+            return true;
+        }
     }
 }

@@ -21,6 +21,7 @@ final class ArchiveAnswer {
     static final byte LATER = 3;
 
     private static final int FULL_BYTES = 256 << 10;
+    private static final int SHORT_BYTES = 4 << 10;
 
     private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
     private int length = HEADER_BYTES;
@@ -47,6 +48,17 @@ final class ArchiveAnswer {
         frame.putLong(1, number, ORDER);
         length = HEADER_BYTES;
         return this;
+    }
+
+    /** A copy that outlasts {@link #restartAt}, unless it would be large enough to burden the collector. */
+    ArchiveAnswer copyIfShort() {
+        if (length > SHORT_BYTES) {
+            return this;
+        }
+        ArchiveAnswer copy = new ArchiveAnswer(kind(), 0);
+        copy.frame.putBytes(0, frame, 0, length);
+        copy.length = length;
+        return copy;
     }
 
     byte kind() {

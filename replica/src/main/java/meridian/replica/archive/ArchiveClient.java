@@ -74,6 +74,10 @@ public final class ArchiveClient implements AutoCloseable {
     /** Sends on or ends the first waiting read. False if it must wait for answers to others. */
     private boolean dispatch(long nowNanos) {
         Read read = waiting.element();
+        if (!read.reader.isWanted()) {
+            waiting.remove().reader.onEnd();
+            return true;
+        }
         if (read.asked == 0) {
             read.first = preferred;
         }

@@ -1,7 +1,7 @@
 package meridian.replica.archive;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,7 @@ import meridian.platform.net.Wire;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 
-/** Answers {@link ArchiveClient}s. Each link has one search running at most, so its answers keep their order. */
+/** Answers {@link ArchiveClient}s. A link's questions are searched for one after another, so its answers keep their order. */
 final class ArchiveServer implements Duty, LinkHandler {
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_QUEUED_BYTES = 1 << 20;
@@ -98,7 +98,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Client client = (Client) link.attachment();
-        if (length < ArchiveQuestion.BYTES || client.questions.size() >= ArchiveClient.MAX_IN_FLIGHT) {
+        if (length < ArchiveQuestion.BYTES || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
             link.close();
         } else {
             client.questions.add(ArchiveQuestion.decode(frame, offset));
@@ -118,35 +118,44 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     private final class Client {
         private final Link link;
-        private final Queue<ArchiveQuestion> questions = new ArrayDeque<>();
+        private final Queue<ArchiveQuestion> questions = new ConcurrentLinkedQueue<>();
+        private final Queue<ArchiveAnswer> answers = new ConcurrentLinkedQueue<>();
         private final ChunkReader reader = new ChunkReader();
         private final ArchiveAnswer messages = new ArchiveAnswer(ArchiveAnswer.MESSAGES, 0);
-        private boolean searching;
-        private volatile ArchiveAnswer answer;
+        private volatile boolean searching;
+        private int unanswered;
 
         Client(Link link) {
             this.link = link;
         }
 
         int serve() {
+            boolean searcherIsDone = !searching; // Read first: all its answers are then in the queue.
             int work = 0;
-            if (answer != null) {
+            for (ArchiveAnswer answer; (answer = answers.poll()) != null; work++) {
                 answer.sendTo(link);
-                answer = null;
-                searching = false;
-                work++;
-            }
-            if (!searching && !questions.isEmpty()) {
-                ArchiveQuestion question = questions.remove();
-                searching = true;
+                unanswered--;
                 reads++;
-                node.background().execute(() -> {
-                    answer = search(this, question);
-                    network.wakeUp();
-                });
+            }
+            if (searcherIsDone && !questions.isEmpty()) {
+                searching = true;
+                node.background().execute(this::searchForAll);
                 work++;
             }
             return work;
+        }
+
+        /** After a gateway's death questions come by the thousand, and waking two threads for each took most of their time. */
+        private void searchForAll() {
+            ArchiveAnswer answer = null;
+            // A long answer stays in the buffer that the next would be written to, so it is the last.
+            for (ArchiveQuestion question; answer != messages && (question = questions.poll()) != null; ) {
+                answer = search(this, question).copyIfShort();
+                answers.add(answer);
+                network.wakeUp();
+            }
+            searching = false;
+            network.wakeUp();
         }
     }
 }

@@ -1,5 +1,6 @@
 package meridian.replica.archive;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -251,6 +252,25 @@ class OutputArchiveTest {
         }
     }
 
+    @Test
+    void aCrowdOfReadersIsServedAndThoseWhoHaveLeftAreSkipped() {
+        produce(20_000);
+        expectMessages(1, 1, head);
+        List<Reading> crowd = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            Reading reading = new Reading(1 + 37 * i);
+            reading.wanted = i % 3 != 0;
+            crowd.add(reading);
+            client.read(Channel.RESPONSE, 1, reading.next, i % 10 == 1 ? 500 : 3, head, head + 1, reading);
+        }
+
+        await(() -> crowd.stream().allMatch(reading -> reading.ended));
+
+        for (int i = 0; i < crowd.size(); i++) {
+            assertThat(crowd.get(i).next - (1 + 37 * i)).isEqualTo(i % 3 == 0 ? 0 : i % 10 == 1 ? 500 : 3);
+        }
+    }
+
     private void produce(long records) {
         head += records;
         snapshotters.values().forEach(snapshotter -> snapshotter.apply(head, 0));
@@ -362,6 +382,7 @@ class OutputArchiveTest {
         long next;
         long oldest;
         boolean ended;
+        boolean wanted = true;
 
         Reading(long from) {
             next = from;
@@ -372,6 +393,11 @@ class OutputArchiveTest {
             assertThat(number).isEqualTo(next++);
             assertThat(length).isEqualTo(MESSAGE_BYTES);
             assertThat(message.getLong(offset + 16)).isEqualTo(contentOf(key, number));
+        }
+
+        @Override
+        public boolean isWanted() {
+            return wanted;
         }
 
         @Override
