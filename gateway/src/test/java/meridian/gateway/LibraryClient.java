@@ -27,16 +27,26 @@ final class LibraryClient implements SessionListener, Clock {
     private final Map<Long, Long> sentNanos = new HashMap<>();
     private InetSocketAddress gateway;
 
+    /** Lets time pass until it has logged in. */
     LibraryClient(SteppedVenue venue, int sessionId) {
+        this(venue, sessionId, "10.0.1." + sessionId);
+        venue.runMillis(15);
+    }
+
+    /** One of very many, which log in together. */
+    static LibraryClient connecting(SteppedVenue venue, int sessionId) {
+        return new LibraryClient(venue, sessionId, "10.1." + sessionId / 256 + "." + sessionId % 256);
+    }
+
+    private LibraryClient(SteppedVenue venue, int sessionId, String host) {
         this.venue = venue;
-        SimulatedNetwork network = venue.newNetwork("10.0.1." + sessionId);
+        SimulatedNetwork network = venue.newNetwork(host);
         session = new Session(
                 network, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
         venue.stepAlso(nowNanos -> {
             network.poll(0);
             session.doWork(nanoTime());
         });
-        venue.runMillis(15);
     }
 
     SteppedGateway gateway() {

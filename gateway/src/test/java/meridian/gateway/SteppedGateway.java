@@ -38,6 +38,8 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     long lagNanos;
     /** More than 1 for a gateway that is short of processor time. */
     int cycleMillis = 1;
+    /** How fast its replica is. */
+    int recordsPerCycle = Integer.MAX_VALUE;
 
     boolean replaysWait;
     long oldestRetained = 1;
@@ -130,7 +132,8 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     }
 
     private void follow() {
-        while (!cutFromStream && core.sequence() < venue.sequence.entries.size()) {
+        long last = Math.min(venue.sequence.entries.size(), core.sequence() + recordsPerCycle);
+        while (!cutFromStream && core.sequence() < last) {
             PlainSequence.Entry entry = venue.sequence.entries.get((int) core.sequence());
             if (venue.epochNanos() - entry.timeNanos() < lagNanos) {
                 return;

@@ -138,11 +138,15 @@ final class SteppedVenue implements Clock {
     }
 
     void openSession(int id) {
+        openSession(id, SessionKind.Trader);
+    }
+
+    void openSession(int id, SessionKind kind) {
         operate(Messages.of(
                 new OpenSessionEncoder(),
                 session -> session.sessionId(id)
-                        .kind(SessionKind.Trader)
-                        .accountId(1)
+                        .kind(kind)
+                        .accountId(kind == SessionKind.Trader ? 1 : 0)
                         .cancelOnDisconnect(id == CAUTIOUS ? Flag.Yes : Flag.No)
                         .ordersPerSecond(id == LIMITED ? 100 : 0)
                         .burst(10)

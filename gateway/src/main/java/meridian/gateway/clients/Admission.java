@@ -8,25 +8,22 @@ package meridian.gateway.clients;
  * dozens of requests at once, since each costs far less in a batch than alone. See {@code journal/092}.
  */
 final class Admission {
-    /** Every session may have this many, so one that waits for its outcomes is never held back by the others. */
+    /** Every session may have this many, so one that waits for its outcomes is not held back by floods. */
     private static final int ALLOWANCE = 2;
 
-    private static final int SHORTEST_TURN = 64;
-    /** Most turns are not used up, so up to this many times the room is given out. */
-    private static final int MOST_OVERBOOKING = 8;
+    static final int SHORTEST_TURN = 64;
 
     private final Line line = new Line();
     private final Pool pool;
 
     private int inFlight;
     private int borrowed;
+    /** Answered here, but still ahead of a gateway that this one is waiting for. */
+    private int outrun;
+
     private int heldSessions;
     private double activity;
     private boolean leftSomeWaiting;
-    /** Requests allowed by recent turns, and how many of those were sent. Both are halved as they pass the pool. */
-    private long offered;
-
-    private long used;
 
     Admission(Pool pool) {
         this.pool = pool;
@@ -47,9 +44,22 @@ final class Admission {
         activity += change;
     }
 
+    void setOutrun(int requests) {
+        outrun = requests;
+    }
+
     /** Whether a session that has no turn must stop here. */
-    boolean isOverItsShare(int sessionInFlight, double sessionActivity) {
-        return (borrowed >= pool.size() || !line.isEmpty()) && sessionInFlight > ALLOWANCE + share(sessionActivity);
+    boolean mustWait(int sessionInFlight, double sessionActivity) {
+        boolean crowded = borrowed + outrun >= pool.size() || !line.isEmpty();
+        return isSwamped() || (crowded && sessionInFlight > ALLOWANCE + share(sessionActivity));
+    }
+
+    /**
+     * With thousands of sessions, their allowances alone can be seconds of queue, in which the quiet would wait like the rest.
+     * The margin over the pool lets those who have had their turn go on without another.
+     */
+    private boolean isSwamped() {
+        return inFlight - borrowed + outrun >= pool.size() + pool.size() / 4;
     }
 
     /** Equal shares would all but stop a market maker whenever thousands of small sessions are a few requests behind. */
@@ -61,8 +71,8 @@ final class Admission {
         heldSessions += change;
     }
 
-    void awaitTurn(LiveSession session, boolean backlogged) {
-        line.join(session, backlogged);
+    void awaitTurn(LiveSession session) {
+        line.join(session);
     }
 
     int turnLength(int sessionInFlight, double sessionActivity) {
@@ -71,28 +81,12 @@ final class Admission {
 
     /** What these sessions have waiting is read before the next call. Returns how many they are. */
     int giveTurns() {
-        if (line.isEmpty()) {
-            leftSomeWaiting = false;
-            offered = used = 0;
-            return 0;
-        }
-        long room = (long) (pool.size() - borrowed) * Math.max(1, Math.min(MOST_OVERBOOKING, offered / (used + 1)));
-        if (offered > pool.size()) {
-            offered /= 2;
-            used /= 2;
-        }
         int turns = 0;
-        for (; room > 0 && !line.isEmpty(); turns++) {
-            int requests = line.giveTurn();
-            room -= requests;
-            offered += requests;
+        for (int room = pool.size() - inFlight - outrun; room > 0 && !line.isEmpty(); turns++) {
+            room -= line.giveTurn();
         }
         leftSomeWaiting = !line.isEmpty();
         return turns;
-    }
-
-    void onRequestInTurn() {
-        used++;
     }
 
     boolean lacksRoom() {

@@ -3,6 +3,7 @@ package meridian.gateway.clients;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.platform.net.Link;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
@@ -26,6 +27,7 @@ final class Connection {
     private final long openedNanos;
 
     private boolean loginRequested;
+    private boolean runsTheVenue;
     private boolean accepted;
     private boolean closed;
     private boolean unflushed;
@@ -89,6 +91,15 @@ final class Connection {
 
     void onLoginRequested() {
         loginRequested = true;
+    }
+
+    void onAdmitted(SessionKind kind) {
+        runsTheVenue = kind == SessionKind.Operator || kind == SessionKind.PriceFeed;
+    }
+
+    /** Such a session never waits for a turn: without prices perpetuals stop, and overload is when an operator is needed. */
+    boolean runsTheVenue() {
+        return runsTheVenue;
     }
 
     void onLoginSequenced(LiveSession started) {

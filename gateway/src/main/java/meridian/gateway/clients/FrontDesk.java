@@ -107,9 +107,12 @@ public final class FrontDesk implements Duty {
         if (progress != null) {
             intake.setVenueNanos(progress.venueNanosAt(nowNanos));
         }
-        health.review(nowNanos, progress);
+        int sessionCount = sessions == null ? 0 : sessions.size();
+        health.review(nowNanos, progress, sessionCount);
         actOnHealth(nowNanos);
-        intake.resizePool(nowNanos, health.lagNanos());
+        if (progress != null) {
+            intake.keepPace(nowNanos, progress, health, sessionCount);
+        }
 
         Drain draining = drain;
         if (progress == null || cutOff || shedding != null || draining != null || isFull()) {
@@ -120,7 +123,7 @@ public final class FrontDesk implements Duty {
         }
         connections.step(visitor);
         intake.timer().publishEachSecond(nowNanos);
-        status.publish(sessions == null ? 0 : sessions.size(), connections.size(), intake, whyNotReady());
+        status.publish(sessionCount, connections.size(), intake, whyNotReady());
         if (draining != null && connections.size() == 0 && intake.allCommitted()) {
             draining.finished().complete(null);
         }

@@ -36,6 +36,7 @@ final class Health {
 
     private final PeerGateways peers;
     private final Intake intake;
+    private final Convoy convoy;
 
     private boolean works;
     private boolean upToDate;
@@ -53,13 +54,14 @@ final class Health {
     Health(PeerGateways peers, Intake intake, long nowNanos) {
         this.peers = peers;
         this.intake = intake;
+        convoy = new Convoy(peers);
         this.nowNanos = nowNanos;
         awakeSinceNanos = workedNanos = slowNanos = blamelessNanos = abreastNanos = keptUpNanos = nowNanos;
         outageNanos = nowNanos - RECOVERY_NANOS;
     }
 
     /** @param progress null while the replica has nothing to offer */
-    void review(long reviewNanos, VenueFeed.Progress progress) {
+    void review(long reviewNanos, VenueFeed.Progress progress, int sessions) {
         if (reviewNanos - nowNanos > STALLED_NANOS) {
             // What this thread knows is as old as its own absence.
             awakeSinceNanos = slowNanos = blamelessNanos = abreastNanos = keptUpNanos = reviewNanos;
@@ -87,11 +89,14 @@ final class Health {
         // Once sent away, clients stay away, however slow their arrival makes the others.
         cutOff =
                 isAlone() || nowNanos - blamelessNanos > (cutOff || prompt > slow ? OWN_TROUBLE_NANOS : HOPELESS_NANOS);
-        peers.poll(nowNanos, condition(), works ? progress.venueNanos() : 0);
+        convoy.review(nowNanos, works ? progress : null, sessions > 0 && !cutOff && !farBehind(), isRecovering());
+        boolean hasSlack = works && progress.hasSlack() && intake.roundTripNanos(nowNanos) <= STALLED_NANOS;
+        peers.poll(
+                nowNanos, condition(), works ? progress.venueNanos() : 0, hasSlack, sessions, convoy.ownPlaceNanos());
     }
 
     private void compareWithPeers(VenueFeed.Progress progress) {
-        boolean recovering = nowNanos - outageNanos < RECOVERY_NANOS;
+        boolean recovering = isRecovering();
         if (recovering || !works || !peers.mostArePromptBeyond(progress.venueNanos() + FAR_BEHIND_NANOS, nowNanos)) {
             abreastNanos = nowNanos;
         }
@@ -103,6 +108,10 @@ final class Health {
             keptUpNanos = nowNanos;
         }
         lagNanos = works ? peers.lagNanos(progress.venueNanos(), nowNanos) : 0;
+    }
+
+    private boolean isRecovering() {
+        return nowNanos - outageNanos < RECOVERY_NANOS;
     }
 
     /** Gateways that are merely busy fall silent too, so their silence counts only together with the leader's. */
@@ -132,13 +141,19 @@ final class Health {
         return lagNanos;
     }
 
+    Convoy convoy() {
+        return convoy;
+    }
+
     boolean cutOff() {
         return cutOff;
     }
 
     /** Most other gateways are well ahead of it or much quicker, and have room. */
     boolean farBehind() {
-        return nowNanos - abreastNanos > OWN_TROUBLE_NANOS || nowNanos - keptUpNanos > TOO_SLOW_NANOS;
+        return nowNanos - abreastNanos > OWN_TROUBLE_NANOS
+                || nowNanos - keptUpNanos > TOO_SLOW_NANOS
+                || convoy.droppedOut();
     }
 
     boolean venueUnavailable() {

@@ -3,6 +3,7 @@ package meridian.gateway.clients;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import meridian.gateway.venue.VenueFeed;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -23,12 +24,15 @@ final class Intake {
     private final OutcomeTimer timer;
     private final Pool pool;
     private final Admission admission;
+    private final Outrun outrun = new Outrun();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final LoginEncoder login = new LoginEncoder();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     private long venueNanos;
     private long requests;
+    private long answeredBefore;
+    private long certifiedBefore;
     private long sampledRequest;
     private long sampledNanos;
     private long roundTripNanos;
@@ -112,9 +116,20 @@ final class Intake {
         }
     }
 
-    /** @param lagNanos how far this gateway's replica is behind the others' */
-    void resizePool(long nowNanos, long lagNanos) {
-        pool.review(nowNanos, requests - admission.inFlight(), roundTripNanos(nowNanos), lagNanos);
+    /** Fits what may be in flight to the pace of this gateway, or of a slower one that it is waiting for. */
+    void keepPace(long nowNanos, VenueFeed.Progress progress, Health health, int sessions) {
+        long answeredSoFar = requests - admission.inFlight();
+        long rearNanos = health.convoy().rearNanos(nowNanos);
+        admission.setOutrun(outrun.count(progress.venueNanos(), answeredSoFar, rearNanos));
+        if (rearNanos == Convoy.NOBODY) {
+            pool.reviewAlone(nowNanos, answeredSoFar - answeredBefore, roundTripNanos(nowNanos), health.lagNanos());
+        } else {
+            double fairPart =
+                    (progress.certified() - certifiedBefore) * health.convoy().share(sessions, nowNanos);
+            pool.reviewInConvoy(nowNanos, fairPart, roundTripNanos(nowNanos), rearNanos - progress.venueNanos());
+        }
+        answeredBefore = answeredSoFar;
+        certifiedBefore = progress.certified();
     }
 
     long nanosUntilSend(long nowNanos) {

@@ -17,6 +17,9 @@ final class LiveSession {
     /** Of the count of recent requests, at each visit. Half is left after about nine seconds. */
     private static final double ACTIVITY_DECAY = 1 / 256.0;
 
+    private static final double NEGLIGIBLE_ACTIVITY = 0.01;
+    private static final int USUAL_REQUEST_BYTES = 48;
+
     private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
     private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 
@@ -36,7 +39,8 @@ final class LiveSession {
 
     private boolean inLine;
     private int leftInTurn;
-    /** From each turn until it is seen to have sent all that it had. */
+    private int unread;
+    /** From when it is found to have a backlog until it is seen to have sent all that it had. */
     private boolean backlogged;
     /** One request at a time is timed, which needs no queue. 0 if none is. */
     private long timedId;
@@ -80,6 +84,13 @@ final class LiveSession {
         return activity;
     }
 
+    /** Its recent requests, read or not. Going by those that were read, whoever is held back would look quiet. */
+    double measureDemand() {
+        unread = (int) ((connection.link().unreadBytes() + USUAL_REQUEST_BYTES - 1) / USUAL_REQUEST_BYTES);
+        backlogged = unread > Math.max(activity, Admission.SHORTEST_TURN);
+        return activity + unread;
+    }
+
     /** Whether the client is owed nothing. */
     boolean isSettled() {
         return inFlight == 0 && !cursor.isBehind();
@@ -100,29 +111,25 @@ final class LiveSession {
         nextClientOrderId++;
         addActivity(1);
         setInFlight(inFlight + 1);
-        if (leftInTurn > 0) {
-            leftInTurn--;
-            admission.onRequestInTurn();
-        }
+        leftInTurn = Math.max(0, leftInTurn - 1);
         if (inFlight >= admission.mostPerSession()
-                || (leftInTurn == 0 && admission.isOverItsShare(inFlight, activity))) {
+                || (leftInTurn == 0 && !connection.runsTheVenue() && admission.mustWait(inFlight, activity))) {
             setHeld(true);
             connection.pause(true);
             resumeIfAllowed();
         }
     }
 
-    /** Returns how many requests it may now send. */
+    /** Returns about how many requests it will now send, going by the last {@link #measureDemand}. */
     int takeTurn() {
         inLine = false;
         if (connection.isClosed()) {
             return 0;
         }
         setHeld(false);
-        backlogged = true;
         leftInTurn = admission.turnLength(inFlight, activity);
         resumeIfAllowed();
-        return leftInTurn;
+        return Math.min(leftInTurn, unread);
     }
 
     private void setHeld(boolean hold) {
@@ -184,8 +191,8 @@ final class LiveSession {
             backlogged = false;
         }
         waste = Math.max(0, waste - WASTE_PER_VISIT);
-        if (!backlogged) { // Being held back must not make a flood look quiet.
-            addActivity(activity < 1 ? -activity : -activity * ACTIVITY_DECAY);
+        if (!backlogged) { // A socket shows only the start of a flood.
+            addActivity(activity < NEGLIGIBLE_ACTIVITY ? -activity : -activity * ACTIVITY_DECAY);
         }
         resumeIfAllowed();
         leaving = false;
@@ -202,8 +209,12 @@ final class LiveSession {
                 connection.pause(false);
             }
         } else if (!inLine && inFlight <= admission.mostPerSession() / 2) {
-            inLine = true;
-            admission.awaitTurn(this, backlogged);
+            if (connection.runsTheVenue()) {
+                takeTurn();
+            } else {
+                inLine = true;
+                admission.awaitTurn(this);
+            }
         }
     }
 

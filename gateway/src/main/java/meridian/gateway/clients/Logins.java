@@ -12,6 +12,7 @@ import java.util.Queue;
 import meridian.gateway.venue.VenueFeed;
 import meridian.platform.Node;
 import meridian.protocol.Credential;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import meridian.replica.serve.LoginThrottle;
@@ -120,13 +121,14 @@ final class Logins {
         }
 
         @Override
-        public void onAdmitted(int epoch) {
+        public void onAdmitted(int epoch, SessionKind kind) {
             if (attempt.connection().isClosed()
                     || freshness.justWoke()
                     || isStale(attempt, node.clock().nanoTime())) {
                 feed.unwatch(attempt.sessionId());
                 tryAgain(attempt, "this gateway was held up");
             } else {
+                attempt.connection().onAdmitted(kind);
                 submit(attempt, epoch);
             }
         }

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import meridian.gateway.clients.Health.Condition;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -28,7 +29,12 @@ final class PeerGateways {
 
     private static final int CONDITION = 0;
     private static final int VENUE_TIME = 1;
-    private static final int REPORT_BYTES = VENUE_TIME + Long.BYTES;
+    private static final int HAS_SLACK = VENUE_TIME + Long.BYTES;
+    private static final int SESSIONS = HAS_SLACK + 1;
+    private static final int AWAITED_TIME = SESSIONS + Integer.BYTES;
+    private static final int REPORT_BYTES = AWAITED_TIME + Long.BYTES;
+    /** An older binary's report ends here. */
+    private static final int SHORTEST_REPORT_BYTES = HAS_SLACK;
 
     private final Node node;
     private final Network network;
@@ -36,11 +42,13 @@ final class PeerGateways {
     private final List<Link> listeners = new ArrayList<>();
     private final UnsafeBuffer report = new UnsafeBuffer(new byte[REPORT_BYTES]);
     private final long[] sortedVenueNanos;
+    private final int deskCount;
     private long reportedNanos;
 
     PeerGateways(Reception reception, Network network) {
         node = reception.node();
         this.network = network;
+        deskCount = reception.deskCount();
         reportedNanos = node.clock().nanoTime() - REPORT_INTERVAL_NANOS;
         peers = node.cluster().nodes(NodeRole.GATEWAY).stream()
                 .filter(gateway -> gateway.id() != node.config().id())
@@ -50,13 +58,16 @@ final class PeerGateways {
         reception.listen(network, node.config().extraAddress(), Wire.PEER, new Audience());
     }
 
-    void poll(long nowNanos, Condition condition, long venueNanos) {
+    void poll(long nowNanos, Condition condition, long venueNanos, boolean hasSlack, int sessions, long awaitedNanos) {
         if (nowNanos - reportedNanos < REPORT_INTERVAL_NANOS) {
             return;
         }
         reportedNanos = nowNanos;
         report.putByte(CONDITION, (byte) condition.ordinal());
         report.putLong(VENUE_TIME, venueNanos, LITTLE_ENDIAN);
+        report.putByte(HAS_SLACK, (byte) (hasSlack ? 1 : 0));
+        report.putInt(SESSIONS, sessions, LITTLE_ENDIAN);
+        report.putLong(AWAITED_TIME, awaitedNanos, LITTLE_ENDIAN);
         for (Link listener : listeners) {
             listener.send(report, 0, REPORT_BYTES);
             listener.flush();
@@ -107,13 +118,50 @@ final class PeerGateways {
 
     /** Whether more than half of the peers in touch are prompt, and have records newer than this. */
     boolean mostArePromptBeyond(long venueNanos, long nowNanos) {
+        return mostBeyond(venueNanos, nowNanos, Peer::isPrompt);
+    }
+
+    /** The same, counting also those that would be prompt if they were not waiting for anybody. */
+    boolean mostCouldGoFasterBeyond(long venueNanos, long nowNanos) {
+        return mostBeyond(venueNanos, nowNanos, peer -> peer.isPrompt() || peer.hasSlack);
+    }
+
+    private boolean mostBeyond(long venueNanos, long nowNanos, Predicate<Peer> quality) {
         int lead = 0;
         for (Peer peer : peers) {
             if (nowNanos - peer.heardNanos < OUT_OF_REACH_NANOS) {
-                lead += peer.condition == Condition.PROMPT.ordinal() && peer.venueNanos > venueNanos ? 1 : -1;
+                lead += quality.test(peer) && peer.venueNanos > venueNanos ? 1 : -1;
             }
         }
         return lead > 0;
+    }
+
+    long foremostVenueNanos(long nowNanos) {
+        long foremost = 0;
+        for (Peer peer : peers) {
+            foremost = peer.heardLately(nowNanos) ? Math.max(foremost, peer.venueNanos) : foremost;
+        }
+        return foremost;
+    }
+
+    /** Each is taken to have kept moving since its report, so one that has frozen holds nobody up. */
+    long lastAwaitedNanos(long nowNanos) {
+        long last = Convoy.NOBODY;
+        for (Peer peer : peers) {
+            if (peer.heardLately(nowNanos) && peer.awaitedNanos != Convoy.NOBODY) {
+                last = Math.min(last, peer.awaitedNanos + (nowNanos - peer.heardNanos));
+            }
+        }
+        return last;
+    }
+
+    /** The desks of one gateway are taken to have about as many sessions as each other. */
+    double shareOfSessions(int sessions, long nowNanos) {
+        long all = sessions;
+        for (Peer peer : peers) {
+            all += nowNanos - peer.heardNanos < OUT_OF_REACH_NANOS ? peer.sessions : 0;
+        }
+        return (double) sessions / Math.max(1, all * deskCount);
     }
 
     private final class Peer implements LinkHandler {
@@ -123,6 +171,9 @@ final class PeerGateways {
         private long heardNanos = reportedNanos - HEARD_LATELY_NANOS;
         private int condition;
         private long venueNanos;
+        private boolean hasSlack;
+        private int sessions;
+        private long awaitedNanos = Convoy.NOBODY;
 
         Peer(InetSocketAddress address) {
             this.address = address;
@@ -130,6 +181,10 @@ final class PeerGateways {
 
         boolean heardLately(long nowNanos) {
             return nowNanos - heardNanos < HEARD_LATELY_NANOS;
+        }
+
+        boolean isPrompt() {
+            return condition == Condition.PROMPT.ordinal();
         }
 
         void dial(long nowNanos) {
@@ -146,10 +201,14 @@ final class PeerGateways {
 
         @Override
         public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
-            if (length >= REPORT_BYTES) {
+            if (length >= SHORTEST_REPORT_BYTES) {
                 heardNanos = node.clock().nanoTime();
                 condition = frame.getByte(offset + CONDITION);
                 venueNanos = frame.getLong(offset + VENUE_TIME, LITTLE_ENDIAN);
+                boolean whole = length >= REPORT_BYTES;
+                hasSlack = whole && frame.getByte(offset + HAS_SLACK) != 0;
+                sessions = whole ? frame.getInt(offset + SESSIONS, LITTLE_ENDIAN) : 0;
+                awaitedNanos = whole ? frame.getLong(offset + AWAITED_TIME, LITTLE_ENDIAN) : Convoy.NOBODY;
             }
         }
 

@@ -88,7 +88,7 @@ final class DeskService {
 
     private void admit(SessionView session, VenueFeed.Verdict verdict) {
         watches.start(session.id(), desk);
-        feed.filling().addAnswer(() -> verdict.onAdmitted(session.epoch()));
+        feed.filling().addAnswer(() -> verdict.onAdmitted(session.epoch(), session.kind()));
     }
 
     /** Finds out whether a response is gone. Unless history says so soon, the login goes ahead. */
@@ -107,6 +107,11 @@ final class DeskService {
 
         @Override
         public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {}
+
+        @Override
+        public boolean isWanted() {
+            return !over;
+        }
 
         @Override
         public void onEnd() {
@@ -134,6 +139,11 @@ final class DeskService {
             @Override
             public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
                 feed.filling().addResponse(false, key, number, message, offset, length);
+            }
+
+            @Override
+            public boolean isWanted() {
+                return (watches.desks(sessionId) & 1 << desk) != 0;
             }
 
             @Override

@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import meridian.platform.net.Network;
+import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 
@@ -20,7 +21,7 @@ public final class VenueFeed {
     /** Hears exactly one of these about a login. */
     public interface Verdict {
         /** A watch on the session has started. */
-        void onAdmitted(int epoch);
+        void onAdmitted(int epoch, SessionKind kind);
 
         void onNotAuthorized();
 
@@ -44,8 +45,9 @@ public final class VenueFeed {
     /**
      * @param venueNanos the time of the replica's newest record
      * @param localNanos when it last found that more had been certified
+     * @param hasSlack whether it could go much faster
      */
-    public record Progress(long venueNanos, long localNanos) {
+    public record Progress(long certified, long venueNanos, long localNanos, boolean hasSlack) {
         public long venueNanosAt(long nowNanos) {
             return venueNanos + (nowNanos - localNanos);
         }

@@ -18,6 +18,7 @@ public final class VenueRole implements Role {
     private final Watches watches = new Watches();
     private final DeskService[] desks;
     private final AbandonedSessions abandoned;
+    private final Slack slack;
 
     private boolean announced;
     private long publishedSequence;
@@ -30,6 +31,7 @@ public final class VenueRole implements Role {
         Arrays.setAll(desks, desk -> new DeskService(replica, feeds.get(desk), watches, desk));
         abandoned = new AbandonedSessions(replica, sessionId -> watches.desks(sessionId) != 0);
         publishedNanos = replica.node().clock().nanoTime() - PROGRESS_INTERVAL_NANOS;
+        slack = new Slack(publishedNanos);
     }
 
     @Override
@@ -45,6 +47,7 @@ public final class VenueRole implements Role {
         for (DeskService desk : desks) {
             work += desk.poll(nowNanos);
         }
+        slack.onCycle(nowNanos, replica.core().sequence());
         publishProgress(nowNanos);
         return work + abandoned.poll(nowNanos);
     }
@@ -68,7 +71,8 @@ public final class VenueRole implements Role {
             announced = self != null && self.incarnation() == replica.node().incarnation();
         }
         if (announced) {
-            var progress = new VenueFeed.Progress(replica.core().timeNanos(), nowNanos);
+            var progress =
+                    new VenueFeed.Progress(publishedSequence, replica.core().timeNanos(), nowNanos, slack.isAmple());
             for (DeskService desk : desks) {
                 desk.feed().publish(progress);
             }

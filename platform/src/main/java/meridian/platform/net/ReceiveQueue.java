@@ -1,12 +1,12 @@
 package meridian.platform.net;
 
 import io.netty.channel.Channel;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.channel.nio.AbstractNioChannel.NioUnsafe;
-import java.nio.channels.SocketChannel;
+import io.netty.channel.unix.UnixChannel;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import org.agrona.UnsafeApi;
 
 /** Asks the kernel how much a socket has received. Netty has no call for that, but a file stream will ask it of any descriptor. */
@@ -20,7 +20,10 @@ final class ReceiveQueue {
             return bytes(unix.fd());
         }
         try {
-            return ((SocketChannel) ((NioUnsafe) channel.unsafe()).ch()).socket().getInputStream().available();
+            return ((SocketChannel) ((NioUnsafe) channel.unsafe()).ch())
+                    .socket()
+                    .getInputStream()
+                    .available();
         } catch (IOException closedOrBroken) {
             return 0;
         }
