@@ -130,6 +130,11 @@ public final class Core extends ExchangeView implements RecordHandler {
         return state.store.rows();
     }
 
+    /** The memory that the state lies in. Freed rows are used again, so it only grows, and differs between copies. */
+    public long stateBytes() {
+        return state.store.spares.takenBytes();
+    }
+
     /** Checks every record and recomputes the state hash. It takes as long as a snapshot. */
     public void verify() {
         state.store.verify();

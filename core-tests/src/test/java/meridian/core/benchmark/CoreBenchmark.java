@@ -29,10 +29,10 @@ public final class CoreBenchmark {
     public static void main(String[] names) throws IOException {
         for (String name : String.join(",", names).split(",")) {
             Case shape = Objects.requireNonNull(Case.NAMED.get(name), "the cases are " + Case.NAMED.keySet());
-            Traffic traffic = new Traffic(shape);
+            Recording traffic = Recording.of(shape);
             System.out.printf(
                     "%s: %s on Java %s%n", name, shape, Runtime.version().feature());
-            timeMeridian(shape, traffic.tape, traffic.openingRecords);
+            timeMeridian(shape, traffic.tape(), traffic.openingRecords());
             if (shape.shared()) {
                 timeExchangeCore(shape, traffic);
             }
@@ -77,13 +77,13 @@ public final class CoreBenchmark {
                 (System.nanoTime() - written) / 1_000_000);
     }
 
-    private static void timeExchangeCore(Case shape, Traffic traffic) {
-        Commands commands = new Commands(shape, traffic.tape);
+    private static void timeExchangeCore(Case shape, Recording traffic) {
+        Commands commands = new Commands(shape, traffic.tape());
         // The pipeline takes its listings through a Chronicle library that does not run on later JDKs.
         for (boolean pipelined : Runtime.version().feature() == 17 ? List.of(false, true) : List.of(false)) {
             try (Rival rival = pipelined ? new PipelinedRival(shape) : new InlineRival(shape, fill -> {})) {
                 IntConsumer player = commands.player(rival);
-                player.accept(traffic.openingRecords);
+                player.accept(traffic.openingRecords());
                 time(
                         "exchange-core, " + (pipelined ? "its own pipeline" : "risk and matching on one thread"),
                         shape,

@@ -17,7 +17,7 @@ class ExchangeCoreAgreementTest {
     @Test
     void everyFillIsTheSame() {
         Case shape = new Case(40, 4, 2_000, 300_000, 0, true, 0.05);
-        Tape tape = new Traffic(shape).tape;
+        Tape tape = Recording.of(shape).tape();
         List<Fill> ours = new ArrayList<>();
         List<Fill> theirs = new ArrayList<>();
         MessageHeaderDecoder header = new MessageHeaderDecoder();

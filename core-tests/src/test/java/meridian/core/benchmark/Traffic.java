@@ -5,10 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import meridian.protocol.RecordHandler;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.fixture.Sender;
-import meridian.core.fixture.Tape;
 import meridian.core.state.Sides;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.InstrumentKind;
@@ -36,9 +37,7 @@ final class Traffic {
     private static final int MEAN_QUANTITY = 10;
     private static final int NANOS_PER_MESSAGE = 3_333;
 
-    final Tape tape;
-    /** The records that open the market and fill the books. */
-    final int openingRecords;
+    final Core core = new Core(this::onOutput);
 
     private final Case shape;
     private final SplittableRandom random = new SplittableRandom(2);
@@ -52,6 +51,7 @@ final class Traffic {
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
     private final OrderCancelledDecoder cancelled = new OrderCancelledDecoder();
     private final RejectedDecoder rejected = new RejectedDecoder();
+    private int sent;
 
     private static final class Order {
         long orderRef;
@@ -60,21 +60,23 @@ final class Traffic {
         long quantity;
     }
 
-    Traffic(Case shape) {
+    /** Opens the market and fills the books. {@code wayIn} may put a recorder in front of the core. */
+    Traffic(Case shape, UnaryOperator<RecordHandler> wayIn) {
         this.shape = shape;
-        tape = new Tape(72 * (shape.messages() + shape.restingOrders() + 20 * shape.accounts() + 2 * shape.books()));
         bookRanks = new Zipf(shape.books(), 1.1);
         traderRanks = new Zipf(shape.sessions(), 0.8);
         requests = new long[shape.sessions()];
-        sender = new Sender(tape.alsoTo(new Core(this::onOutput)));
+        sender = new Sender(wayIn.apply(core));
         openMarket();
         for (int count = 0; count < shape.restingOrders(); count++) {
             rest(traderRanks.draw(random));
         }
-        openingRecords = tape.records();
-        for (int count = 0; count < shape.messages(); count++) {
+    }
+
+    void trade(int messages) {
+        for (int count = 0; count < messages; count++) {
             sender.advance(NANOS_PER_MESSAGE);
-            next(count);
+            next(sent++);
         }
     }
 

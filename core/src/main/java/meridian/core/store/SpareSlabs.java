@@ -35,6 +35,11 @@ public final class SpareSlabs {
         delivery.slabs.clear();
     }
 
+    /** Slabs are never given back, so this is the most that the state has needed. */
+    public long takenBytes() {
+        return taken * Slabs.WORDS * Long.BYTES;
+    }
+
     long[] take() {
         taken++;
         return slabs.isEmpty() ? Slabs.newSlab() : slabs.remove(slabs.size() - 1);
