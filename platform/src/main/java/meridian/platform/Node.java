@@ -1,5 +1,6 @@
 package meridian.platform;
 
+import meridian.platform.memory.Heap;
 import java.util.concurrent.Executor;
 import meridian.platform.net.Network;
 
@@ -24,6 +25,10 @@ public interface Node {
 
     /** For slow work, such as fsync or reading a snapshot, that must not hold up a duty. */
     Executor background();
+
+    default Heap heap() {
+        return Heap.LEFT_ALONE;
+    }
 
     /** True while an injected fault cuts this node off. Networks obey by themselves; shared-memory readers must ask. */
     boolean isolated();

@@ -61,6 +61,11 @@ final class Fencing {
                         mailbox);
     }
 
+    /** While this holds, the fenced core is still needed. */
+    boolean savingEvidence() {
+        return !evidence.isDone();
+    }
+
     /** Remembers our newest hash, to be held against the replay's. */
     void noteDispute(long firstUncertified) {
         undecided = new Dispute(firstUncertified, chains.newest(), chains.at(chains.newest()));

@@ -1,5 +1,7 @@
 package meridian.replica;
 
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
@@ -28,6 +30,7 @@ final class Follower implements RecordHandler {
     private final boolean stopsAtMarkers;
     private boolean atMarker;
     private long requests;
+    private long indexPrices;
 
     Follower(Core core, StreamTail tail, ChainHistory chains, boolean stopsAtMarkers) {
         this.core = core;
@@ -72,11 +75,18 @@ final class Follower implements RecordHandler {
             throw new DamagedStateException("the core failed at " + sequence + ": " + e);
         }
         chains.add(sequence, core.chain());
-        requests += kind == RecordKind.REQUEST ? 1 : 0;
+        if (kind == RecordKind.REQUEST) {
+            requests++;
+            indexPrices += isIndexPrice(payload, offset, length) ? 1 : 0;
+        }
         if (core.control().witnessesChangedAt() == sequence) {
             certifier.witnessesChanged(sequence, core.control().witnesses());
         }
         atMarker = stopsAtMarkers && core.control().lastMarker() == sequence;
+    }
+
+    private static boolean isIndexPrice(DirectBuffer request, int offset, int length) {
+        return length >= Envelope.HEADER_BYTES && Envelope.templateId(request, offset) == IndexPriceDecoder.TEMPLATE_ID;
     }
 
     /** Finds damage in state that no message touches, a little at a time. */
@@ -106,6 +116,11 @@ final class Follower implements RecordHandler {
 
     long requests() {
         return requests;
+    }
+
+    /** Prices tick whether or not anybody is trading, and no trader waits for their outcomes. */
+    long requestsBesidesPrices() {
+        return requests - indexPrices;
     }
 
     Core core() {

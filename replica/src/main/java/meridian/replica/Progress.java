@@ -40,8 +40,8 @@ final class Progress {
         } else if (certified == follower.applied()) {
             settledAtNanos = nowNanos;
         }
-        if (follower.requests() != requests) {
-            requests = follower.requests();
+        if (follower.requestsBesidesPrices() != requests) {
+            requests = follower.requestsBesidesPrices();
             requestAtNanos = nowNanos;
         }
         long closeEnough = Math.max(head - CLOSE_BEHIND, recentHead.sample(nowNanos, head));
@@ -69,7 +69,7 @@ final class Progress {
         return everCertified ? nowNanos - certifiedAtNanos : 0;
     }
 
-    /** How long no request has come. */
+    /** How long no request has come, other than index prices. */
     long quietNanos(long nowNanos) {
         return nowNanos - requestAtNanos;
     }

@@ -51,6 +51,7 @@ public final class Replica implements Duty {
 
     private final Node node;
     private final SlabSupply slabSupply;
+    private final CoreMemory memory;
     private final long startNanos;
     private final Network network;
     private final StreamTail tail;
@@ -97,6 +98,7 @@ public final class Replica implements Duty {
     public Replica(Node node, Network network, StreamTail tail, Ingress ingress, RoleFactory roles) {
         this.node = node;
         this.slabSupply = new SlabSupply(node.background());
+        this.memory = new CoreMemory(node);
         this.network = network;
         this.tail = tail;
         this.ingress = ingress;
@@ -206,6 +208,9 @@ public final class Replica implements Duty {
         // and only going on helps.
         boolean holdsBack = serving != null && recent.halfFullOfHeldOutput() && !certifier.witnessesAreAhead();
         int work = holdsBack ? 0 : follower.apply();
+        if (warmUp.isDone() && !fencing.savingEvidence()) {
+            memory.poll(nowNanos, follower.core()); // Before the role opens, where possible: it may pause.
+        }
         if (attester != null && progress.reachedHead()) {
             attester.poll(nowNanos, witness);
         }
@@ -324,6 +329,7 @@ public final class Replica implements Duty {
         }
         Follower givenUp = follower;
         follower = null;
+        memory.onGivenUp(givenUp.core());
         damageFoundByRole = null;
         idleNanos = IdlePace.OFF_PATH_NANOS;
         return givenUp;

@@ -9,6 +9,9 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.IndexPriceEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.replica.certify.ChainHistory;
 import meridian.stream.StreamTail;
@@ -63,6 +66,23 @@ class ProgressTest implements StreamTail {
             run(1, 2);
             assertThat(progress.current(nowNanos)).isFalse();
         }
+    }
+
+    @Test
+    void anOrderEndsALullAndAnIndexPriceDoesNot() {
+        run(100, 1);
+        request(new IndexPriceEncoder());
+        assertThat(progress.quietNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(100));
+
+        request(new NewOrderEncoder());
+        assertThat(progress.quietNanos(nowNanos)).isZero();
+    }
+
+    private void request(MessageEncoderFlyweight message) {
+        Envelope.begin(message, new MessageHeaderEncoder(), payload, 0);
+        int length = Envelope.HEADER_BYTES + message.sbeBlockLength();
+        follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.REQUEST, 1, payload, 0, length);
+        progress.update(nowNanos, follower, head);
     }
 
     private void run(int millis, int appliedEachMilli) {

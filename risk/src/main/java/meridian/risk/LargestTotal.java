@@ -1,5 +1,6 @@
 package meridian.risk;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
@@ -16,6 +17,9 @@ import meridian.replica.ReplicaContext;
  */
 final class LargestTotal {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** Accounts gather positions over time. This keeps a second's work, and its garbage, the same. */
+    private static final long NANOS_PER_TOTAL = TimeUnit.MICROSECONDS.toNanos(500);
+
     private static final int IDS_PER_STEP = 16;
     private static final long ONE_PERCENT = Long.MAX_VALUE / 100;
     private static final Total NONE = new Total(0, "");
@@ -23,28 +27,33 @@ final class LargestTotal {
     private record Total(long percent, String name) {}
 
     private final Core core;
-    private volatile Total largest = NONE;
+    private final AtomicReference<Total> largest;
     private Total largestInPass = NONE;
     private int nextId = 1;
     private long stepAtNanos;
+    private int totalsInStep;
 
     LargestTotal(ReplicaContext replica) {
         core = replica.core();
         stepAtNanos = replica.node().clock().nanoTime();
+        // The admin port outlives this role, and must not keep its core in memory.
+        AtomicReference<Total> shown = new AtomicReference<>(NONE);
+        largest = shown;
         Admin admin = replica.node().admin();
         admin.gauge(
                 "largest_total_percent",
                 "How far the largest running total is towards overflow",
-                () -> largest.percent());
-        admin.fact("largest_total", () -> largest.name());
+                () -> shown.get().percent());
+        admin.fact("largest_total", () -> shown.get().name());
     }
 
     /** Accounts, instruments and assets are all numbered from 1, so one pass over the IDs visits them all. */
     void poll(long nowNanos) {
-        if (nowNanos - stepAtNanos < STEP_NANOS) {
+        if (nowNanos - stepAtNanos < Math.max(STEP_NANOS, totalsInStep * NANOS_PER_TOTAL)) {
             return;
         }
         stepAtNanos = nowNanos;
+        totalsInStep = 0;
         for (int end = nextId + IDS_PER_STEP; nextId < end; nextId++) {
             visitAccount(core.account(nextId));
             visitInstrument(nextId <= Core.MAX_INSTRUMENT_ID ? core.instrument(nextId) : null);
@@ -52,7 +61,7 @@ final class LargestTotal {
         }
         if (nextId > Math.max(core.highestAccountId(), Math.max(Core.MAX_INSTRUMENT_ID, Core.MAX_ASSET_ID))) {
             note(core.insuranceFund(), "the insurance fund", 0, 0);
-            largest = largestInPass;
+            largest.set(largestInPass);
             largestInPass = NONE;
             nextId = 1;
         }
@@ -93,6 +102,7 @@ final class LargestTotal {
     }
 
     private void note(long amount, String nameFormat, int firstId, int secondId) {
+        totalsInStep++;
         long percent = Math.abs(amount / ONE_PERCENT);
         if (percent > largestInPass.percent()) {
             largestInPass = new Total(percent, nameFormat.formatted(firstId, secondId));

@@ -23,6 +23,8 @@ record Case(
             new Case(20_000, 400, 1_000_000, 12_000_000, 0, false, 0),
             "cached",
             new Case(20, 4, 1_000, 6_000_000, 0, false, 0),
+            "twentieth",
+            new Case(1_000, 400, 50_000, 12_000_000, 0, false, 0),
             "five-million",
             new Case(20_000, 400, 5_000_000, 12_000_000, 0, false, 0),
             "one-book",

@@ -22,7 +22,7 @@ public final class StateGrowth {
         }
     }
 
-    static Map<String, Integer> recordsByTable(Core core) {
+    private static Map<String, Integer> recordsByTable(Core core) {
         Map<String, Integer> records = new TreeMap<>();
         core.dump(line -> records.merge(line.substring(0, line.indexOf(' ')), 1, Integer::sum));
         return records;

@@ -1,5 +1,6 @@
 package meridian.marketdata.display;
 
+import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,7 +13,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
@@ -42,19 +42,23 @@ public final class Display {
     private long heldSequence;
     private long lookedNanos;
 
-    private record Question(Supplier<Object> look, CompletableFuture<Object> answer) {}
+    private record Question(Function<Display, Object> look, CompletableFuture<Object> answer) {}
 
     public Display(ReplicaContext replica) {
         this.replica = replica;
         lookedNanos = replica.node().clock().nanoTime();
-        Admin admin = replica.node().admin();
-        admin.view("instruments", parameters -> ask(this::instruments));
+        offerViews(replica.node().admin(), questions);
+    }
+
+    /** Static, because the admin port outlives this role, and must not keep its core in memory. */
+    private static void offerViews(Admin admin, Queue<Question> questions) {
+        admin.view("instruments", parameters -> ask(questions, Display::instruments));
         admin.view("book", parameters -> {
             int instrumentId = Integer.parseInt(parameters.get("instrument"));
             if (instrumentId < 1 || instrumentId > Core.MAX_INSTRUMENT_ID) {
                 throw new IllegalArgumentException("instrument IDs go from 1 to " + Core.MAX_INSTRUMENT_ID);
             }
-            return ask(() -> book(instrumentId));
+            return ask(questions, display -> display.book(instrumentId));
         });
     }
 
@@ -66,7 +70,7 @@ public final class Display {
         if (held == null && nowNanos - lookedNanos >= LOOK_INTERVAL_NANOS) {
             lookedNanos = nowNanos;
             held = replica.current() ? questions.poll() : null;
-            heldAnswer = held == null ? null : held.look().get();
+            heldAnswer = held == null ? null : held.look().apply(this);
             heldSequence = replica.core().sequence();
         }
         if (held == null || replica.certified() < heldSequence) {
@@ -78,7 +82,7 @@ public final class Display {
     }
 
     /** For the admin port's threads. */
-    private Object ask(Supplier<Object> look) throws InterruptedException, ExecutionException, TimeoutException {
+    private static Object ask(Queue<Question> questions, Function<Display, Object> look) throws InterruptedException, ExecutionException, TimeoutException {
         Question question = new Question(look, new CompletableFuture<>());
         if (!questions.offer(question)) {
             throw new TimeoutException("too many are asking, or this replica is behind");

@@ -1,5 +1,7 @@
 package meridian.platform.node;
 
+import meridian.platform.memory.Heap;
+import meridian.platform.memory.SerialHeap;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -179,6 +181,11 @@ public final class LiveNode implements Node, AutoCloseable {
     @Override
     public Executor background() {
         return background;
+    }
+
+    @Override
+    public Heap heap() {
+        return ownsProcess ? SerialHeap.ofThisProcess() : Heap.LEFT_ALONE;
     }
 
     /** A halted node that shares its JVM goes silent at once, like one whose process has ended. */

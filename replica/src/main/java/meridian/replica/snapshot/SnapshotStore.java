@@ -30,6 +30,8 @@ import meridian.protocol.OutputHandler;
 public final class SnapshotStore {
     private static final Pattern NAME = Pattern.compile("(\\d{19})\\.snapshot");
     private static final int BUFFER_BYTES = Miniature.size(1 << 20, 1 << 10);
+    /** A file is checked every few seconds. A larger buffer would be born old, and stay as garbage. */
+    private static final int CHECK_BUFFER_BYTES = Miniature.size(8 << 10, 1 << 10);
 
     private final Path directory;
 
@@ -65,9 +67,9 @@ public final class SnapshotStore {
         unchecked(() -> {
             try (InputStream in = Files.newInputStream(file)) {
                 CRC32C crc = new CRC32C();
-                byte[] buffer = new byte[BUFFER_BYTES];
-                for (long left = Files.size(file) - Integer.BYTES; left > 0; left -= BUFFER_BYTES) {
-                    crc.update(buffer, 0, in.readNBytes(buffer, 0, (int) Math.min(left, BUFFER_BYTES)));
+                byte[] buffer = new byte[CHECK_BUFFER_BYTES];
+                for (long left = Files.size(file) - Integer.BYTES; left > 0; left -= buffer.length) {
+                    crc.update(buffer, 0, in.readNBytes(buffer, 0, (int) Math.min(left, buffer.length)));
                 }
                 if (new DataInputStream(in).readInt() != (int) crc.getValue()) {
                     throw new IOException(file + " fails its checksum");

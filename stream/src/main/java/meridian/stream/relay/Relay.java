@@ -1,5 +1,6 @@
 package meridian.stream.relay;
 
+import meridian.platform.memory.HeapKeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public final class Relay implements Duty {
     private final StreamLog log;
     private final Upstream upstream;
     private final StreamServer server;
+    private final HeapKeeper heapKeeper;
 
     public static void start(Node node) {
         Network network = node.newNetwork();
@@ -36,6 +38,7 @@ public final class Relay implements Duty {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start the relay in " + directory, e);
         }
+        heapKeeper = new HeapKeeper(node.heap(), node.config().id(), node.admin());
         node.admin().gauge("sequence", "The newest number stored", log::lastSequence);
         node.admin().gauge("head", "The newest number known to exist", this::head);
         node.admin().readiness("stream", this::whyNotReady);
@@ -43,6 +46,7 @@ public final class Relay implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
+        heapKeeper.poll(nowNanos, 0);
         int work = upstream.pull(nowNanos);
         work += server.doWork(nowNanos);
         upstream.plan(nowNanos);

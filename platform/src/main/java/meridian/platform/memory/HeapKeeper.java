@@ -1,0 +1,65 @@
+package meridian.platform.memory;
+
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Admin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the moments for full collections. Left to itself, the serial collector keeps old garbage until the heap is full,
+ * and then stops for all the longer (journal/027).
+ */
+public final class HeapKeeper {
+    static final long LEAST_ALLOWANCE_BYTES = 192L << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HeapKeeper.class);
+    private static final long LOOK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Twins gather garbage at the same rate, and must not stop together. */
+    private static final long STAGGER_BYTES = 8L << 20;
+
+    private static final int STAGGERS = 8;
+
+    private final Heap heap;
+    private final long allowanceBytes;
+    private boolean shrinkDue = true; // Starting leaves garbage too.
+    private long lookedNanos;
+    private long settledBytes;
+    private volatile long collections;
+
+    public HeapKeeper(Heap heap, int nodeId, Admin admin) {
+        this.heap = heap;
+        allowanceBytes = LEAST_ALLOWANCE_BYTES + nodeId % STAGGERS * STAGGER_BYTES;
+        admin.gauge("heap_bytes", "Heap in use, garbage included", heap::usedBytes);
+        admin.counter("heap_collections", "Times that the node has stopped to collect old garbage", () -> collections);
+    }
+
+    /** Says that something large has become garbage. */
+    public void shrinkAtNextPoll() {
+        shrinkDue = true;
+    }
+
+    /**
+     * May stop the whole process for a tenth of a second or so.
+     *
+     * @param stateBytes what is known to be alive, so that its growth is not taken for garbage
+     */
+    public void poll(long nowNanos, long stateBytes) {
+        if (!shrinkDue && nowNanos - lookedNanos < LOOK_INTERVAL_NANOS) {
+            return;
+        }
+        lookedNanos = nowNanos;
+        long usedBytes = heap.usedBytes();
+        if (shrinkDue) {
+            heap.collectAndShrink();
+        } else if (usedBytes - stateBytes - settledBytes > allowanceBytes) {
+            heap.collect();
+        } else {
+            return;
+        }
+        shrinkDue = false;
+        settledBytes = heap.usedBytes() - stateBytes;
+        collections++;
+        LOG.info("collected the heap: {} MB became {}", usedBytes >> 20, heap.usedBytes() >> 20);
+    }
+}
