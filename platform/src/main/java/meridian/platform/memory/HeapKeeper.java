@@ -2,8 +2,6 @@ package meridian.platform.memory;
 
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Admin;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the moments for full collections. Left to itself, the serial collector keeps old garbage until the heap is full,
@@ -12,7 +10,6 @@ import org.slf4j.LoggerFactory;
 public final class HeapKeeper {
     static final long LEAST_ALLOWANCE_BYTES = 192L << 20;
 
-    private static final Logger LOG = LoggerFactory.getLogger(HeapKeeper.class);
     private static final long LOOK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Twins gather garbage at the same rate, and must not stop together. */
@@ -49,10 +46,9 @@ public final class HeapKeeper {
             return;
         }
         lookedNanos = nowNanos;
-        long usedBytes = heap.usedBytes();
         if (shrinkDue) {
             heap.collectAndShrink();
-        } else if (usedBytes - stateBytes - settledBytes > allowanceBytes) {
+        } else if (heap.usedBytes() - stateBytes - settledBytes > allowanceBytes) {
             heap.collect();
         } else {
             return;
@@ -60,6 +56,5 @@ public final class HeapKeeper {
         shrinkDue = false;
         settledBytes = heap.usedBytes() - stateBytes;
         collections++;
-        LOG.info("collected the heap: {} MB became {}", usedBytes >> 20, heap.usedBytes() >> 20);
     }
 }

@@ -2,9 +2,13 @@ package meridian.platform.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This process's heap under the serial collector, with the options in {@code jvm/replica.options}. */
 public final class SerialHeap implements Heap {
+    private static final Logger LOG = LoggerFactory.getLogger(SerialHeap.class);
     private static final String LEAST_FREE_PERCENT = "MinHeapFreeRatio";
     private static final String MOST_FREE_PERCENT = "MaxHeapFreeRatio";
 
@@ -28,7 +32,14 @@ public final class SerialHeap implements Heap {
 
     @Override
     public void collect() {
+        long beforeBytes = usedBytes();
+        long startNanos = System.nanoTime();
         System.gc();
+        LOG.info(
+                "collected the heap in {} ms: {} MB became {}",
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                beforeBytes >> 20,
+                usedBytes() >> 20);
     }
 
     /**
