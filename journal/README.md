@@ -37,6 +37,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [024](024-bulk-writes-at-peak.md) At peak, the bulk writers are not what an fsync waits for
 - [025](025-a-quicker-way-back.md) A returning replica has a snapshot taken for it
 - [026](026-a-search-that-lost-a-race.md) A search that lost a race was taken for damage
+- [027](027-where-the-memory-goes.md) Where a replica's memory goes
+- [028](028-prices-do-not-end-a-lull.md) Prices do not end a lull
 
 ## Platform and operations
 

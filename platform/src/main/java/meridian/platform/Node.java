@@ -1,7 +1,7 @@
 package meridian.platform;
 
-import meridian.platform.memory.Heap;
 import java.util.concurrent.Executor;
+import meridian.platform.memory.Heap;
 import meridian.platform.net.Network;
 
 /** What a running process offers to the role inside it. */

@@ -1,13 +1,13 @@
 package meridian.replica;
 
-import meridian.protocol.Envelope;
-import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
 import meridian.core.UnknownRulesException;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.stream.StreamTail;

@@ -10,12 +10,12 @@ import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
-import meridian.protocol.sbe.NewOrderEncoder;
-import org.agrona.sbe.MessageEncoderFlyweight;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.replica.certify.ChainHistory;
 import meridian.stream.StreamTail;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package meridian.risk;
 
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
 import meridian.core.view.AssetView;

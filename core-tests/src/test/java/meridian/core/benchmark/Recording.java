@@ -9,7 +9,8 @@ import meridian.core.fixture.Tape;
  */
 record Recording(Tape tape, int openingRecords) {
     static Recording of(Case shape) {
-        Tape tape = new Tape(72 * (shape.messages() + shape.restingOrders() + 20 * shape.accounts() + 2 * shape.books()));
+        Tape tape =
+                new Tape(72 * (shape.messages() + shape.restingOrders() + 20 * shape.accounts() + 2 * shape.books()));
         Traffic traffic = new Traffic(shape, tape::alsoTo);
         int openingRecords = tape.records();
         traffic.trade(shape.messages());

@@ -16,7 +16,8 @@ public final class StateGrowth {
         for (int millions = 0; millions <= Integer.parseInt(arguments[1]); millions++) {
             if (Integer.bitCount(millions) <= 1) {
                 System.out.printf(
-                        "%d million: %d MB, %s%n", millions, traffic.core.stateBytes() >> 20, recordsByTable(traffic.core));
+                        "%d million: %d MB, %s%n",
+                        millions, traffic.core.stateBytes() >> 20, recordsByTable(traffic.core));
             }
             traffic.trade(MILLION);
         }

@@ -1,6 +1,5 @@
 package meridian.marketdata.display;
 
-import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -13,6 +12,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
@@ -82,7 +82,8 @@ public final class Display {
     }
 
     /** For the admin port's threads. */
-    private static Object ask(Queue<Question> questions, Function<Display, Object> look) throws InterruptedException, ExecutionException, TimeoutException {
+    private static Object ask(Queue<Question> questions, Function<Display, Object> look)
+            throws InterruptedException, ExecutionException, TimeoutException {
         Question question = new Question(look, new CompletableFuture<>());
         if (!questions.offer(question)) {
             throw new TimeoutException("too many are asking, or this replica is behind");

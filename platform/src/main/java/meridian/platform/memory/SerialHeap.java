@@ -21,7 +21,8 @@ public final class SerialHeap implements Heap {
     /** Under any other collector, it is left alone. */
     public static Heap ofThisProcess() {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        boolean serial = jvm != null && Boolean.parseBoolean(jvm.getVMOption("UseSerialGC").getValue());
+        boolean serial = jvm != null
+                && Boolean.parseBoolean(jvm.getVMOption("UseSerialGC").getValue());
         return serial ? new SerialHeap(jvm) : LEFT_ALONE;
     }
 

@@ -1,7 +1,5 @@
 package meridian.platform.node;
 
-import meridian.platform.memory.Heap;
-import meridian.platform.memory.SerialHeap;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +24,8 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
+import meridian.platform.memory.Heap;
+import meridian.platform.memory.SerialHeap;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.platform.net.Tls;

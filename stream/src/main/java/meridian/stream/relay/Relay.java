@@ -1,12 +1,12 @@
 package meridian.stream.relay;
 
-import meridian.platform.memory.HeapKeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import meridian.platform.Duty;
 import meridian.platform.Node;
+import meridian.platform.memory.HeapKeeper;
 import meridian.platform.net.Network;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Source;
