@@ -21,6 +21,9 @@ relay would start pulling the stream over the network, just when there is least 
 and a witness dead, answer clients while their relay is still in the history; it ends up with all of it. Without the detour all ten seeds are stuck.
 `DetourTest` does the same on real sockets, and loses either remote relay.
 
+We did it once on real processes too, with two loopback addresses as machines, 700,000 records of history and the pace cut to 1 MB/s. The wiped gateway and
+witness were ready after 1.5 s, and carried 50,000 orders with another witness dead. Their relay came level after 41 s, and both went back to it.
+
 **Not measured**: the time to go live on separate machines at peak. It should be near the 24 s of short retention (reasoned).
 
 **What it costs.** Each replica on a detour takes its own copy of the stream from a relay that is serving others, and competes for the link with its own relay.
