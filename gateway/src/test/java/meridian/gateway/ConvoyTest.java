@@ -4,7 +4,9 @@ import static meridian.gateway.SteppedVenue.LAST_OF_CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,26 @@ class ConvoyTest {
 
         assertThat(feed.longestWaitMillis).isLessThan(2_000);
         assertThat(longestWaitMillis(traders)).isGreaterThan(2_000);
+    }
+
+    /** In order of arrival the backlog takes 1.5 s. If new requests could pass it, the last of it would wait for 2.5 s. */
+    @Test
+    void theBacklogOfAnOutageGoesBeforeWhatIsSentAfterIt() {
+        List<LibraryClient> small = connect(900);
+        List<LibraryClient> busy = connect(30);
+        setSpeeds(100, 100, 100);
+        Map<LibraryClient, Long> firstAfterOutage = new HashMap<>();
+
+        for (int millis = -5_750; millis < 2_000; millis++) {
+            venue.quorum = millis < -3_750 || millis >= 0;
+            if (millis == 0) {
+                all.forEach(client -> firstAfterOutage.put(client, client.session.nextClientOrderId()));
+            }
+            send(small, 20);
+            send(busy, 20);
+            venue.runMillis(1);
+        }
+        assertThat(all).allMatch(client -> client.outcomes().size() + 1 >= firstAfterOutage.get(client));
     }
 
     private List<LibraryClient> connect(int count) {

@@ -45,10 +45,18 @@ public final class Envelope {
 
     /** Whether this is a new order or a replace, the requests that have a deadline, and leaves it at 0. */
     public static boolean lacksDeadline(DirectBuffer request, int offset, int length) {
+        return takesDeadline(request, offset, length) && request.getLong(offset + DEADLINE_OFFSET) == 0;
+    }
+
+    /** 0 if it has none. */
+    public static long deadline(DirectBuffer request, int offset, int length) {
+        return takesDeadline(request, offset, length) ? request.getLong(offset + DEADLINE_OFFSET, LITTLE_ENDIAN) : 0;
+    }
+
+    private static boolean takesDeadline(DirectBuffer request, int offset, int length) {
         int templateId = templateId(request, offset);
         return (templateId == NewOrderDecoder.TEMPLATE_ID || templateId == ReplaceOrderDecoder.TEMPLATE_ID)
-                && length >= DEADLINE_OFFSET + Long.BYTES
-                && request.getLong(offset + DEADLINE_OFFSET) == 0;
+                && length >= DEADLINE_OFFSET + Long.BYTES;
     }
 
     public static void setDeadline(MutableDirectBuffer request, int offset, long venueNanos) {

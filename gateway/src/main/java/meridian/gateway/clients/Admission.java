@@ -21,6 +21,7 @@ final class Admission {
     /** Answered here, but still ahead of a gateway that this one is waiting for. */
     private int outrun;
 
+    private long outageEndNanos;
     private int heldSessions;
     private double activity;
     private boolean leftSomeWaiting;
@@ -48,10 +49,17 @@ final class Admission {
         outrun = requests;
     }
 
+    /** @param venueNanos when an outage ended, while its backlog may still be waiting; otherwise 0 */
+    void setOutageEnd(long venueNanos) {
+        outageEndNanos = venueNanos;
+    }
+
     /** Whether a session that has no turn must stop here. */
     boolean mustWait(int sessionInFlight, double sessionActivity) {
         boolean crowded = borrowed + outrun >= pool.size() || !line.isEmpty();
-        return isSwamped() || (crowded && sessionInFlight > ALLOWANCE + share(sessionActivity));
+        return isSwamped()
+                || (outageEndNanos != 0 && !line.isEmpty())
+                || (crowded && sessionInFlight > ALLOWANCE + share(sessionActivity));
     }
 
     /**
@@ -83,6 +91,7 @@ final class Admission {
     int giveTurns() {
         int turns = 0;
         for (int room = pool.size() - inFlight - outrun; room > 0 && !line.isEmpty(); turns++) {
+            line.arrangeFor(outageEndNanos);
             room -= line.giveTurn();
         }
         leftSomeWaiting = !line.isEmpty();

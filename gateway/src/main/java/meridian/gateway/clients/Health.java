@@ -49,6 +49,7 @@ final class Health {
     private long abreastNanos;
     private long keptUpNanos;
     private long outageNanos;
+    private long outageVenueNanos;
     private long lagNanos;
 
     Health(PeerGateways peers, Intake intake, long nowNanos) {
@@ -84,6 +85,7 @@ final class Health {
         }
         if (venueUnavailable() && prompt + slow == 0) {
             outageNanos = nowNanos;
+            outageVenueNanos = intake.venueNanos();
         }
         compareWithPeers(progress);
         // Once sent away, clients stay away, however slow their arrival makes the others.
@@ -139,6 +141,11 @@ final class Health {
     /** How far its replica is behind those of the other gateways. */
     long lagNanos() {
         return lagNanos;
+    }
+
+    /** The venue time at which an outage has just ended, or 0 if none has. */
+    long outageEndNanos() {
+        return isRecovering() ? outageVenueNanos : 0;
     }
 
     Convoy convoy() {

@@ -120,6 +120,7 @@ final class Intake {
     void keepPace(long nowNanos, VenueFeed.Progress progress, Health health, int sessions) {
         long answeredSoFar = requests - admission.inFlight();
         long rearNanos = health.convoy().rearNanos(nowNanos);
+        admission.setOutageEnd(health.outageEndNanos());
         admission.setOutrun(outrun.count(progress.venueNanos(), answeredSoFar, rearNanos));
         if (rearNanos == Convoy.NOBODY) {
             pool.reviewAlone(nowNanos, answeredSoFar - answeredBefore, roundTripNanos(nowNanos), health.lagNanos());

@@ -1,5 +1,6 @@
 package meridian.gateway.clients;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.protocol.Envelope;
@@ -7,6 +8,7 @@ import meridian.protocol.sbe.LoggedOutDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
 
 /** One epoch of a session, from its sequenced login to the end of its connection: which requests it may send, and when. */
@@ -20,6 +22,7 @@ final class LiveSession {
     private static final double NEGLIGIBLE_ACTIVITY = 0.01;
     private static final int USUAL_REQUEST_BYTES = 48;
 
+    private static final long TURN_SPAN_NANOS = MILLISECONDS.toNanos(300);
     private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
     private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 
@@ -39,6 +42,8 @@ final class LiveSession {
 
     private boolean inLine;
     private int leftInTurn;
+    private long turnUntilNanos;
+    private long readUpToNanos;
     private int unread;
     /** From when it is found to have a backlog until it is seen to have sent all that it had. */
     private boolean backlogged;
@@ -111,7 +116,9 @@ final class LiveSession {
         nextClientOrderId++;
         addActivity(1);
         setInFlight(inFlight + 1);
-        leftInTurn = Math.max(0, leftInTurn - 1);
+        long madeNanos = madeNanos(request, offset, length);
+        readUpToNanos = madeNanos == 0 ? readUpToNanos : madeNanos;
+        leftInTurn = madeNanos > turnUntilNanos ? 0 : Math.max(0, leftInTurn - 1);
         if (inFlight >= admission.mostPerSession()
                 || (leftInTurn == 0 && !connection.runsTheVenue() && admission.mustWait(inFlight, activity))) {
             setHeld(true);
@@ -120,13 +127,31 @@ final class LiveSession {
         }
     }
 
-    /** Returns about how many requests it will now send, going by the last {@link #measureDemand}. */
-    int takeTurn() {
+    /** Going by its deadline; 0 if that does not tell. A client that lies gains only a place in line, just after an outage. */
+    private long madeNanos(DirectBuffer request, int offset, int length) {
+        long deadlineNanos = Envelope.deadline(request, offset, length);
+        long madeNanos = deadlineNanos - OrderEntry.ORDER_LIFETIME_NANOS;
+        return deadlineNanos <= 0 || madeNanos > intake.venueNanos() + TURN_SPAN_NANOS ? 0 : madeNanos;
+    }
+
+    /** The venue time after which its unread requests were made, as far as is known. */
+    long readUpToNanos() {
+        return readUpToNanos;
+    }
+
+    /**
+     * Returns about how many requests it will now send, going by the last {@link #measureDemand}.
+     *
+     * @param fromNanos unless 0, the turn is only for requests that were made before this or soon after
+     */
+    int takeTurn(long fromNanos) {
         inLine = false;
         if (connection.isClosed()) {
             return 0;
         }
         setHeld(false);
+        turnUntilNanos = fromNanos == 0 ? Long.MAX_VALUE : fromNanos + TURN_SPAN_NANOS;
+        readUpToNanos = intake.venueNanos();
         leftInTurn = admission.turnLength(inFlight, activity);
         resumeIfAllowed();
         return Math.min(leftInTurn, unread);
@@ -210,7 +235,7 @@ final class LiveSession {
             }
         } else if (!inLine && inFlight <= admission.mostPerSession() / 2) {
             if (connection.runsTheVenue()) {
-                takeTurn();
+                takeTurn(0);
             } else {
                 inLine = true;
                 admission.awaitTurn(this);
