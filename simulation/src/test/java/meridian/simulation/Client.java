@@ -93,7 +93,7 @@ final class Client implements SessionListener {
     }
 
     @Override
-    public void onRequest(DirectBuffer request, int offset, int length) {
+    public void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {
         if (Envelope.requestId(request, offset) > lastRequestId) {
             lastRequestId++;
             if (impatient) {
@@ -112,7 +112,7 @@ final class Client implements SessionListener {
     }
 
     @Override
-    public void onReceived(DirectBuffer message, int offset, int length) {
+    public void onReceived(DirectBuffer message, int offset, int length, long nowNanos) {
         oracle.checkOutput(Channel.RESPONSE, sessionId, ++lastResponse, Messages.copy(message, offset, length));
     }
 

@@ -75,7 +75,12 @@ final class GatewayConnection implements LinkHandler {
         return lastNotice != null && !lastNotice.code().closes();
     }
 
-    void send(DirectBuffer packet) {
+    void send(Request request, long nowNanos) {
+        link.send(request.packet, 0, request.packetBytes);
+        sentNanos = nowNanos;
+    }
+
+    private void send(DirectBuffer packet) {
         link.send(packet, 0, packet.capacity());
         sentNanos = clock.nanoTime();
     }
@@ -95,10 +100,17 @@ final class GatewayConnection implements LinkHandler {
         end("silent for " + (nowNanos - heardNanos) / MILLISECONDS.toNanos(1) + " ms");
     }
 
-    void keepAlive(long nowNanos, boolean owedAnAnswer) {
-        if (!owedAnAnswer) {
-            owedNothingNanos = nowNanos;
-        }
+    void owedNothingUntil(long nowNanos) {
+        owedNothingNanos = nowNanos;
+    }
+
+    /** If it is owed nothing: how long until a heartbeat is due, from either side. */
+    long quietNanos(long nowNanos) {
+        long untilOwnNanos = sentNanos + Soup.HEARTBEAT_NANOS - nowNanos;
+        return Math.max(0, Math.min(untilOwnNanos, heardNanos + IDLE_PATIENCE_NANOS - nowNanos));
+    }
+
+    void keepAlive(long nowNanos) {
         if (accepted && nowNanos - sentNanos > Soup.HEARTBEAT_NANOS) {
             send(HEARTBEAT);
         }
@@ -166,7 +178,7 @@ final class GatewayConnection implements LinkHandler {
 
     private void onResponse(DirectBuffer message, int offset, int length) throws MalformedPacketException {
         if (login != null) {
-            session.listener().onReceived(message, offset, length);
+            session.listener().onReceived(message, offset, length, heardNanos);
         }
         if (!accepted || length < Envelope.MIN_RESPONSE_BYTES) {
             throw new MalformedPacketException("a response is too short, or came before Login Accepted");

@@ -1,11 +1,8 @@
 package meridian.client.session;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import meridian.client.SessionConfig;
 import meridian.client.connection.ServerRota;
 import meridian.platform.Clock;
@@ -17,9 +14,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.OrderEntry;
-import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * An order-entry session that outlives its connections. It numbers requests and keeps each until its outcome; when a
@@ -33,22 +28,15 @@ public final class Session implements Duty {
     private static final long LONGEST_SCOUTING_NANOS = SECONDS.toNanos(1);
     private static final int REQUESTS_PER_FLUSH = 256;
 
-    /** Just over the most that a gateway takes at once. More would only have to be sent again after each move. */
-    private static final int WINDOW = 32_768;
-
-    private record Request(long clientOrderId, long madeNanos, DirectBuffer packet) {}
-
     private final Network network;
     private final Clock clock;
     private final SessionConfig config;
     private final SessionListener listener;
-    private final ServerRota rota;
-    private final Rivalry rivalry = new Rivalry();
+    private final RequestPool pool;
+    private final Unanswered unanswered = new Unanswered();
     private final VenueTime venueTime = new VenueTime();
-    /** The oldest requests without an outcome. Only these are on the wire. */
-    private final Queue<Request> window = new ArrayDeque<>();
-
-    private final Queue<Request> backlog = new ArrayDeque<>(0);
+    private final Rivalry rivalry = new Rivalry();
+    private final ServerRota rota;
 
     private GatewayConnection connection;
     /** Only while the connection is overdue. */
@@ -64,9 +52,17 @@ public final class Session implements Duty {
     private long nextClientOrderId;
     private long connectNanos;
     private long cycleNanos;
+    /** For this long after the last cycle nothing needed doing, so that much of a gap is no stall. */
+    private long quietNanos;
+
     private long scoutUntilNanos;
 
     public Session(Network network, Clock clock, SessionConfig config, SessionListener listener) {
+        this(network, clock, config, listener, new RequestPool());
+    }
+
+    public Session(Network network, Clock clock, SessionConfig config, SessionListener listener, RequestPool pool) {
+        this.pool = pool;
         this.network = network;
         this.clock = clock;
         this.config = config;
@@ -86,7 +82,7 @@ public final class Session implements Duty {
     }
 
     public int unanswered() {
-        return window.size() + backlog.size();
+        return unanswered.size();
     }
 
     /**
@@ -101,28 +97,26 @@ public final class Session implements Duty {
             throw new IllegalArgumentException("a request cannot be " + length + " bytes long");
         }
         long nowNanos = clock.nanoTime();
-        UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + length]);
-        Soup.data(packet, Soup.UNSEQUENCED_DATA, request, offset, length);
-        packet.putLong(1 + Envelope.REQUEST_ID_OFFSET, nextClientOrderId, LITTLE_ENDIAN);
-        if (Envelope.lacksDeadline(packet, 1, length)) {
-            Envelope.setDeadline(packet, 1, venueTime.at(nowNanos) + OrderEntry.ORDER_LIFETIME_NANOS);
+        if (!isOwedAnAnswer()) {
+            connection.owedNothingUntil(nowNanos);
+            quietNanos = Math.min(quietNanos, nowNanos - cycleNanos);
         }
-        Request made = new Request(nextClientOrderId, nowNanos, packet);
-        boolean fitsWindow = backlog.isEmpty() && window.size() < WINDOW;
-        (fitsWindow ? window : backlog).add(made);
-        listener.onRequest(packet, 1, length);
+        Request made = pool.copyOf(request, offset, length);
+        made.stamp(nextClientOrderId, nowNanos, venueTime.at(nowNanos));
+        boolean fitsWindow = unanswered.add(made);
+        listener.onRequest(made.packet, 1, length, nowNanos);
         if (ready && fitsWindow) {
-            connection.send(packet);
+            connection.send(made, nowNanos);
         }
         return nextClientOrderId++;
     }
 
     /** Sends a copy of an earlier request, which the venue will drop. Does nothing if that is yet to be sent. */
     public void sendAgain(DirectBuffer request, int offset, int length) {
-        if (ready && Envelope.requestId(request, offset) < nextClientOrderId - backlog.size()) {
-            UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + length]);
-            Soup.data(packet, Soup.UNSEQUENCED_DATA, request, offset, length);
-            resend(packet);
+        if (ready && Envelope.requestId(request, offset) < nextClientOrderId - unanswered.backlog()) {
+            Request copy = pool.copyOf(request, offset, length);
+            resend(copy);
+            pool.giveBack(copy);
         }
     }
 
@@ -144,20 +138,28 @@ public final class Session implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        boolean stalled = nowNanos - cycleNanos > OWN_STALL_NANOS;
+        boolean stalled = nowNanos - cycleNanos > quietNanos + OWN_STALL_NANOS;
         cycleNanos = nowNanos;
         if (connection != null) {
             if (stalled || (paused && ready)) {
                 connection.excuseSilence(nowNanos);
             }
-            connection.keepAlive(nowNanos, !ready || !window.isEmpty());
+            if (!isOwedAnAnswer()) {
+                connection.owedNothingUntil(nowNanos);
+            }
+            connection.keepAlive(nowNanos);
             reviewSilence(nowNanos);
         }
+        quietNanos = isOwedAnAnswer() ? 0 : connection.quietNanos(nowNanos);
         if (connection != null || closed || nowNanos - connectNanos < 0) {
             return 0;
         }
         logIn(new GatewayConnection(this, network, clock, rota.next()));
         return 1;
+    }
+
+    private boolean isOwedAnAnswer() {
+        return !ready || unanswered.size() > 0;
     }
 
     private void logIn(GatewayConnection next) {
@@ -202,9 +204,10 @@ public final class Session implements Duty {
         }
     }
 
+    /** From the last {@link #doWork}. A call on the session, or a lost connection, wants another sooner. */
     @Override
     public long idleNanos() {
-        return IDLE_NANOS;
+        return Math.max(IDLE_NANOS, quietNanos);
     }
 
     /** Logs out at once, without waiting for outcomes. */
@@ -229,13 +232,14 @@ public final class Session implements Duty {
         venueTime.stampedBefore(stampNanos, nowNanos);
         long outcomeId = Envelope.outcomeId(message, offset);
         if (outcomeId != 0 && canSend()) {
-            Request request = window.poll();
-            if (!inOwnEpoch || request == null || request.clientOrderId() != outcomeId) {
+            Request request = unanswered.oldest();
+            if (!inOwnEpoch || request == null || request.clientOrderId != outcomeId) {
                 fail("another client has used client order ID " + outcomeId + "; no unanswered request was executed");
                 return;
             }
-            venueTime.stampedAfter(stampNanos, request.madeNanos());
-            advanceWindow();
+            venueTime.stampedAfter(stampNanos, request.madeNanos);
+            advanceWindow(nowNanos);
+            pool.giveBack(request);
         }
         boolean ownLogin = false;
         if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
@@ -251,15 +255,12 @@ public final class Session implements Duty {
         }
     }
 
-    private void advanceWindow() {
-        Request next = backlog.poll();
-        if (next != null) {
-            window.add(next);
-            if (ready) {
-                connection.send(next.packet());
-                if (next.clientOrderId() % REQUESTS_PER_FLUSH == 0) {
-                    connection.flush(); // The next doWork may be far off, if the thread has many sessions.
-                }
+    private void advanceWindow(long nowNanos) {
+        Request admitted = unanswered.removeOldest();
+        if (admitted != null && ready) {
+            connection.send(admitted, nowNanos);
+            if (admitted.clientOrderId % REQUESTS_PER_FLUSH == 0) {
+                connection.flush(); // The next doWork may be far off, if the thread has many sessions.
             }
         }
     }
@@ -272,15 +273,16 @@ public final class Session implements Duty {
             fail("the venue expects client order ID " + firstMissingId + ", which contradicts its responses");
             return;
         }
-        window.forEach(request -> resend(request.packet()));
+        unanswered.forEachInWindow(this::resend);
         ready = true;
         rota.succeeded();
         connection.pauseReading(paused);
     }
 
-    private void resend(DirectBuffer packet) {
-        listener.onRequest(packet, 1, packet.capacity() - 1);
-        connection.send(packet);
+    private void resend(Request request) {
+        long nowNanos = clock.nanoTime();
+        listener.onRequest(request.packet, 1, request.packetBytes - 1, nowNanos);
+        connection.send(request, nowNanos);
     }
 
     void onNotice(Notice notice, long nowNanos) {

@@ -18,13 +18,13 @@ public interface SessionListener {
     default void onNotice(Notice notice) {}
 
     /** For an audit trail: each request with its ID and deadline, when it is made and whenever it is sent again. */
-    default void onRequest(DirectBuffer request, int offset, int length) {}
+    default void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {}
 
     /** For an audit trail: the response number asked for and the one granted, before they are compared. */
     default void onLoginAccepted(long requestedNumber, long grantedNumber) {}
 
     /** For an audit trail: each response as it arrives, before it is checked. */
-    default void onReceived(DirectBuffer message, int offset, int length) {}
+    default void onReceived(DirectBuffer message, int offset, int length, long nowNanos) {}
 
     /** The session has given up for good, because no gateway would answer otherwise. */
     void onFailed(String reason);

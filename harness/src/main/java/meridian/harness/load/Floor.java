@@ -1,7 +1,6 @@
 package meridian.harness.load;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
+import meridian.client.session.RequestPool;
 import meridian.harness.traffic.OrderFlow;
 import meridian.harness.traffic.Trader;
 import meridian.protocol.Envelope;
@@ -10,7 +9,7 @@ import meridian.protocol.sbe.RejectedDecoder;
 import meridian.reference.record.Recorder;
 import org.agrona.DirectBuffer;
 
-/** What the trader sessions of one process share: the recorder, the tallies, and the queue for a turn on the thread. */
+/** What the trader sessions of one process share: the recorder, the tallies, and their turns on the thread. */
 final class Floor {
     private static final int FAILURES_DESCRIBED = 3;
 
@@ -19,7 +18,8 @@ final class Floor {
     private final Stopwatch stopwatch;
     private final int sessions;
     private final Measurements measurements = new Measurements();
-    private final Queue<TraderSession> awaitingTurn = new ArrayDeque<>();
+    private final RequestPool requestPool = new RequestPool();
+    private final Turns turns;
     private final RejectedDecoder rejection = new RejectedDecoder();
     private final long[] rejections = new long[256];
 
@@ -30,7 +30,8 @@ final class Floor {
     private long lastOutcomeNanos;
     private int failures;
 
-    Floor(OrderFlow flow, Recorder recorder, Stopwatch stopwatch, int sessions, boolean records) {
+    Floor(OrderFlow flow, Recorder recorder, Stopwatch stopwatch, Turns turns, int sessions, boolean records) {
+        this.turns = turns;
         this.sessions = sessions;
         this.flow = flow;
         this.recorder = recorder;
@@ -67,14 +68,12 @@ final class Floor {
         return lastOutcomeNanos;
     }
 
-    void giveTurnSoon(TraderSession session) {
-        awaitingTurn.add(session);
+    RequestPool requestPool() {
+        return requestPool;
     }
 
-    void giveTurns(long nowNanos) {
-        for (int waiting = awaitingTurn.size(); waiting > 0; waiting--) {
-            awaitingTurn.remove().takeTurn(nowNanos);
-        }
+    Turns turns() {
+        return turns;
     }
 
     void onSend(boolean sessionHasFailed) {
@@ -85,9 +84,10 @@ final class Floor {
         }
     }
 
-    void onOutcome(Trader trader, long dueNanos, long readingSinceNanos, DirectBuffer outcome, int offset) {
+    void onOutcome(
+            Trader trader, long dueNanos, long nowNanos, long readingSinceNanos, DirectBuffer outcome, int offset) {
         outstanding--;
-        lastOutcomeNanos = RunClock.now();
+        lastOutcomeNanos = nowNanos;
         if (dueNanos == TraderSession.UNSCHEDULED) {
             return;
         }

@@ -24,7 +24,7 @@ import meridian.platform.NodeRole;
 
 /** The load processes of a run, as its benchmark sees them: one for the subscribers, and one for each share of traders. */
 public final class LoadGenerator implements AutoCloseable {
-    /** A collector without pauses, since a pause here would be reported as the venue's latency. */
+    /** A pause here would be reported as the venue's latency, so the young space holds a whole run's garbage (journal/085). */
     private static final List<String> JVM_FLAGS = List.of(
             "-XX:+UseParallelGC",
             "-XX:ParallelGCThreads=3",
@@ -33,7 +33,10 @@ public final class LoadGenerator implements AutoCloseable {
             "-XX:MaxTenuringThreshold=0",
             "-XX:+AlwaysPreTouch",
             "-XX:CICompilerCount=3",
-            "-Xmn192m",
+            "-XX:+UseCompressedOops",
+            "-XX:+UseCondCardMark",
+            "-Xmn384m",
+            "-XX:SurvivorRatio=30",
             "-Xms640m",
             "-XX:MaxRAMPercentage=25");
 

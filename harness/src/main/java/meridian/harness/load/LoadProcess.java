@@ -109,6 +109,10 @@ public final class LoadProcess implements Subcommand {
                 if (current.step() == Step.FINISH) {
                     return;
                 }
+                if (current.step() == Step.WATCH) {
+                    System.gc(); // The sessions are all there. Moving them out of the young space later would be a
+                    // pause.
+                }
                 load.begin(current.step(), current.argument());
             }
             network.poll(load.doWork(RunClock.now()));

@@ -23,21 +23,28 @@ final class TraderSession implements SessionListener {
     private final Trader trader;
     private final int sessionId;
     private final Session session;
-    private final LongArrayQueue dueTimes = new LongArrayQueue();
+    private final int seat;
+    /** The oldest is kept apart, since it is nearly always the only one. */
+    private final LongArrayQueue laterDueTimes;
 
+    private long oldestDueNanos;
+    private int unanswered;
     private boolean connected;
     private boolean failed;
     private boolean awaitsTurn;
     private boolean sendingInvalid;
     private UnsafeBuffer copy;
     private long nextResponse;
+    private long receivedNanos;
     private long readingSinceNanos;
 
-    TraderSession(Floor floor, Network network, Trader trader, SessionConfig config) {
+    TraderSession(Floor floor, Network network, int seat, Trader trader, SessionConfig config) {
+        this.seat = seat;
         this.floor = floor;
         this.trader = trader;
         sessionId = config.sessionId();
-        session = new Session(network, RunClock.CLOCK, config, this);
+        session = new Session(network, RunClock.CLOCK, config, this, floor.requestPool());
+        laterDueTimes = new LongArrayQueue();
     }
 
     Trader trader() {
@@ -60,6 +67,7 @@ final class TraderSession implements SessionListener {
     void takeTurn(long nowNanos) {
         awaitsTurn = false;
         session.doWork(nowNanos);
+        floor.turns().restUntil(seat, nowNanos + session.idleNanos());
     }
 
     /** Takes the due time on the timeline. Returns the request exactly as it was sent if a copy is wanted, or null. */
@@ -70,7 +78,11 @@ final class TraderSession implements SessionListener {
         }
         sendingInvalid = invalid;
         copy = wantCopy ? new UnsafeBuffer(new byte[request.length()]) : null;
-        dueTimes.addLong(dueNanos);
+        if (unanswered++ == 0) {
+            oldestDueNanos = dueNanos;
+        } else {
+            laterDueTimes.addLong(dueNanos);
+        }
         session.send(request.buffer(), 0, request.length());
         askForTurn();
         DirectBuffer filled = copy;
@@ -106,13 +118,13 @@ final class TraderSession implements SessionListener {
     }
 
     @Override
-    public void onRequest(DirectBuffer request, int offset, int length) {
+    public void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {
         Recorder recorder = floor.recorder();
         if (sendingInvalid) {
             sendingInvalid = false;
-            recorder.invalidRequestSent(sessionId, request, offset, length, RunClock.now());
+            recorder.invalidRequestSent(sessionId, request, offset, length, nowNanos);
         } else if (floor.records()) {
-            recorder.requestSent(sessionId, request, offset, length, RunClock.now());
+            recorder.requestSent(sessionId, request, offset, length, nowNanos);
         }
         if (copy != null) {
             copy.putBytes(0, request, offset, length);
@@ -127,9 +139,10 @@ final class TraderSession implements SessionListener {
     }
 
     @Override
-    public void onReceived(DirectBuffer message, int offset, int length) {
+    public void onReceived(DirectBuffer message, int offset, int length, long nowNanos) {
+        receivedNanos = nowNanos;
         if (floor.records()) {
-            floor.recorder().responseReceived(sessionId, message, offset, length, RunClock.now());
+            floor.recorder().responseReceived(sessionId, message, offset, length, nowNanos);
         }
     }
 
@@ -138,7 +151,12 @@ final class TraderSession implements SessionListener {
         nextResponse = number + 1;
         floor.flow().onResponse(trader, message, offset);
         if (Envelope.outcomeId(message, offset) != 0) {
-            floor.onOutcome(trader, dueTimes.pollLong(), readingSinceNanos, message, offset);
+            floor.onOutcome(trader, oldestDueNanos, receivedNanos, readingSinceNanos, message, offset);
+            if (--unanswered > 0) {
+                oldestDueNanos = laterDueTimes.pollLong();
+            } else {
+                askForTurn(); // Now, while it is cached. Then it can rest until its heartbeat.
+            }
         }
     }
 
@@ -169,13 +187,13 @@ final class TraderSession implements SessionListener {
     public void onFailed(String reason) {
         connected = false;
         failed = true;
-        floor.onFailure(sessionId, reason, dueTimes.size());
+        floor.onFailure(sessionId, reason, unanswered);
     }
 
     void askForTurn() {
         if (!awaitsTurn) {
             awaitsTurn = true;
-            floor.giveTurnSoon(this);
+            floor.turns().giveSoon(this);
         }
     }
 }

@@ -18,9 +18,6 @@ import meridian.reference.record.Recorder;
 /** Takes one share of the traders through the steps of a run. */
 final class Traders implements Load {
     private static final long IDLE_NANOS = 2_000_000;
-    /** Every session has a turn this often, for its heartbeats and timeouts. */
-    private static final long ROUND_NANOS = 100_000_000;
-
     private static final int LOGINS_AT_ONCE = 250;
     private static final int SET_UP_WINDOW = 1_024;
     private static final int OPENING_BATCH = 8;
@@ -49,8 +46,6 @@ final class Traders implements Load {
     private long toSend;
 
     private int cursor;
-    private long roundNanos = RunClock.now();
-    private int nextInRound;
     private Map<String, Long> countsBeforePhases = Map.of();
     private final Measurements atEndOfPhases = new Measurements();
 
@@ -63,7 +58,8 @@ final class Traders implements Load {
         gateways = assignment.addresses(NodeRole.GATEWAY, 0);
         flow = new OrderFlow(workload, share);
         Stopwatch stopwatch = new Stopwatch(new Timeline(workload.phases()));
-        floor = new Floor(flow, recorder, stopwatch, workload.sessions(), workload.historyMessages() == 0);
+        Turns turns = new Turns(sessions, traders);
+        floor = new Floor(flow, recorder, stopwatch, turns, workload.sessions(), workload.historyMessages() == 0);
         phases = new Phases(workload, share, floor, stopwatch, sessions);
     }
 
@@ -109,21 +105,8 @@ final class Traders implements Load {
             case RUN -> waitNanos = Math.min(waitNanos, phases.doWork(nowNanos - startNanos));
             case WATCH, AWAIT_OUTCOMES, FINISH -> {}
         }
-        floor.giveTurns(nowNanos);
-        goRound(nowNanos);
+        floor.turns().give(nowNanos);
         return waitNanos;
-    }
-
-    /** A little in every cycle, so that no request waits for thousands of sessions to be visited. */
-    private void goRound(long nowNanos) {
-        long visited = Math.min(nowNanos - roundNanos, ROUND_NANOS) * sessions.size() / ROUND_NANOS;
-        while (nextInRound < visited) {
-            sessions.get(nextInRound++).takeTurn(nowNanos);
-        }
-        if (nextInRound == sessions.size()) {
-            nextInRound = 0;
-            roundNanos = nowNanos;
-        }
     }
 
     /** The cursor counts the sessions, from the first, that have logged in. */
@@ -137,7 +120,8 @@ final class Traders implements Load {
             int sessionId = Market.sessionId(number);
             var config = new SessionConfig(
                     gateways, sessionId, assignment.passwords().of(sessionId));
-            TraderSession session = new TraderSession(floor, network, new Trader(number), config.resumingFrom(1));
+            TraderSession session =
+                    new TraderSession(floor, network, sessions.size(), new Trader(number), config.resumingFrom(1));
             sessions.add(session);
             session.askForTurn();
         }

@@ -35,10 +35,7 @@ final class Beliefs {
 
     void onResponse(Trader trader, DirectBuffer response, int offset) {
         long outcomeId = Envelope.outcomeId(response, offset);
-        boolean aggressive = trader.aggressors.peekLong() == outcomeId;
-        if (aggressive) {
-            trader.aggressors.pollLong();
-        }
+        boolean aggressive = outcomeId != 0 && trader.answered(outcomeId);
         int body = offset + Envelope.HEADER_BYTES;
         switch (Envelope.templateId(response, offset)) {
             case OrderAcceptedDecoder.TEMPLATE_ID -> {

@@ -201,7 +201,7 @@ public final class OrderFlow {
         if (random.nextDouble() < OTHER_SELF_TRADE_RULE_SHARE) {
             order.selfTradeRule(random.nextBoolean() ? SelfTradeRule.CancelIncoming : SelfTradeRule.CancelBoth);
         }
-        trader.aggressors.addLong(clientOrderId);
+        trader.sentAggressor(clientOrderId);
     }
 
     /** The density falls in a straight line from the mid to the edge of the book. */

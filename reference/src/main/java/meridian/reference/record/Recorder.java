@@ -16,7 +16,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Recorder implements AutoCloseable {
     private static final DirectBuffer NO_MESSAGE = new UnsafeBuffer(new byte[0]);
 
-    private final Event event = new Event();
     private final RecordingWriter writer;
 
     public Recorder(Path file) throws IOException {
@@ -103,14 +102,6 @@ public final class Recorder implements AutoCloseable {
         if (length > Event.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("a message of " + length + " bytes is too long to record");
         }
-        event.bytes.putShort(Event.KIND, (short) kind.ordinal());
-        event.bytes.putShort(Event.LENGTH, (short) length);
-        event.bytes.putInt(Event.PARTY, party);
-        event.bytes.putLong(Event.TIME, timeNanos);
-        event.bytes.putLong(Event.FIRST, first);
-        event.bytes.putLong(Event.SECOND, second);
-        event.bytes.putBytes(Event.MESSAGE, message, offset, length);
-        event.bytes.putLong(Event.MESSAGE + length, 0);
-        writer.append(event);
+        writer.append(kind, party, timeNanos, first, second, message, offset, length);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.agrona.DirectBuffer;
 
 /** Writes on a thread of its own, because a load thread that waited for the disk would report the wait as latency. */
 final class RecordingWriter implements AutoCloseable {
@@ -32,8 +33,17 @@ final class RecordingWriter implements AutoCloseable {
         Arrays.fill(writes, CompletableFuture.completedFuture(null));
     }
 
-    void append(Event event) {
-        position = codec.encode(event, blocks[current], position);
+    void append(
+            EventKind kind,
+            int party,
+            long timeNanos,
+            long first,
+            long second,
+            DirectBuffer message,
+            int offset,
+            int length) {
+        position =
+                codec.encode(kind, party, timeNanos, first, second, message, offset, length, blocks[current], position);
         if (position > BLOCK_BYTES - EventCodec.MAX_ENCODED_BYTES) {
             handOver();
         }

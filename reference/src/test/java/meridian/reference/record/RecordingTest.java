@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -40,6 +41,27 @@ class RecordingTest {
             parties.add(event.party());
         });
         assertThat(parties).hasSameSizeAs(messages).isSorted();
+    }
+
+    @Test
+    void anEventComesBackWhicheverOfItsBytesDifferFromTheLast() throws IOException {
+        Path file = directory.resolve("events");
+        byte[] bytes = new byte[21];
+        List<UnsafeBuffer> messages = new ArrayList<>();
+        try (Recorder recorder = new Recorder(file)) {
+            for (int first = 0; first < bytes.length; first++) {
+                for (int last = first; last < bytes.length; last++) {
+                    bytes[first] ^= (byte) 0x01;
+                    bytes[last] ^= (byte) 0x80;
+                    messages.add(new UnsafeBuffer(bytes.clone()));
+                    recorder.feedReceived(1, new UnsafeBuffer(bytes), 0, bytes.length);
+                }
+            }
+        }
+
+        Iterator<UnsafeBuffer> expected = messages.iterator();
+        Recording.replay(file, event -> assertThat(event.message()).isEqualByComparingTo(expected.next()));
+        assertThat(expected).isExhausted();
     }
 
     @Test

@@ -1,0 +1,38 @@
+package meridian.client.session;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A request as it goes on the wire, kept until its outcome and then used for another. */
+final class Request {
+    final UnsafeBuffer packet;
+
+    int packetBytes;
+    long clientOrderId;
+    long madeNanos;
+    /** The next in its session, or in the pool. */
+    Request next;
+
+    Request(int capacityBytes) {
+        packet = new UnsafeBuffer(new byte[capacityBytes]);
+    }
+
+    void copy(DirectBuffer message, int offset, int length) {
+        packetBytes = Soup.data(packet, Soup.UNSEQUENCED_DATA, message, offset, length);
+    }
+
+    /** Fills in the client order ID, and a deadline of 0. */
+    void stamp(long id, long nowNanos, long venueNanos) {
+        clientOrderId = id;
+        madeNanos = nowNanos;
+        packet.putLong(1 + Envelope.REQUEST_ID_OFFSET, id, LITTLE_ENDIAN);
+        if (Envelope.lacksDeadline(packet, 1, packetBytes - 1)) {
+            Envelope.setDeadline(packet, 1, venueNanos + OrderEntry.ORDER_LIFETIME_NANOS);
+        }
+    }
+}
