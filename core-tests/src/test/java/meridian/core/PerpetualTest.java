@@ -49,7 +49,7 @@ class PerpetualTest {
     }
 
     @Test
-    void theMarginShortcutFollowsTheMarkInsideAndOutsideItsCorridor() {
+    void theMarginShortcutFollowsTheMark() {
         send.index(PERPETUAL, 99);
         send.withdraw(alice.account(), DOLLARS, 11);
         exchange.expectOperator("rejected: InsufficientFunds 0");

@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import meridian.core.store.Blocks;
 import meridian.core.store.Column;
 import meridian.core.store.Cursor;
 import meridian.core.store.Layout;
@@ -13,9 +14,11 @@ public final class Account extends Cursor {
     private static final Column MAX_OPEN_ORDERS = LAYOUT.unsigned("maxOpenOrders", Layout.ID_BITS);
     private static final Column LIQUIDATIONS = LAYOUT.number("liquidationCount");
     private static final Column OPEN_ORDERS = LAYOUT.derived("openOrders", Layout.ID_BITS);
-    private static final Column WORST_CASE_ERA = LAYOUT.derived("worstCaseEra", 44);
-    private static final Column WORST_CASE = LAYOUT.derived("worstCase", Long.SIZE);
-    static final Column INDEX_BLOCK = LAYOUT.derived("indexBlock", Long.SIZE);
+    private static final Column LAP = LAYOUT.derived("lap", 39);
+    private static final Column REQUIREMENT = LAYOUT.derived("requirement", Long.SIZE);
+    private static final Column SENSITIVITY = LAYOUT.derived("sensitivity", 36);
+    private static final Column INDEX_BITS = LAYOUT.derived("indexBits", 5);
+    private static final Column INDEX_LINE = LAYOUT.derived("indexLine", 28);
     private static final Column INDEX_SUM = LAYOUT.derived("indexSum", Long.SIZE);
 
     private final Accounts table;
@@ -81,31 +84,49 @@ public final class Account extends Cursor {
         add(LIQUIDATIONS, 1);
     }
 
-    /** The margin check's shortcut: an amount of cash that surely suffices, as long as the era lasts. */
-    public long worstCase() {
-        return get(WORST_CASE);
+    /** An estimate of initial margin less unrealised profit. Each of its terms is valued at the mark of its own time. */
+    public long requirement() {
+        return get(REQUIREMENT);
     }
 
-    public long worstCaseEra() {
-        return get(WORST_CASE_ERA);
+    /** The most by which that estimate can be wrong now. */
+    public long doubt(Drift drift) {
+        long parts = drift.since(get(LAP));
+        boolean bounded = parts <= Drift.LIMIT && get(SENSITIVITY) < SENSITIVITY.ones();
+        // A term is rounded when it is made, and again in the exact figure.
+        return bounded ? get(SENSITIVITY) * (parts + 2) : Long.MAX_VALUE;
     }
 
-    public void setWorstCase(long amount, long era) {
-        set(WORST_CASE, amount);
-        set(WORST_CASE_ERA, era);
+    /** Starts the estimate again from nothing. Should the lap not fit, an earlier one is as safe. */
+    public void clearRequirement(Drift drift) {
+        set(LAP, Math.min(drift.lap(), LAP.ones()));
+        set(REQUIREMENT, 0);
+        set(SENSITIVITY, 0);
     }
 
-    public void addWorstCase(long change) {
-        add(WORST_CASE, change);
+    /** Adds terms that, were their marks to double, would change by at most {@code swing} together. */
+    public void addRequirement(long amount, long swing, int terms) {
+        add(REQUIREMENT, amount);
+        set(SENSITIVITY, Math.min(get(SENSITIVITY) + swing / Drift.PARTS + terms, SENSITIVITY.ones()));
     }
 
     /** Where its part of the {@link OrderIndex} lies, or 0 before its first order. */
     long indexBlock() {
-        return get(INDEX_BLOCK);
+        return indexBlock(get(INDEX_BITS), get(INDEX_LINE));
+    }
+
+    /** For reading ahead. */
+    static long peekIndexBlock(Accounts table, int id) {
+        return indexBlock(table.peek(id, INDEX_BITS), table.peek(id, INDEX_LINE));
+    }
+
+    private static long indexBlock(long bits, long line) {
+        return Blocks.block((int) bits, (int) line << Blocks.SMALLEST_BITS);
     }
 
     void setIndexBlock(long block) {
-        set(INDEX_BLOCK, block);
+        set(INDEX_BITS, Blocks.bits(block));
+        set(INDEX_LINE, Blocks.start(block) >> Blocks.SMALLEST_BITS);
     }
 
     /** What the entries there must add up to, wrapping round. */

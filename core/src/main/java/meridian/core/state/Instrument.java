@@ -14,8 +14,6 @@ import meridian.protocol.sbe.Side;
 public final class Instrument extends Cursor {
     public static final long BPS = 10_000;
 
-    private static final long CORRIDOR_DIVISOR = 100;
-
     private final Instruments table;
     private final Funding funding;
 
@@ -211,29 +209,13 @@ public final class Instrument extends Cursor {
         }
     }
 
-    /** The mark around which the margin check's shortcut was last worked out. */
-    public long anchorPrice() {
-        return get(ANCHOR_PRICE);
+    /** Its place in the race of {@link Drift}. */
+    long drift() {
+        return get(DRIFT);
     }
 
-    public long anchorFundingIndex() {
-        return get(ANCHOR_FUNDING_INDEX);
-    }
-
-    /** How far the mark may stray from the anchor before that shortcut must be worked out again. */
-    public long corridor() {
-        return anchorPrice() / CORRIDOR_DIVISOR;
-    }
-
-    /** The initial margin for a quantity of 1 at the top of the corridor. */
-    public long worstUnitMargin() {
-        return get(WORST_UNIT_MARGIN);
-    }
-
-    public void anchor() {
-        set(ANCHOR_PRICE, referencePrice());
-        set(ANCHOR_FUNDING_INDEX, fundingIndex());
-        set(WORST_UNIT_MARGIN, ceilBps(notional(anchorPrice() + corridor(), 1), initialMarginBps()));
+    void setDrift(long place) {
+        set(DRIFT, place);
     }
 
     int firstIceberg() {

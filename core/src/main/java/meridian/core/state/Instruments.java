@@ -63,9 +63,7 @@ public final class Instruments extends DenseTable {
     static final Column UPPER_EDGE = LAYOUT.derived("upperEdge", Layout.AMOUNT_BITS);
     static final Column BEST_BID = LAYOUT.derived("bestBid", Layout.AMOUNT_BITS);
     static final Column BEST_ASK = LAYOUT.derived("bestAsk", Layout.AMOUNT_BITS);
-    static final Column ANCHOR_PRICE = LAYOUT.derived("anchorPrice", Layout.AMOUNT_BITS);
-    static final Column ANCHOR_FUNDING_INDEX = LAYOUT.derived("anchorFundingIndex", Long.SIZE);
-    static final Column WORST_UNIT_MARGIN = LAYOUT.derived("worstUnitMargin", Long.SIZE);
+    static final Column DRIFT = LAYOUT.derived("drift", Long.SIZE);
     static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);
 
     private final Instrument[] byId = new Instrument[MAX_ID + 1];
@@ -148,7 +146,6 @@ public final class Instruments extends DenseTable {
         Instrument instrument = new Instrument(this, id);
         instrument.setRules(instrument.rules());
         instrument.setReferencePrice(instrument.referencePrice());
-        instrument.anchor();
         byId[id] = instrument;
     }
 }

@@ -35,7 +35,7 @@ final class OwnersPrefetch {
             accounts.values[place] = (int) state.sessions.peek(sessions.values[place], Session.ACCOUNT);
         }
         for (int place = 0; place < count; place++) {
-            blocks[place] = state.accounts.peek(accounts.values[place], Account.INDEX_BLOCK);
+            blocks[place] = Account.peekIndexBlock(state.accounts, accounts.values[place]);
         }
         for (int place = 0; place < count; place++) {
             entries[place] = index.peekHome(blocks[place], hashes[place]);

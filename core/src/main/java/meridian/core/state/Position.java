@@ -72,11 +72,8 @@ public final class Position extends AccountCursor {
     }
 
     public long unrealised(Instrument perpetual) {
-        return unrealisedAt(perpetual, perpetual.referencePrice(), perpetual.fundingIndex());
-    }
-
-    public long unrealisedAt(Instrument perpetual, long mark, long fundingIndex) {
-        return Math.subtractExact(perpetual.notional(mark, size()) - cost(), fundingOwed(fundingIndex));
+        long value = perpetual.notional(perpetual.referencePrice(), size());
+        return Math.subtractExact(value - cost(), fundingOwed(perpetual.fundingIndex()));
     }
 
     public void addOpen(Side side, long change, boolean reduceOnly) {

@@ -10,6 +10,7 @@ public final class State {
     public final Fences fences = store.add(new Fences(store));
     public final Assets assets = store.add(new Assets(store));
     public final Instruments instruments = store.add(new Instruments(store));
+    public final Drift drift = new Drift(venue, instruments);
     public final Accounts accounts = store.add(new Accounts(store));
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));

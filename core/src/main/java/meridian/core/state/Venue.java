@@ -24,6 +24,8 @@ public final class Venue extends Cursor {
     private static final Column LAST_SWITCH = LAYOUT.number("lastSwitchSequence");
     private static final Column LAST_SWITCH_RULES = LAYOUT.unsigned("lastSwitchRules", Byte.SIZE);
     private static final Column FENCES = LAYOUT.unsigned("fences", 48);
+    private static final Column DRIFT_LAP = LAYOUT.derived("driftLap", Long.SIZE);
+    private static final Column DRIFT_LEAD = LAYOUT.derived("driftLead", Long.SIZE);
 
     private long sequence;
     private long nowNanos;
@@ -159,5 +161,18 @@ public final class Venue extends Cursor {
 
     public long nextFenceNumber() {
         return add(FENCES, 1);
+    }
+
+    long driftLap() {
+        return get(DRIFT_LAP);
+    }
+
+    long driftLead() {
+        return get(DRIFT_LEAD);
+    }
+
+    void setDrift(long lap, long lead) {
+        set(DRIFT_LAP, lap);
+        set(DRIFT_LEAD, lead);
     }
 }

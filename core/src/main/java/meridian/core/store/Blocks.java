@@ -29,6 +29,10 @@ public final class Blocks extends Slabs {
         return (int) block;
     }
 
+    public static long block(int bits, int start) {
+        return (long) bits << Integer.SIZE | start;
+    }
+
     public static int end(long block) {
         return start(block) + (1 << bits(block));
     }
@@ -37,7 +41,7 @@ public final class Blocks extends Slabs {
     public long take(int bits) {
         long block = firstFree[bits];
         if (block == 0) {
-            block = (long) bits << Integer.SIZE | usedWords;
+            block = block(bits, usedWords);
             usedWords = Math.addExact(usedWords, 1 << bits);
             return block;
         }

@@ -1,5 +1,6 @@
 package meridian.core.trading;
 
+import meridian.core.state.Drift;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.State;
@@ -13,13 +14,13 @@ import meridian.protocol.sbe.RejectReason;
 public final class IndexPrices {
     private final Venue venue;
     private final Instruments instruments;
-    private final Margin margin;
+    private final Drift drift;
     private final Feed feed;
 
-    IndexPrices(State state, Margin margin, Feed feed) {
+    IndexPrices(State state, Feed feed) {
         this.venue = state.venue;
         this.instruments = state.instruments;
-        this.margin = margin;
+        this.drift = state.drift;
         this.feed = feed;
     }
 
@@ -37,8 +38,10 @@ public final class IndexPrices {
         }
         instrument.setIndexPrice(price, venue.nowNanos());
         if (instrument.isPerpetual()) {
+            long markBefore = instrument.referencePrice();
+            long fundingIndexBefore = instrument.fundingIndex();
             instrument.funding().onIndexPrice(instrument, venue.nowNanos());
-            margin.onNewMark(instrument);
+            drift.onNewMark(instrument, markBefore, fundingIndexBefore);
         } else {
             instrument.setReferencePrice(price);
         }

@@ -1,8 +1,11 @@
 package meridian.core.trading;
 
+import static meridian.core.store.Invariant.invariant;
+
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
 import meridian.core.state.Balances;
+import meridian.core.state.Drift;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Position;
@@ -16,10 +19,10 @@ import meridian.protocol.sbe.Side;
  * Cross margin over all of an account's perpetuals.
  *
  * <p>The exact figures visit every position, which is too slow for each order of an account that quotes 200 books. So
- * each account also carries a <i>worst case</i>: initial margin less unrealised profit, with every mark at the harmful
- * end of a corridor around its anchor. Orders and fills adjust it in constant time, and cash that covers it surely covers
- * the exact figure. It can only ever say yes early, so it never shows in an output. When a mark, together with its
- * funding, leaves the corridor, a new <i>era</i> starts, and each account works its worst case out again when next asked.
+ * each account also carries an estimate of its <i>requirement</i>, which is initial margin less unrealised profit. Orders
+ * and fills adjust it in constant time, and {@link Drift} bounds what moving marks can have done to it since it was last
+ * exact. Only when the cash is within that doubt of the estimate are the positions visited, which makes it exact again.
+ * So the estimate never shows in an output.
  */
 public final class Margin {
     private final Account asked;
@@ -27,8 +30,8 @@ public final class Margin {
     private final Balances balances;
     private final Positions positions;
     private final Instruments instruments;
+    private final Drift drift;
     private final Totals totals = new Totals();
-    private long era = 1;
 
     /** An account's exact figures. Valid until the next call to {@link Margin}. */
     public static final class Totals {
@@ -37,6 +40,7 @@ public final class Margin {
         private long initial;
         private long maintenance;
         private long gross;
+        private int positions;
 
         public long equity() {
             return Math.addExact(cash, unrealised);
@@ -65,6 +69,7 @@ public final class Margin {
         this.balances = state.balances;
         this.positions = state.positions;
         this.instruments = state.instruments;
+        this.drift = state.drift;
     }
 
     public Totals exact(int account) {
@@ -74,13 +79,14 @@ public final class Margin {
         totals.initial = 0;
         totals.maintenance = 0;
         totals.gross = 0;
+        totals.positions = ids.size;
         for (int index = 0; index < ids.size; index++) {
             int id = ids.values[index];
             Instrument perpetual = instruments.listed(id);
             Position position = visited.find(account, id);
             long value = perpetual.notional(perpetual.referencePrice(), Math.abs(position.size()));
             totals.unrealised = Math.addExact(totals.unrealised, position.unrealised(perpetual));
-            totals.initial += initial(perpetual, position.exposure(0, 0));
+            totals.initial += initial(perpetual, position);
             totals.maintenance += Instrument.ceilBps(value, perpetual.maintenanceMarginBps());
             totals.gross += value;
         }
@@ -88,7 +94,7 @@ public final class Margin {
     }
 
     public boolean isBelowMaintenance(Account account) {
-        return !surelyCovers(account, cash(account.id())) && exact(account.id()).equity() < totals.maintenance();
+        return !surelyCovers(account, cash(account.id())) && renew(account).equity() < totals.maintenance();
     }
 
     /** Whether at least this much of the asset is free. */
@@ -97,84 +103,73 @@ public final class Margin {
     }
 
     boolean hasFree(Account account, int asset, long unheld, long amount) {
-        return amount <= unheld
-                && (asset != Assets.MARGIN_ASSET
-                        || surelyCovers(account, unheld - amount)
-                        || exact(account.id()).free() >= amount);
+        return amount <= unheld && (asset != Assets.MARGIN_ASSET || covers(account, unheld - amount));
     }
 
     /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
     boolean affords(Account account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
-        // An order that adds no exposure needs only equity, so the margin for this position at least may be left out.
-        long moreExposure = exposureAfter > exposureBefore ? exposureAfter - exposureBefore : -exposureBefore;
-        long moreMargin = moreExposure * perpetual.worstUnitMargin();
-        if (surelyCovers(account, Math.subtractExact(cash(account.id()), loss + moreMargin))) {
-            return true;
+        long cash = Math.subtractExact(cash(account.id()), loss);
+        long marginBefore = initial(perpetual, exposureBefore);
+        if (exposureAfter > exposureBefore) {
+            return covers(account, Math.subtractExact(cash, initial(perpetual, exposureAfter) - marginBefore));
         }
-        long equity = Math.subtractExact(exact(account.id()).equity(), loss);
-        return exposureAfter > exposureBefore
-                ? equity >= totals.initial() - initial(perpetual, exposureBefore) + initial(perpetual, exposureAfter)
-                : equity >= 0;
+        // An order that adds no exposure needs only equity, so the margin for this position at least may be left out.
+        return surelyCovers(account, Math.addExact(cash, marginBefore))
+                || renew(account).equity() >= loss;
     }
 
     void addOpen(Ticket ticket, Side side, long change, boolean reduceOnly) {
+        Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
-        long exposureBefore = position.exposure(0, 0);
+        long marginBefore = initial(perpetual, position);
         position.addOpen(side, change, reduceOnly);
-        ticket.account.addWorstCase(
-                (position.exposure(0, 0) - exposureBefore) * ticket.instrument().worstUnitMargin());
+        long moreMargin = initial(perpetual, position) - marginBefore;
+        ticket.account.addRequirement(moreMargin, Math.abs(moreMargin), 1);
     }
 
     void move(Ticket ticket, long size, long cost) {
         Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
-        long before = worstCase(perpetual, position);
+        long traded = perpetual.notional(perpetual.referencePrice(), Math.abs(size - position.size()));
+        long marginBefore = initial(perpetual, position);
+        long unrealisedBefore = position.unrealised(perpetual);
         position.move(size, cost, perpetual.fundingIndex());
-        ticket.account.addWorstCase(Math.subtractExact(worstCase(perpetual, position), before));
-    }
-
-    void onNewMark(Instrument perpetual) {
-        long anchor = perpetual.anchorPrice();
-        long drift = perpetual.notional(Math.abs(perpetual.referencePrice() - anchor), 1)
-                + Math.abs(perpetual.fundingIndex() - perpetual.anchorFundingIndex());
-        if (drift > perpetual.notional(perpetual.corridor(), 1)) {
-            era++;
-            // Markets move together: were only this one anchored anew, each of the others would soon end an era too.
-            for (int id = 1; id <= instruments.highestRow(); id++) {
-                if (instruments.exists(id)) {
-                    instruments.listed(id).anchor();
-                }
-            }
-        }
+        long moreMargin = initial(perpetual, position) - marginBefore;
+        long moreUnrealised = Math.subtractExact(position.unrealised(perpetual), unrealisedBefore);
+        ticket.account.addRequirement(Math.subtractExact(moreMargin, moreUnrealised), Math.abs(moreMargin) + traded, 1);
     }
 
     private long cash(int account) {
         return balances.unheld(account, Assets.MARGIN_ASSET);
     }
 
+    /** Whether this much cash meets the account's exact requirement. */
+    private boolean covers(Account account, long cash) {
+        if (Math.abs(surplus(account, cash)) <= account.doubt(drift)) {
+            renew(account);
+        }
+        return surplus(account, cash) >= 0;
+    }
+
     private boolean surelyCovers(Account account, long cash) {
-        if (account.worstCaseEra() != era) {
-            renewWorstCase(account);
-        }
-        return cash >= account.worstCase();
+        return surplus(account, cash) > account.doubt(drift);
     }
 
-    private void renewWorstCase(Account account) {
-        Numbers ids = positions.ids(account.id());
-        long sum = 0;
-        for (int index = 0; index < ids.size; index++) {
-            int id = ids.values[index];
-            sum = Math.addExact(sum, worstCase(instruments.listed(id), visited.find(account.id(), id)));
-        }
-        account.setWorstCase(sum, era);
+    private static long surplus(Account account, long cash) {
+        return Math.subtractExact(cash, account.requirement());
     }
 
-    private long worstCase(Instrument perpetual, Position position) {
-        long anchor = perpetual.anchorPrice();
-        long worstMark = anchor - Long.signum(position.size()) * perpetual.corridor();
-        return Math.subtractExact(
-                position.exposure(0, 0) * perpetual.worstUnitMargin(),
-                position.unrealisedAt(perpetual, worstMark, perpetual.anchorFundingIndex()));
+    private Totals renew(Account account) {
+        exact(account.id());
+        long requirement = Math.subtractExact(totals.initial, totals.unrealised);
+        invariant(Math.abs(surplus(account, requirement)) <= account.doubt(drift), "an estimate is within its doubt");
+        account.clearRequirement(drift);
+        account.addRequirement(requirement, totals.initial + totals.gross, totals.positions);
+        return totals;
+    }
+
+    private static long initial(Instrument perpetual, Position position) {
+        return initial(perpetual, position.exposure(0, 0));
     }
 
     private static long initial(Instrument perpetual, long exposure) {

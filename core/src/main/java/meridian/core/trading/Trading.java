@@ -14,7 +14,7 @@ public record Trading(
         return new Trading(
                 new OrderEntry(state, risk, matching, cancels, output.responses()),
                 cancels,
-                new IndexPrices(state, margin, output.feed()),
+                new IndexPrices(state, output.feed()),
                 new Liquidations(state, margin, risk, matching, settlement, cancels, output),
                 new Delisting(state, cancels, settlement));
     }

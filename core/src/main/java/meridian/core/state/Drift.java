@@ -1,0 +1,50 @@
+package meridian.core.state;
+
+/**
+ * Bounds how far any mark, together with its funding, has moved since an earlier moment, as a share of what it was then.
+ *
+ * <p>Think of a race. Each perpetual advances by every move of its mark, up or down. Now and then a new <i>lap</i> starts,
+ * and all are brought level with the leader. Nobody can have moved further since some moment than the leader is ahead of
+ * the start of that moment's lap. That holds whenever the laps start; they are timed so that the bound is close.
+ */
+public final class Drift {
+    /** Moves are counted in these parts of a mark. */
+    public static final long PARTS = 1 << 18;
+    /** Up to here, the quarter that is added to each move makes up for their compounding. */
+    public static final long LIMIT = PARTS / 4;
+
+    private static final long LONGEST_LAP = PARTS / 100;
+
+    private final Venue venue;
+    private final Instruments instruments;
+    private int marksInLap;
+
+    Drift(Venue venue, Instruments instruments) {
+        this.venue = venue;
+        this.instruments = instruments;
+        // So the lap 0, which a new or restored account has, is too long ago.
+        venue.setDrift(LIMIT + 1, LIMIT + 1);
+    }
+
+    /** Names this moment, by where its lap started. */
+    public long lap() {
+        return venue.driftLap();
+    }
+
+    /** In {@link #PARTS}. More than {@link #LIMIT} means that there is no telling. */
+    public long since(long lap) {
+        return venue.driftLead() - lap;
+    }
+
+    public void onNewMark(Instrument perpetual, long markBefore, long fundingIndexBefore) {
+        long multiplier = perpetual.notional(1, 1);
+        long funding = (Math.abs(perpetual.fundingIndex() - fundingIndexBefore) + multiplier - 1) / multiplier;
+        long move = Math.abs(perpetual.referencePrice() - markBefore) + funding;
+        long parts = Math.min(LIMIT, move * (PARTS + PARTS / 4) / markBefore) + 1;
+        perpetual.setDrift(Math.max(perpetual.drift(), lap()) + parts);
+        long lead = Math.max(venue.driftLead(), perpetual.drift());
+        boolean endsLap = ++marksInLap >= instruments.highestRow() || lead - lap() > LONGEST_LAP;
+        venue.setDrift(endsLap ? lead : lap(), lead);
+        marksInLap = endsLap ? 0 : marksInLap;
+    }
+}
