@@ -98,6 +98,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [094](094-how-much-outage-can-be-worked-off.md) How much outage can be worked off, and a sequencer that was ready too soon
 - [095](095-an-empty-machine-and-half-an-hour.md) An empty machine, half an hour, and an installation
 - [096](096-collapse-at-scale.md) At full scale, overload feeds itself
+- [099](099-outages-and-overload-again.md) Outages and overload on separate machines, again
 
 ## Simulation and the console
 
