@@ -5,7 +5,7 @@ failures on separate machines (094, 096), so we went back there with `1c433f6`. 
 [docs/faults.md](../docs/faults.md) has their figures.
 
 **The machines.** Three sequencers and three witnesses had 4 cores each. Ten gateways of two desks, two machines for feeds and snapshots, the benchmark, and 13 for
-the load had 8. Four of the gateways' machines lost 7 to 24% of their time to the host in at least one overload. We left them in.
+the load had 8. Five of the gateways' machines lost 7 to 24% of their time to the host in at least one overload. We left them in.
 
 **The outages** were declared as before: from just before the fault, until two sequencers said that they were ready and one of those led. We asked ten times a
 second, and took no answer for "not ready". The leader's kill was not excused. The workload is the earlier one, written again from its reports: 8 s at
