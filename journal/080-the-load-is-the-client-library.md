@@ -8,7 +8,7 @@ delays is reported as the venue's latency, and whatever it does differently from
   implementation of resume and resend, the subtlest part of a client, and the benchmark would have vouched for code that no
   trader runs. Not built.
 - *The library's `Session`, thousands to a thread.* It needed three hooks for recording, and ways to pause, move and repeat.
-  It allocates a copy of each request.
+  It allocated a copy of each request, until [085](085-a-load-without-pauses.md).
 
 **Choice.** The library. A profile of one process at 40,000 a second (5 s, on a busy machine) put half of its time inside system
 calls, 36% in `send` alone, which on loopback also runs the receiver's TCP. Choosing the order took 3%, recording 3%, and

@@ -88,6 +88,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [082](082-what-the-first-runs-found.md) What the first whole-cluster runs found
 - [083](083-rolling-forty-nodes.md) Rolling forty nodes in three minutes
 - [084](084-fences-and-catching-up-under-load.md) A sell-off, three fences and a long absence
+- [085](085-a-load-without-pauses.md) A load without pauses, and only a sixth cheaper
 
 ## Faults
 

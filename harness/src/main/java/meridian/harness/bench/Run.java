@@ -94,6 +94,7 @@ final class Run {
                 long recordedAfter = prepare(faults);
 
                 sequence.suspendChecking();
+                System.gc(); // Or the checker's young objects would be moved in mid-run, by a thread for every core.
                 long startNanos = RunClock.now() + STARTING_SIGNAL_NANOS;
                 progress.accept("trading for " + workload.seconds() + " s");
                 index.startTimeline(startNanos);

@@ -9,6 +9,7 @@ final class OpenOrders {
     private static final int PRICE = 1;
     private static final int TERMS = 2;
     private static final int FIELDS = 3;
+    private static final int YOUNG = 4;
     private static final int FIRST_CAPACITY = 32;
 
     private long[] orders = new long[FIRST_CAPACITY * FIELDS];
@@ -40,7 +41,8 @@ final class OpenOrders {
 
     /** Returns whether the order was believed open. */
     boolean remove(long orderRef) {
-        int low = 0;
+        // Most that go are young, and the search would begin far from them.
+        int low = size > YOUNG && ref(size - YOUNG) <= orderRef ? size - YOUNG : 0;
         int high = size - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;

@@ -1,15 +1,23 @@
 package meridian.harness.watch;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Processor time and memory by role, from repeated samples of processes that may come and go. */
 final class Usage {
+    private static final Pattern HIGHEST_RSS_KB = Pattern.compile("VmHWM:\\s*(\\d+)");
+    private static final int STATUS_BYTES = 2_048;
+
     private final Map<Long, Duration> cpuByPid = new HashMap<>();
     private final Map<String, Duration> measuredCpu = new TreeMap<>();
     private final Map<String, Long> maxRssMb = new TreeMap<>();
@@ -38,11 +46,10 @@ final class Usage {
     }
 
     private static long rssMb(ProcessHandle process) {
-        try {
-            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-                    .filter(line -> line.startsWith("VmHWM:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1024)
-                    .sum();
+        // Not line by line, whose buffers were half of the benchmark's garbage.
+        try (InputStream status = Files.newInputStream(Path.of("/proc", Long.toString(process.pid()), "status"))) {
+            Matcher highest = HIGHEST_RSS_KB.matcher(new String(status.readNBytes(STATUS_BYTES), US_ASCII));
+            return highest.find() ? Long.parseLong(highest.group(1)) / 1024 : 0;
         } catch (IOException goneOrNotLinux) {
             return 0;
         }
