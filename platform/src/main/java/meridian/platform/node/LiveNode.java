@@ -1,5 +1,6 @@
 package meridian.platform.node;
 
+import meridian.platform.disk.SharedDisk;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,7 +66,13 @@ public final class LiveNode implements Node, AutoCloseable {
 
     /** The only one in its process, which a halt ends. It is not ready before {@link #markStarted}. */
     public static LiveNode standalone(ClusterConfig cluster, NodeConfig config, boolean faultInjection) {
-        return new LiveNode(cluster, config, faultInjection, true);
+        LiveNode node = new LiveNode(cluster, config, faultInjection, true);
+        try {
+            SharedDisk.useTrash(config.directory().resolve("trash"));
+        } catch (IOException e) {
+            LOG.warn("files will be deleted all at once, which holds up the disk: {}", e.toString());
+        }
+        return node;
     }
 
     private LiveNode(ClusterConfig cluster, NodeConfig config, boolean faultInjection, boolean ownsProcess) {
