@@ -158,6 +158,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         } else {
             wakeCommitThread.run();
         }
+        RatisInternals.keepSegmentSize(log);
     }
 
     /** Otherwise a commit is noticed sooner, on its way to or from the followers. */

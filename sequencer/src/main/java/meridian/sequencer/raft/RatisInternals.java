@@ -1,5 +1,7 @@
 package meridian.sequencer.raft;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -11,13 +13,16 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 
 /**
- * The three places where we reach past Ratis's API. Each changes which thread runs a step, never the step, and has no
- * setting. They are looked up as the class loads, so another version of Ratis fails at the start.
+ * The four places where we reach past Ratis's API. Each changes which thread runs a step or what it costs, never the step, and
+ * has no setting. They are looked up as the class loads, so another version of Ratis fails at the start.
  */
 final class RatisInternals {
     private static final Field SERVER_EXECUTOR;
     private static final Field LOG_WORKER;
     private static final Field AFTER_FLUSH;
+    private static final Field OPEN_SEGMENT;
+    private static final Field SEGMENT_BUFFER;
+    private static final Field SEGMENT_FILE;
     private static final Method UPDATE_COMMIT;
 
     static {
@@ -27,11 +32,14 @@ final class RatisInternals {
             LOG_WORKER =
                     Class.forName(server + "raftlog.segmented.SegmentedRaftLog").getDeclaredField("fileLogWorker");
             AFTER_FLUSH = LOG_WORKER.getType().getDeclaredField("submitUpdateCommitEvent");
+            OPEN_SEGMENT = LOG_WORKER.getType().getDeclaredField("out");
+            SEGMENT_BUFFER = OPEN_SEGMENT.getType().getDeclaredField("out");
+            SEGMENT_FILE = SEGMENT_BUFFER.getType().getDeclaredField("fileChannel");
             UPDATE_COMMIT = Class.forName(server + "impl.LeaderStateImpl").getDeclaredMethod("updateCommit");
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("this is not the version of Ratis that the sequencer was written for", e);
         }
-        Field.setAccessible(new Field[] {SERVER_EXECUTOR, LOG_WORKER, AFTER_FLUSH}, true);
+        Field.setAccessible(new Field[] {SERVER_EXECUTOR, LOG_WORKER, AFTER_FLUSH, OPEN_SEGMENT, SEGMENT_BUFFER, SEGMENT_FILE}, true);
         UPDATE_COMMIT.setAccessible(true);
     }
 
@@ -51,6 +59,22 @@ final class RatisInternals {
     /** Replaces what the log's thread does after each fsync, which is to wake the leader's commit thread. */
     static void afterFlush(RaftLog log, UnaryOperator<Runnable> replacement) {
         replace(AFTER_FLUSH, read(LOG_WORKER, log), replacement);
+    }
+
+    /** Puts a {@link SizeKeepingChannel} under the open segment, unless it has one. Only for the log's own thread. */
+    static void keepSegmentSize(RaftLog log) {
+        Object segment = read(OPEN_SEGMENT, read(LOG_WORKER, log));
+        Object buffer = segment == null ? null : read(SEGMENT_BUFFER, segment);
+        if (buffer != null
+                && read(SEGMENT_FILE, buffer) instanceof FileChannel file
+                && !(file instanceof SizeKeepingChannel)
+                && file.isOpen()) {
+            try {
+                SEGMENT_FILE.set(buffer, new SizeKeepingChannel(file));
+            } catch (IllegalAccessException | IOException e) {
+                throw new IllegalStateException("cannot take over the open segment", e);
+            }
+        }
     }
 
     /** What that commit thread would do. The caller holds the division's lock, as it would. */
