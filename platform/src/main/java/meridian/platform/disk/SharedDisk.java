@@ -1,7 +1,5 @@
 package meridian.platform.disk;
 
-import java.util.concurrent.Executors;
-import meridian.platform.Daemons;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Executors;
+import meridian.platform.Daemons;
 import meridian.platform.Miniature;
 
 /** How to use a disk on which a sequencer's fsync is waiting. {@code journal/021} has the measurements. */

@@ -21,11 +21,11 @@ import org.slf4j.LoggerFactory;
  * no fsync gets past it meanwhile. They keep a name until then, or a killed process would free them all at once.
  */
 final class Trash {
-    static final int STEP_BYTES = 256 << 10;
+    static final int STEP_BYTES = 1 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
     /** About 50 MB a second, half as much again as a sequencer frees at peak. */
-    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
     /** For each such amount that is waiting the steps are made longer, so that the disk does not fill with trash. */
     private static final long BACKLOG_PER_STEP_BYTES = 1L << 30;
 

@@ -1,6 +1,5 @@
 package meridian.platform.node;
 
-import meridian.platform.disk.SharedDisk;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +24,7 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
+import meridian.platform.disk.SharedDisk;
 import meridian.platform.memory.Heap;
 import meridian.platform.memory.SerialHeap;
 import meridian.platform.net.NettyNetwork;

@@ -20,7 +20,8 @@ class TrashTest {
         Path file = Files.write(directory.resolve("file"), new byte[BYTES]);
         Path backup = Files.createLink(directory.resolve("backup"), file);
 
-        assertThat(new Trash(directory.resolve("trash"), Runnable::run).take(file)).isTrue();
+        assertThat(new Trash(directory.resolve("trash"), Runnable::run).take(file))
+                .isTrue();
 
         assertThat(file).doesNotExist();
         assertThat(backup).hasSize(BYTES);

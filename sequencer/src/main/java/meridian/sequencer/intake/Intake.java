@@ -21,6 +21,11 @@ public final class Intake implements LinkHandler {
     static final long TICK_NANOS = 100_000_000;
     static final int ENTRIES_IN_FLIGHT = 4;
 
+    /** Followers can commit without the leader's disk, so when that hiccups, entries go on at this pace, up to this many. */
+    static final long HICCUP_NANOS = 800_000;
+
+    static final int ENTRIES_IN_A_HICCUP = 16;
+
     /** The next entry takes no more batches from here on. */
     private static final int FULL_BYTES = Entry.MAX_BYTES - Batch.MAX_BYTES;
 
@@ -37,6 +42,7 @@ public final class Intake implements LinkHandler {
     private long reign = IngressFrames.NO_REIGN;
     private long reigns;
     private long tickedNanos;
+    private long appendedNanos;
     private long announcedNanos;
     private long cycleNanos;
 
@@ -59,14 +65,18 @@ public final class Intake implements LinkHandler {
             submitters.forEach(Submitter::onEntryCommitted);
         }
         boolean tick = nowNanos - tickedNanos >= TICK_NANOS;
-        if (reign == IngressFrames.NO_REIGN
-                || indicesInFlight.size() >= ENTRIES_IN_FLIGHT
-                || (!indicesInFlight.isEmpty() && log.isWriting())
-                || (nextBytes == Entry.HEADER_BYTES && !tick)) {
+        if (reign == IngressFrames.NO_REIGN || (nextBytes == Entry.HEADER_BYTES && !tick) || !mayAppend(nowNanos)) {
             return 0;
         }
         appendNext(tick, nowNanos);
         return 1;
+    }
+
+    private boolean mayAppend(long nowNanos) {
+        if (indicesInFlight.isEmpty() || !log.isWriting()) {
+            return indicesInFlight.size() < ENTRIES_IN_FLIGHT;
+        }
+        return indicesInFlight.size() < ENTRIES_IN_A_HICCUP && nowNanos - appendedNanos >= HICCUP_NANOS;
     }
 
     /** Tells submitters what is committed. No order waits for this, so it comes last in a cycle and is sparing. */
@@ -103,6 +113,7 @@ public final class Intake implements LinkHandler {
             return;
         }
         indicesInFlight.addLong(index);
+        appendedNanos = nowNanos;
         for (int i = 0; i < submitters.size(); i++) {
             submitters.get(i).onEntryLogged();
         }

@@ -72,7 +72,7 @@ record Opener(Node node, RaftFiles files, Transport transport, Function<Position
         return RatisServer.start(
                 self,
                 RaftGroup.valueOf(files.groupId(), Protos.peers(voters.contains(self) ? voters : List.of())),
-                RatisSettings.of(node.cluster(), files.root()),
+                RatisSettings.of(node, files.root()),
                 transport,
                 hooks.apply(base.position()));
     }

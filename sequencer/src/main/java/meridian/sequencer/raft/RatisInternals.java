@@ -1,10 +1,10 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.nio.channels.FileChannel;
 import java.util.concurrent.ExecutorService;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.server.RaftServer;
@@ -39,7 +39,9 @@ final class RatisInternals {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("this is not the version of Ratis that the sequencer was written for", e);
         }
-        Field.setAccessible(new Field[] {SERVER_EXECUTOR, LOG_WORKER, AFTER_FLUSH, OPEN_SEGMENT, SEGMENT_BUFFER, SEGMENT_FILE}, true);
+        Field.setAccessible(
+                new Field[] {SERVER_EXECUTOR, LOG_WORKER, AFTER_FLUSH, OPEN_SEGMENT, SEGMENT_BUFFER, SEGMENT_FILE},
+                true);
         UPDATE_COMMIT.setAccessible(true);
     }
 

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.disk.SharedDisk;
 import org.apache.ratis.RaftConfigKeys;
@@ -17,7 +18,8 @@ import org.apache.ratis.util.TimeDuration;
 final class RatisSettings {
     private RatisSettings() {}
 
-    static RaftProperties of(ClusterConfig cluster, Path directory) {
+    static RaftProperties of(Node node, Path directory) {
+        ClusterConfig cluster = node.cluster();
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
         properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisPlugin.class.getName());
@@ -43,7 +45,12 @@ final class RatisSettings {
         // LogRepair has dealt with a torn tail by now. Whatever else Ratis cannot read, it must not pass over.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
 
-        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf((cluster.get(Setting.SEGMENT_MB) << 20) / 2));
+        // Starting a segment stops a member's log for some milliseconds. With sizes of their own, the others carry on.
+        long usualBytes = cluster.bytes(Setting.SEGMENT_MB) / 2;
+        Log.setSegmentSizeMax(
+                properties,
+                SizeInBytes.valueOf(
+                        usualBytes - usualBytes / 61 * (node.config().id() % 8)));
         // An fsync over zeros needs no metadata, but the zeros are written on the same thread.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(SharedDisk.BURST_BYTES));
         Log.setSegmentCacheNumMax(properties, 2);

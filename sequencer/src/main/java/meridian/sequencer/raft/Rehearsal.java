@@ -44,7 +44,7 @@ final class Rehearsal {
         try (RatisServer alone = RatisServer.start(
                 self,
                 RaftGroup.valueOf(RaftGroupId.randomId(), Protos.peers(List.of(self))),
-                RatisSettings.of(node.cluster(), directory),
+                RatisSettings.of(node, directory),
                 transport,
                 new Hooks(Position.NONE, progress::release, progress::release, failure -> {}))) {
             for (int i = 0; progress.tryAcquire(PATIENCE_SECONDS, TimeUnit.SECONDS) && i < ENTRIES; i++) {

@@ -45,6 +45,7 @@ class IntakeTest implements ReplicatedLog {
     private long term = 1;
     private int committed;
     private boolean refuseNext;
+    private boolean diskIsStuck;
 
     @BeforeEach
     void connect(@TempDir Path directory) {
@@ -103,6 +104,21 @@ class IntakeTest implements ReplicatedLog {
             return numbered[0] + numbered[1] + numbered[2] + numbered[3] > 60_000;
         });
         assertThat(numbered).doesNotContain(0);
+        drain();
+    }
+
+    @Test
+    void whileItsOwnDiskIsStuckTheLeaderGoesOnProposingButNotWithoutLimit() {
+        diskIsStuck = true;
+        runUntil(() -> {
+            offer(0, 1);
+            return log.size() - committed >= Intake.ENTRIES_IN_A_HICCUP;
+        });
+        for (long start = System.nanoTime(); System.nanoTime() - start < 10 * Intake.HICCUP_NANOS; cycle()) {
+            offer(0, 1);
+        }
+
+        assertThat(log.size() - committed).isEqualTo(Intake.ENTRIES_IN_A_HICCUP);
         drain();
     }
 
@@ -173,7 +189,7 @@ class IntakeTest implements ReplicatedLog {
 
     @Override
     public boolean isWriting() {
-        return false;
+        return diskIsStuck;
     }
 
     @Override
