@@ -55,6 +55,8 @@ class ConvoyTest {
         List<LibraryClient> loud = connect(90);
         setSpeeds(9, 12, 12);
         flood(loud, 5_000);
+        assertThat(venue.gateway(1).gauge("sets_the_pace")).isOne();
+        assertThat(venue.gateway(2).gauge("sets_the_pace")).isZero();
         venue.gateway(1).frozen = true;
         flood(loud, 500);
 

@@ -17,6 +17,7 @@ final class DeskStatus {
     private volatile int connections;
     private volatile int inFlight;
     private volatile int held;
+    private volatile boolean awaited;
     private volatile long requests;
     private volatile String notReady = "not listening yet";
 
@@ -27,6 +28,10 @@ final class DeskStatus {
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
         admin.gauge(
                 "sessions_held", "Sessions that are not being read for want of room", sum(desks, desk -> desk.held));
+        admin.gauge(
+                "sets_the_pace",
+                "1 while the other gateways are waiting for this one",
+                () -> desks.stream().anyMatch(desk -> desk.awaited) ? 1 : 0);
         admin.counter("requests", "Requests offered to the sequence", sum(desks, desk -> desk.requests));
         for (Code code : Code.values()) {
             if (code.closes()) {
@@ -54,7 +59,8 @@ final class DeskStatus {
     }
 
     /** @param whyNotReady null if it is */
-    void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
+    void publish(int sessionCount, int connectionCount, Intake intake, Convoy convoy, String whyNotReady) {
+        awaited = convoy.ownPlaceNanos() != Convoy.NOBODY;
         sessions = sessionCount;
         connections = connectionCount;
         inFlight = intake.admission().inFlight();

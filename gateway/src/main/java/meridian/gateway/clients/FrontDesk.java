@@ -123,7 +123,7 @@ public final class FrontDesk implements Duty {
         }
         connections.step(visitor);
         intake.timer().publishEachSecond(nowNanos);
-        status.publish(sessionCount, connections.size(), intake, whyNotReady());
+        status.publish(sessionCount, connections.size(), intake, health.convoy(), whyNotReady());
         if (draining != null && connections.size() == 0 && intake.allCommitted()) {
             draining.finished().complete(null);
         }
