@@ -79,10 +79,10 @@ final class Follower implements RecordHandler {
             requests++;
             indexPrices += isIndexPrice(payload, offset, length) ? 1 : 0;
         }
-        if (core.control().witnessesChangedAt() == sequence) {
+        if (core.control().witnessesJustChanged()) {
             certifier.witnessesChanged(sequence, core.control().witnesses());
         }
-        atMarker = stopsAtMarkers && core.control().lastMarker() == sequence;
+        atMarker = stopsAtMarkers && core.control().isAtMarker();
     }
 
     private static boolean isIndexPrice(DirectBuffer request, int offset, int length) {

@@ -38,6 +38,16 @@ public final class ControlView {
         return venue.checked().witnessesChangedAt();
     }
 
+    /** For the caller that has just applied a record, which has checked the row. */
+    public boolean witnessesJustChanged() {
+        return venue.witnessesChangedAt() == venue.lastSequence();
+    }
+
+    /** For the same caller. */
+    public boolean isAtMarker() {
+        return venue.lastMarker() == venue.lastSequence();
+    }
+
     public long lastMarker() {
         return venue.checked().lastMarker();
     }

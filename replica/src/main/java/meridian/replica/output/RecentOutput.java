@@ -106,14 +106,9 @@ public final class RecentOutput implements OutputHandler {
         head = end;
     }
 
-    /** Joins the new entries to their streams, and fetches the memory that as many again will be written to. */
+    /** Joins the new entries to their streams. */
     private void link() {
-        long fetchThrough = head + Math.min(2 * (head - linked), MOST_FETCHED_AHEAD_BYTES);
-        long sum = 0;
-        for (fetched = Math.max(fetched, head); fetched < fetchThrough; fetched += BitUtil.CACHE_LINE_LENGTH) {
-            sum += ring.getLong(index(fetched));
-        }
-        fetchedSum += sum;
+        fetchAhead();
         while (linked < head) {
             int at = index(linked);
             int stream = ring.getInt(at + STREAM);
@@ -128,6 +123,20 @@ public final class RecentOutput implements OutputHandler {
             }
             linked += sizeOf(ring.getInt(at + LENGTH));
         }
+    }
+
+    /** Fetches the new entries' places in the index, and the memory that twice as many will be written to. */
+    private void fetchAhead() {
+        long sum = 0;
+        long fetchThrough = head + Math.min(2 * (head - linked), MOST_FETCHED_AHEAD_BYTES);
+        for (fetched = Math.max(fetched, head); fetched < fetchThrough; fetched += BitUtil.CACHE_LINE_LENGTH) {
+            sum += ring.getLong(index(fetched));
+        }
+        for (long position = linked; position < head; position += sizeOf(ring.getInt(index(position) + LENGTH))) {
+            int stream = ring.getInt(index(position) + STREAM);
+            sum += positionsOf(stream)[2 * keyOf(stream)];
+        }
+        fetchedSum += sum;
     }
 
     /** Hands over, in order, what was held of the records up to the certified number. */
