@@ -15,9 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The estimate of an account's requirement never shows: exactly what is free can be withdrawn, however marks move. */
 class MarginEstimateTest {
-    private static final int BOOKS = 4;
-    private static final int LONG = 1;
-    private static final int SHORT = 2;
+    private static final int BOOKS = 2;
     private static final int FIRST_SESSION = 10;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -27,32 +25,37 @@ class MarginEstimateTest {
     @ParameterizedTest(name = "from {0}, by {1} to {2} in a million, {3} s apart")
     @CsvSource({
         "1000000, -200, 200, 0", // A quiet market.
-        "1000000, 1000, 4000, 0", // Every move is the same way, and they compound.
+        "1000000, 3000, 3500, 0", // Every move is the same way, and they compound.
         "1000000, -4000, -1000, 0",
         "1000000, -300000, 400000, 0", // Jumps beyond any bound.
         "1000000, 0, 0, 1", // Nothing moves but the funding.
         "7, -200000, 200000, 1" // Rounding is everything.
     })
     void exactlyWhatIsFreeCanBeWithdrawn(long price, int leastMovePpm, int mostMovePpm, int seconds) {
-        open(price);
+        openMarket(price);
         int checked = 0;
-        for (int step = 0; step < 3_000; step++) {
-            int book = 1 + random.nextInt(BOOKS);
-            long movePpm = random.nextInt(leastMovePpm, mostMovePpm + 1);
-            long index = core.instrument(book).indexPrice();
-            send.advance(seconds * 1_000_000_000L);
-            send.index(book, Math.max(3, Math.min(30 * price, index + Math.round(index * movePpm / 1e6))));
-            trade(book);
-            if (random.nextInt(step < 1_500 ? 5 : 100) == 0) {
-                checked += withdrawAll(LONG) + withdrawAll(SHORT);
+        // Accounts are new, so that what they do after their last exact figure is most of what they hold.
+        for (int buyer = 1; buyer < 600; buyer += 2) {
+            openAccount(buyer, price);
+            openAccount(buyer + 1, price);
+            boolean matched = random.nextBoolean();
+            for (int orders = random.nextInt(1, 6); orders > 0; orders--) {
+                order(buyer, matched);
+            }
+            for (int marks = 1 << random.nextInt(9); marks > 0; marks--) {
+                send.advance(seconds * 1_000_000_000L);
+                moveIndex(price, random.nextInt(leastMovePpm, mostMovePpm + 1));
+            }
+            checked += withdrawAll(buyer) + withdrawAll(buyer + 1);
+            send.massCancel(FIRST_SESSION + buyer, 0);
+            for (int book = 1; book <= BOOKS; book++) {
+                send.index(book, price);
             }
         }
-        assertThat(checked)
-                .as("times that margin was what limited a withdrawal")
-                .isGreaterThan(200);
+        assertThat(checked).as("times that margin was what limited a withdrawal").isGreaterThan(200);
     }
 
-    private void open(long price) {
+    private void openMarket(long price) {
         send.genesis(1);
         send.openSession(CLEARING, SessionKind.Clearing, 0);
         send.listAsset(DOLLARS, 0);
@@ -64,21 +67,31 @@ class MarginEstimateTest {
                     .fundingIntervalSeconds(1);
             send.request(Sender.OPERATOR);
         }
-        for (int account = LONG; account <= SHORT; account++) {
-            send.openAccount(account, CLEARING, 100_000);
-            send.deposit(account, DOLLARS, 100_000_000 * price);
-            send.openSession(FIRST_SESSION + account, SessionKind.Trader, account);
+    }
+
+    private void openAccount(int account, long price) {
+        send.openAccount(account, CLEARING, 100);
+        send.deposit(account, DOLLARS, 100_000_000 * price);
+        send.openSession(FIRST_SESSION + account, SessionKind.Trader, account);
+    }
+
+    /** If it is to be matched, the next account sells. */
+    private void order(int buyer, boolean matched) {
+        int book = 1 + random.nextInt(BOOKS);
+        long mark = core.instrument(book).markPrice();
+        long quantity = random.nextInt(1, 2_000);
+        send.order(book, Side.Buy, mark, quantity);
+        send.request(FIRST_SESSION + buyer);
+        if (matched) {
+            send.order(book, Side.Sell, mark, quantity);
+            send.request(FIRST_SESSION + buyer + 1);
         }
     }
 
-    /** Positions mostly grow, and some orders are left open. */
-    private void trade(int book) {
-        int buyer = random.nextInt(5) == 0 ? SHORT : LONG;
-        long mark = core.instrument(book).markPrice();
-        send.order(book, Side.Buy, mark, random.nextInt(1, 100));
-        send.request(FIRST_SESSION + buyer);
-        send.order(book, Side.Sell, mark, random.nextInt(1, 100));
-        send.request(FIRST_SESSION + LONG + SHORT - buyer);
+    private void moveIndex(long price, int movePpm) {
+        int book = 1 + random.nextInt(BOOKS);
+        long index = core.instrument(book).indexPrice();
+        send.index(book, Math.max(3, Math.min(30 * price, index + Math.round(index * (movePpm / 1e6)))));
     }
 
     /** Puts it back afterwards. Returns 1 if margin, and not the cash itself, was the limit. */
