@@ -107,7 +107,7 @@ public final class Account extends Cursor {
     /** Adds terms that, were their marks to double, would change by at most {@code swing} together. */
     public void addRequirement(long amount, long swing, int terms) {
         add(REQUIREMENT, amount);
-        set(SENSITIVITY, Math.min(get(SENSITIVITY) + swing / Drift.PARTS + terms, SENSITIVITY.ones()));
+        set(SENSITIVITY, Math.min(get(SENSITIVITY) + (swing >> Drift.PART_BITS) + terms, SENSITIVITY.ones()));
     }
 
     /** Where its part of the {@link OrderIndex} lies, or 0 before its first order. */

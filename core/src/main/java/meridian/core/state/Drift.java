@@ -8,8 +8,10 @@ package meridian.core.state;
  * the start of that moment's lap. That holds whenever the laps start; they are timed so that the bound is close.
  */
 public final class Drift {
+    static final int PART_BITS = 18;
+
     /** Moves are counted in these parts of a mark. */
-    public static final long PARTS = 1 << 18;
+    public static final long PARTS = 1 << PART_BITS;
     /** Up to here, the quarter that is added to each move makes up for their compounding. */
     public static final long LIMIT = PARTS / 4;
 

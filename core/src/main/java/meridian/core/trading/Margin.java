@@ -86,7 +86,7 @@ public final class Margin {
             Position position = visited.find(account, id);
             long value = perpetual.notional(perpetual.referencePrice(), Math.abs(position.size()));
             totals.unrealised = Math.addExact(totals.unrealised, position.unrealised(perpetual));
-            totals.initial += initial(perpetual, position);
+            totals.initial += initial(perpetual, position.exposure(0, 0));
             totals.maintenance += Instrument.ceilBps(value, perpetual.maintenanceMarginBps());
             totals.gross += value;
         }
@@ -108,22 +108,22 @@ public final class Margin {
 
     /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
     boolean affords(Account account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
-        long cash = Math.subtractExact(cash(account.id()), loss);
-        long marginBefore = initial(perpetual, exposureBefore);
-        if (exposureAfter > exposureBefore) {
-            return covers(account, Math.subtractExact(cash, initial(perpetual, exposureAfter) - marginBefore));
-        }
         // An order that adds no exposure needs only equity, so the margin for this position at least may be left out.
-        return surelyCovers(account, Math.addExact(cash, marginBefore))
-                || renew(account).equity() >= loss;
+        long moreExposure = exposureAfter > exposureBefore ? exposureAfter - exposureBefore : -exposureBefore;
+        long cash = Math.subtractExact(cash(account.id()), loss);
+        if (surelyCovers(account, Math.subtractExact(cash, roughInitial(perpetual, moreExposure) + 1))) {
+            return true;
+        }
+        return moreExposure > 0
+                ? covers(account, cash - initial(perpetual, exposureAfter) + initial(perpetual, exposureBefore))
+                : renew(account).equity() >= loss;
     }
 
     void addOpen(Ticket ticket, Side side, long change, boolean reduceOnly) {
-        Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
-        long marginBefore = initial(perpetual, position);
+        long exposureBefore = position.exposure(0, 0);
         position.addOpen(side, change, reduceOnly);
-        long moreMargin = initial(perpetual, position) - marginBefore;
+        long moreMargin = roughInitial(ticket.instrument(), position.exposure(0, 0) - exposureBefore);
         ticket.account.addRequirement(moreMargin, Math.abs(moreMargin), 1);
     }
 
@@ -131,10 +131,10 @@ public final class Margin {
         Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
         long traded = perpetual.notional(perpetual.referencePrice(), Math.abs(size - position.size()));
-        long marginBefore = initial(perpetual, position);
+        long exposureBefore = position.exposure(0, 0);
         long unrealisedBefore = position.unrealised(perpetual);
         position.move(size, cost, perpetual.fundingIndex());
-        long moreMargin = initial(perpetual, position) - marginBefore;
+        long moreMargin = roughInitial(perpetual, position.exposure(0, 0) - exposureBefore);
         long moreUnrealised = Math.subtractExact(position.unrealised(perpetual), unrealisedBefore);
         ticket.account.addRequirement(Math.subtractExact(moreMargin, moreUnrealised), Math.abs(moreMargin) + traded, 1);
     }
@@ -168,8 +168,9 @@ public final class Margin {
         return totals;
     }
 
-    private static long initial(Instrument perpetual, Position position) {
-        return initial(perpetual, position.exposure(0, 0));
+    /** For an exposure of either sign. It is out by less than an atom. */
+    private static long roughInitial(Instrument perpetual, long exposure) {
+        return Instrument.fee(perpetual.notional(perpetual.referencePrice(), exposure), perpetual.initialMarginBps());
     }
 
     private static long initial(Instrument perpetual, long exposure) {
