@@ -57,6 +57,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [043](043-no-lost-price-and-no-wrapped-total.md) A lost price and an overflowing total both stop the core
 - [044](044-cursors-and-an-index-for-each-account.md) Cursors and an index for each account take a third off the core
 - [045](045-the-core-grows-on-another-thread.md) The core's memory is made on another thread
+- [046](046-an-estimate-of-margin-with-a-doubt.md) Margin is estimated on both sides, and the doubt grows only as marks move
+- [047](047-a-third-round-on-the-core.md) A third round on the core finds little, and two million a second is still missed
 
 ## The reference model
 
