@@ -5,7 +5,7 @@ limit. The shortcut of [041](041-where-the-cores-time-goes.md) was a worst case 
 An account that trades up to its limit lives inside that 1%, and so paid for the exact sum with every order.
 
 **How near they really are.** We weighed each such call by the positions that it visited, over six million messages of the
-core's benchmark. In 78% of the visits the account was more than 0.1% of its gross from the line, and in 94% more than 0.03%.
+core's benchmark. In 88% of the visits the account was more than 0.1% of its gross from the line, and in 96% more than 0.03%.
 In two visits of five the answer was no.
 
 | Option | Why, or why not |

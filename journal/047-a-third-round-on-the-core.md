@@ -9,7 +9,7 @@ up to 6% slower than the others,** which at first made two useless changes look 
 to about 1.5%. The machine was shared.
 
 **Where the time is.** Stepping through 1,000 messages counted 4,200 instructions each, leaving out one tick, from 90 KB of code. Seals are 430,
-hashing 370 and reading ahead some 600. Without seals a message costs 7% less, so a hundred instructions are worth about 1%, and no
+hashing some 350 and reading ahead some 600. Without seals a message costs 7% less, so a hundred instructions are worth about 1%, and no
 single place has more than a few hundred. Reading ahead is a quarter of the time, and using what it fetched
 about an eighth more. The heap is wholly on huge pages (258 MB of 258). Yet a line just fetched takes 17 to 38 ns to read again in a
 plain C program, and an independent load over 64 MB takes 20. We take it that the host maps the guest in small pages, which
@@ -47,7 +47,7 @@ visits to its index, but add a line and a branch that is a coin toss.
 | | Cost | Done |
 |---|---|---|
 | Scrubbing | 25 to 30 ms in 5 s, or 1.4% of a busy replica | Nothing |
-| A gateway's retained output | 10% on top of the core, half of it `link` | Its index is fetched in a loop of its own: 0.98, 0.98 and 1.01 in three sittings. A checksum in two lanes gave 1.00 |
+| A gateway's retained output | 10% of the thread in this benchmark, half of it `link` | Its index is fetched in a loop of its own: 0.98, 0.98 and 1.01 in three sittings. A checksum in two lanes gave 1.00 |
 | The venue's row, which `Follower` checked again after each record | 40 instructions | It no longer does. Too small to measure |
 | The archive | 600 ns a message on each snapshotter: LZ4 360, gathering 130, sorting 70 | Nothing. Less LZ4 means a new format, or 2.6 times the bytes on the disk that Raft uses |
 

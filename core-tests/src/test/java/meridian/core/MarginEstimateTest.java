@@ -52,7 +52,9 @@ class MarginEstimateTest {
                 send.index(book, price);
             }
         }
-        assertThat(checked).as("times that margin was what limited a withdrawal").isGreaterThan(200);
+        assertThat(checked)
+                .as("times that margin was what limited a withdrawal")
+                .isGreaterThan(200);
     }
 
     private void openMarket(long price) {
