@@ -57,15 +57,24 @@ final class Trash {
         backlogBytes.addAndGet(bytes);
         thread.execute(() -> {
             try {
-                if (isOnlyName(file)) {
-                    shrink(file);
-                }
-                Files.delete(file);
+                free(file);
             } catch (IOException e) {
                 LOG.warn("{} stays until the next start: {}", file, e.toString());
             }
             backlogBytes.addAndGet(-bytes);
         });
+    }
+
+    /** A full disk may refuse to shrink a file, and then its space is wanted all the more. */
+    private void free(Path file) throws IOException {
+        try {
+            if (isOnlyName(file)) {
+                shrink(file);
+            }
+        } catch (IOException e) {
+            LOG.warn("{} is deleted all at once: {}", file, e.toString());
+        }
+        Files.deleteIfExists(file);
     }
 
     private void shrink(Path path) throws IOException {

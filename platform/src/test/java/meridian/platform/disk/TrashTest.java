@@ -28,6 +28,21 @@ class TrashTest {
         assertThat(directory.resolve("trash")).isEmptyDirectory();
     }
 
+    /** A full disk can refuse a truncation, just when the space is needed. An interrupt makes it fail here. */
+    @Test
+    void aFileThatCannotBeShrunkIsDeletedAtOnce() throws IOException {
+        Path file = Files.write(directory.resolve("file"), new byte[BYTES]);
+        Trash trash = new Trash(directory.resolve("trash"), task -> {
+            Thread.currentThread().interrupt();
+            task.run();
+            Thread.interrupted();
+        });
+
+        assertThat(trash.take(file)).isTrue();
+
+        assertThat(directory.resolve("trash")).isEmptyDirectory();
+    }
+
     @Test
     void whatAKilledProcessLeftIsShrunkAndDeletedByTheNext() throws IOException {
         Path file = Files.write(directory.resolve("file"), new byte[BYTES]);
