@@ -105,6 +105,27 @@ class ConvoyTest {
         assertThat(longestWaitMillis(traders)).isGreaterThan(2_000);
     }
 
+    /** The feed alone sends more than its gateway's part of what the venue can carry. */
+    @Test
+    void aPriceFeedDoesNotUseUpTheTurnsOfTheTradersBesideIt() {
+        List<LibraryClient> quiet = connect(90);
+        List<LibraryClient> loud = connect(90);
+        venue.openSession(9_999, SessionKind.PriceFeed);
+        LibraryClient feed = LibraryClient.connecting(venue, 9_999);
+        venue.runMillis(100);
+        setSpeeds(8, 10, 11);
+        for (int millis = 0; millis < 15_000; millis++) {
+            send(List.of(feed), 4);
+            send(quiet, millis % 5 == 0 ? 1 : 0);
+            send(loud, 22);
+            venue.runMillis(1);
+        }
+        finish();
+
+        assertThat(feed.longestWaitMillis).isLessThan(2_000);
+        assertThat(longestWaitMillis(quiet)).isLessThan(2_000);
+    }
+
     /** In order of arrival the backlog takes 1.5 s. If new requests could pass it, the last of it would wait for 2.5 s. */
     @Test
     void theBacklogOfAnOutageGoesBeforeWhatIsSentAfterIt() {

@@ -16,8 +16,12 @@ final class Admission {
     private final Line line = new Line();
     private final Pool pool;
 
+    /** Of sessions that never wait for a turn. Were these to take room, a busy price feed could leave none for ever. */
+    private int inFlightBesidePool;
+
     private int inFlight;
     private int borrowed;
+    private long answered;
     /** Answered here, but still ahead of a gateway that this one is waiting for. */
     private int outrun;
 
@@ -38,6 +42,17 @@ final class Admission {
     void recount(int before, int after) {
         inFlight += after - before;
         borrowed += Math.max(after, ALLOWANCE) - Math.max(before, ALLOWANCE);
+        answered += Math.max(0, before - after);
+    }
+
+    /** The same for a session that never waits for a turn. */
+    void recountBesidePool(int before, int after) {
+        inFlightBesidePool += after - before;
+    }
+
+    /** How many requests have ever left the pool. */
+    long answered() {
+        return answered;
     }
 
     /** One session's count of recent requests has changed. */
@@ -103,7 +118,7 @@ final class Admission {
     }
 
     int inFlight() {
-        return inFlight;
+        return inFlight + inFlightBesidePool;
     }
 
     int heldSessions() {

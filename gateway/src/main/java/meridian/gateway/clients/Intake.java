@@ -118,7 +118,7 @@ final class Intake {
 
     /** Fits what may be in flight to the pace of this gateway, or of a slower one that it is waiting for. */
     void keepPace(long nowNanos, VenueFeed.Progress progress, Health health, int sessions) {
-        long answeredSoFar = requests - admission.inFlight();
+        long answeredSoFar = admission.answered();
         long rearNanos = health.convoy().rearNanos(nowNanos);
         admission.setOutageEnd(health.outageEndNanos());
         admission.setOutrun(outrun.count(progress.venueNanos(), answeredSoFar, rearNanos));

@@ -168,7 +168,11 @@ final class LiveSession {
     }
 
     private void setInFlight(int count) {
-        admission.recount(inFlight, count);
+        if (connection.runsTheVenue()) {
+            admission.recountBesidePool(inFlight, count);
+        } else {
+            admission.recount(inFlight, count);
+        }
         inFlight = count;
     }
 
