@@ -1,5 +1,6 @@
 package meridian.harness.load;
 
+import meridian.platform.Processors;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -97,6 +98,7 @@ public final class LoadProcess implements Subcommand {
             new Daemons("control")
                     .newThread(() -> listen(control, commands, network))
                     .start();
+            Processors.ofThisProcess().takeSeat("load");
             obey(load, commands, network, control);
             return load.measurements();
         }

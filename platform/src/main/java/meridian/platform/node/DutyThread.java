@@ -18,12 +18,15 @@ final class DutyThread implements AutoCloseable {
     private final Thread thread;
     private volatile boolean running = true;
 
-    DutyThread(String name, Network network, Duty duty, Clock clock, Consumer<Throwable> onFailure) {
+    DutyThread(String name, Runnable onStart, Network network, Duty duty, Clock clock, Consumer<Throwable> onFailure) {
         this.network = network;
         this.duty = duty;
         this.clock = clock;
         this.onFailure = onFailure;
-        this.thread = NettyNetwork.newPollingThread(name, this::cycleUntilStopped);
+        this.thread = NettyNetwork.newPollingThread(name, () -> {
+ onStart.run();
+ cycleUntilStopped();
+ });
     }
 
     void start() {

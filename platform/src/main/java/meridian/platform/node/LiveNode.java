@@ -1,5 +1,6 @@
 package meridian.platform.node;
 
+import meridian.platform.Processors;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final NodeConfig config;
     private final boolean ownsProcess;
     private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
+    private final Processors processors;
     private final Tls tls;
     private final Forwarding forwarding;
     private final AdminRegistry admin;
@@ -82,6 +84,7 @@ public final class LiveNode implements Node, AutoCloseable {
         this.cluster = cluster;
         this.config = config;
         this.ownsProcess = ownsProcess;
+        this.processors = ownsProcess ? Processors.ofThisProcess() : new Processors("");
         this.forwarding = new Forwarding(cluster);
         this.tls = Tls.forNode(cluster, config.name());
         try {
@@ -180,7 +183,7 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public void run(String name, Network network, Duty duty) {
-        var thread = new DutyThread(config.name() + "/" + name, network, duty, clock(), this::fail);
+        var thread = new DutyThread(config.name() + "/" + name, () -> takeSeat(name), network, duty, clock(), this::fail);
         onStop(thread);
         thread.start();
     }
@@ -188,6 +191,11 @@ public final class LiveNode implements Node, AutoCloseable {
     @Override
     public Executor background() {
         return background;
+    }
+
+    @Override
+    public void takeSeat(String thread) {
+        processors.takeSeat(thread);
     }
 
     @Override
@@ -226,7 +234,10 @@ public final class LiveNode implements Node, AutoCloseable {
     }
 
     private Thread newBackgroundThread(Runnable task) {
-        Thread thread = new Daemons(config.name() + "/background").newThread(task);
+        Thread thread = new Daemons(config.name() + "/background").newThread(() -> {
+ processors.leaveSeat();
+ task.run();
+ });
         thread.setUncaughtExceptionHandler((failed, failure) -> fail(failure));
         return thread;
     }

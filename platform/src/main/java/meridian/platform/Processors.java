@@ -1,0 +1,99 @@
+package meridian.platform;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.platform.config.ConfigException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which processors each kind of thread may run on, as in {@code -Dmeridian.processors=replica=2/clients=3-6}. An order passes
+ * through a dozen threads, and on a busy machine Linux queues them behind other work while processors idle (journal/037).
+ * Java 17 cannot set a thread's affinity, so {@code taskset} does; where that fails, threads run anywhere.
+ */
+public final class Processors {
+    public static final String PROPERTY = "meridian.processors";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Processors.class);
+    private static final Pattern SEAT = Pattern.compile("([a-z]+(?:-\\d+)?)=(\\d+(?:[-,]\\d+)*)");
+    private static final String ALLOWED_FIELD = "Cpus_allowed_list:";
+
+    private final Map<String, String> listsByThread = new HashMap<>();
+
+    public static Processors ofThisProcess() {
+        return new Processors(System.getProperty(PROPERTY, ""));
+    }
+
+    /** @param seats such as {@code replica=2/clients=3-6}; empty to leave every thread alone */
+    public Processors(String seats) {
+        for (String seat : seats.isEmpty() ? new String[0] : seats.split("/")) {
+            Matcher parts = SEAT.matcher(seat);
+            if (!parts.matches()) {
+                throw new ConfigException(PROPERTY + " has \"" + seat + "\"; write it like replica=2/clients=3-6");
+            }
+            listsByThread.put(parts.group(1), parts.group(2));
+        }
+    }
+
+    /** The processors that this process may use, in order; none where the system does not say. */
+    public static List<Integer> allowed() {
+        return allowedList().stream()
+                .flatMap(list -> Stream.of(list.split(",")))
+                .map(range -> range.split("-"))
+                .flatMap(ends -> IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                        .boxed())
+                .toList();
+    }
+
+    /** Blocks for some milliseconds if the calling thread has a seat. One for "clients" is also for "clients-2". */
+    public void takeSeat(String thread) {
+        String list = listsByThread.getOrDefault(thread, listsByThread.get(thread.replaceFirst("-\\d+$", "")));
+        if (list != null) {
+            confineTo(list);
+        }
+    }
+
+    /** A new thread inherits the seat of the one that started it, where slow work would hold up orders. */
+    public void leaveSeat() {
+        if (!listsByThread.isEmpty()) {
+            allowedList().ifPresent(Processors::confineTo);
+        }
+    }
+
+    /** That of the first thread, which never takes a seat. */
+    private static Optional<String> allowedList() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
+            return lines.filter(line -> line.startsWith(ALLOWED_FIELD))
+                    .map(line -> line.substring(ALLOWED_FIELD.length()).strip())
+                    .findFirst();
+        } catch (IOException notLinux) {
+            return Optional.empty();
+        }
+    }
+
+    private static void confineTo(String list) {
+        try {
+            String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
+            Process taskset = new ProcessBuilder("taskset", "--pid", "--cpu-list", list, threadId)
+                    .redirectErrorStream(true)
+                    .start();
+            String said = new String(taskset.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            taskset.getOutputStream().close();
+            if (taskset.onExit().join().exitValue() != 0) {
+                throw new IOException(said.strip());
+            }
+        } catch (IOException e) {
+            LOG.warn("this thread could not be moved to processors {}: {}", list, e.getMessage());
+        }
+    }
+}
