@@ -30,9 +30,6 @@ public interface Node {
         return Heap.LEFT_ALONE;
     }
 
-    /** Moves the calling thread to the {@link Processors} that are set aside for its kind, if any are. A duty's is moved for it. */
-    default void takeSeat(String thread) {}
-
     /** True while an injected fault cuts this node off. Networks obey by themselves; shared-memory readers must ask. */
     boolean isolated();
 

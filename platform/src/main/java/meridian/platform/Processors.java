@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which processors each kind of thread may run on, as in {@code -Dmeridian.processors=replica=2/clients=3-6}. An order passes
+ * Which processors each kind of thread may run on, as in {@code -Dmeridian.processors=replica=2/clients=3-6/others=7}. An order passes
  * through a dozen threads, and on a busy machine Linux queues them behind other work while processors idle (journal/037).
  * Java 17 cannot set a thread's affinity, so {@code taskset} does; where that fails, threads run anywhere.
  */
@@ -50,23 +51,24 @@ public final class Processors {
         return allowedList().stream()
                 .flatMap(list -> Stream.of(list.split(",")))
                 .map(range -> range.split("-"))
-                .flatMap(ends -> IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                .flatMap(ends -> IntStream.rangeClosed(
+                                Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                         .boxed())
                 .toList();
     }
 
-    /** Blocks for some milliseconds if the calling thread has a seat. One for "clients" is also for "clients-2". */
+    /**
+     * Moves the calling thread, which blocks it for some milliseconds unless no thread has a seat. One for "clients" is also for
+     * "clients-2". A thread without any is set free, since it has inherited the seat of the thread that started it.
+     */
     public void takeSeat(String thread) {
-        String list = listsByThread.getOrDefault(thread, listsByThread.get(thread.replaceFirst("-\\d+$", "")));
-        if (list != null) {
-            confineTo(list);
-        }
-    }
-
-    /** A new thread inherits the seat of the one that started it, where slow work would hold up orders. */
-    public void leaveSeat() {
         if (!listsByThread.isEmpty()) {
-            allowedList().ifPresent(Processors::confineTo);
+            Stream.of(thread, thread.replaceFirst("-\\d+$", ""), "others")
+                    .map(listsByThread::get)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .or(Processors::allowedList)
+                    .ifPresent(Processors::confineTo);
         }
     }
 
@@ -83,7 +85,9 @@ public final class Processors {
 
     private static void confineTo(String list) {
         try {
-            String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
+            String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                    .getFileName()
+                    .toString();
             Process taskset = new ProcessBuilder("taskset", "--pid", "--cpu-list", list, threadId)
                     .redirectErrorStream(true)
                     .start();

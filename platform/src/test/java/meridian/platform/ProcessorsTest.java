@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ProcessorsTest {
     @Test
-    void aThreadTakesItsSeatAndOneThatItStartsCanLeaveIt() throws Exception {
+    void aThreadTakesItsSeatAndOneThatItStartsIsSetFree() throws Exception {
         List<Integer> allowed = Processors.allowed();
         assumeTrue(allowed.size() > 1 && Files.isExecutable(Path.of("/usr/bin/taskset")));
         Processors processors = new Processors("replica=" + allowed.get(0) + "/clients=" + allowed.get(1));
@@ -25,7 +25,7 @@ class ProcessorsTest {
             String withoutSeat = ownList();
             processors.takeSeat("clients-2");
             return List.of(withoutSeat, ownList(), onNewThread(ProcessorsTest::ownList), onNewThread(() -> {
-                processors.leaveSeat();
+                processors.takeSeat("background");
                 return ownList();
             }));
         });

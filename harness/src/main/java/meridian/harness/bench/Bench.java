@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.load.LoadGenerator;
@@ -45,24 +47,26 @@ public final class Bench {
         try (Workspace workspace = new Workspace(options.data, workload)) {
             progress("running " + workload.name() + "; the logs are in " + workspace.logs());
             Files.writeString(workspace.logs().resolve("workload.toml"), WorkloadFile.format(workload));
+            int shares = options.loadProcesses == 0
+                    ? sizing.loadShares()
+                    : Math.min(options.loadProcesses, workload.sessions());
+            List<String> loadFlags = new ArrayList<>(sizing.compilerFlags());
             Path clusterFile = options.cluster;
             Testbed testbed;
             if (clusterFile == null) {
-                LocalCluster local = startCluster(workspace);
+                LocalCluster local = startCluster(workspace, shares);
+                loadFlags.addAll(sizing.seating(local.config(), shares).flagsForLoad());
                 clusterFile = local.clusterFile();
                 testbed = new Testbed(local.cluster(), local);
             } else {
                 testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
             }
             progress("the console is at " + Console.address(testbed.cluster().config()));
-            int shares = options.loadProcesses == 0
-                    ? sizing.loadShares()
-                    : Math.min(options.loadProcesses, workload.sessions());
             LoadGenerator load = workspace.hosts(new LoadGenerator(
                     shares,
                     sizing.sharesPerLoadProcess(shares),
                     options.loadPort,
-                    sizing.compilerFlags(),
+                    loadFlags,
                     sizing.needsWarmUp(),
                     workspace.evidence(),
                     workspace.logs()));
@@ -75,7 +79,7 @@ public final class Bench {
         }
     }
 
-    private LocalCluster startCluster(Workspace workspace) {
+    private LocalCluster startCluster(Workspace workspace, int loadShares) {
         ClusterLayout layout = sizing.layout(
                         workspace.directory(), options.gateways == 0 ? sizing.gateways() : options.gateways)
                 .basePort(options.basePort);
@@ -83,8 +87,10 @@ public final class Bench {
         if (options.tls) {
             layout.withKeys();
         }
-        LocalCluster local = workspace.hosts(LocalCluster.create(layout, sizing::launch));
-        progress("starting " + local.config().nodes().size() + " nodes");
+        Seating seating = sizing.seating(layout.build(), loadShares);
+        LocalCluster local = workspace.hosts(LocalCluster.create(layout, node -> sizing.launch(node, seating)));
+        progress("starting " + local.config().nodes().size() + " nodes"
+                + (seating == Seating.ANYWHERE ? "" : ", with the processors divided among them"));
         local.form(Set.of());
         local.awaitReady(START_PATIENCE);
         return local;

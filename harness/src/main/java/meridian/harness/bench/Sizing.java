@@ -8,8 +8,10 @@ import meridian.harness.workload.Workload;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Processors;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 
@@ -22,8 +24,8 @@ record Sizing(Workload workload, int cores) {
     private static final int RATE_PER_DESK = 30_000;
     private static final int CORES_PER_DESK = 3;
     private static final int DESKS_PER_GATEWAY = 4;
-    /** About half of what its thread can carry: queues in the generator would be charged to the venue. */
-    private static final int RATE_PER_LOAD_SHARE = 25_000;
+    /** About two thirds of what its thread can carry: queues in the generator would be charged to the venue. */
+    private static final int RATE_PER_LOAD_SHARE = 37_500;
 
     private static final int CORES_PER_LOAD_SHARE = 2;
     private static final int WITNESSES = 3;
@@ -32,6 +34,9 @@ record Sizing(Workload workload, int cores) {
 
     private static final long RETAINED_MESSAGES = 5_000_000;
     private static final long RESTING_ORDERS_PER_GB = 1_000_000;
+
+    /** Below this a thread seldom waits for a processor, and is best left to find an idle one. */
+    private static final int CROWDED_RATE = 200_000;
 
     private static final int FEW_CORES = 8;
     private static final int LIGHT_RATE = 10_000;
@@ -73,8 +78,19 @@ record Sizing(Workload workload, int cores) {
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;
     }
 
-    Launch launch(NodeConfig node) {
-        Launch launch = Launch.supervised().withFlags(compilerFlags().toArray(String[]::new));
+    /** Only for a run that has the whole machine. */
+    Seating seating(ClusterConfig cluster, int loadShares) {
+        List<Integer> processors = Processors.allowed();
+        long desks = cluster.nodes(NodeRole.GATEWAY).size() * cluster.get(Setting.GATEWAY_DESKS);
+        return workload.highestRate() < CROWDED_RATE || processors.size() != cores
+                ? Seating.ANYWHERE
+                : Seating.of(processors, cluster.nodes(), WITNESSES, (int) desks + loadShares);
+    }
+
+    Launch launch(NodeConfig node, Seating seating) {
+        Launch launch = Launch.supervised()
+                .withFlags(compilerFlags().toArray(String[]::new))
+                .withFlags(seating.flagsFor(node).toArray(String[]::new));
         long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
         if (extraGb > 0 && node.role().isReplica()) {
             launch = launch.withFlags("-Xms" + (4 + extraGb) + "g", "-Xmx" + (4 + extraGb) + "g");

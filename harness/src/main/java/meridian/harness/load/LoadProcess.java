@@ -1,6 +1,5 @@
 package meridian.harness.load;
 
-import meridian.platform.Processors;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.concurrent.Executors;
 import meridian.harness.load.ControlLink.Command;
 import meridian.operator.Subcommand;
 import meridian.platform.Daemons;
+import meridian.platform.Processors;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.reference.record.Recorder;

@@ -24,9 +24,9 @@ final class DutyThread implements AutoCloseable {
         this.clock = clock;
         this.onFailure = onFailure;
         this.thread = NettyNetwork.newPollingThread(name, () -> {
- onStart.run();
- cycleUntilStopped();
- });
+            onStart.run();
+            cycleUntilStopped();
+        });
     }
 
     void start() {

@@ -1,6 +1,5 @@
 package meridian.platform.node;
 
-import meridian.platform.Processors;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +22,7 @@ import meridian.platform.Duty;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.platform.Processors;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
 import meridian.platform.disk.SharedDisk;
@@ -183,7 +183,8 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public void run(String name, Network network, Duty duty) {
-        var thread = new DutyThread(config.name() + "/" + name, () -> takeSeat(name), network, duty, clock(), this::fail);
+        var thread = new DutyThread(
+                config.name() + "/" + name, () -> processors.takeSeat(name), network, duty, clock(), this::fail);
         onStop(thread);
         thread.start();
     }
@@ -191,11 +192,6 @@ public final class LiveNode implements Node, AutoCloseable {
     @Override
     public Executor background() {
         return background;
-    }
-
-    @Override
-    public void takeSeat(String thread) {
-        processors.takeSeat(thread);
     }
 
     @Override
@@ -235,9 +231,9 @@ public final class LiveNode implements Node, AutoCloseable {
 
     private Thread newBackgroundThread(Runnable task) {
         Thread thread = new Daemons(config.name() + "/background").newThread(() -> {
- processors.leaveSeat();
- task.run();
- });
+            processors.takeSeat("background");
+            task.run();
+        });
         thread.setUncaughtExceptionHandler((failed, failure) -> fail(failure));
         return thread;
     }

@@ -38,7 +38,6 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private final Runnable onCommit;
 
     private volatile RatisServer server;
-    private volatile Thread seatedLogThread;
     private volatile boolean markedLost;
     private volatile boolean closed;
     private long announcedIndex;
@@ -160,10 +159,6 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             wakeCommitThread.run();
         }
         RatisInternals.keepSegmentSize(log);
-        if (seatedLogThread != Thread.currentThread()) {
-            seatedLogThread = Thread.currentThread();
-            node.takeSeat("log");
-        }
     }
 
     /** Otherwise a commit is noticed sooner, on its way to or from the followers. */
