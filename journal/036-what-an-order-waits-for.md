@@ -28,20 +28,19 @@ fine-grained time; and ext4 without a journal writes a changed inode even for `f
 That alone would hide only a follower's, because the leader proposed nothing while its own disk was busy. Since followers commit without it (012), it now goes on
 every 0.8 ms, for up to 16 entries. The spikes at that period are gone.
 
-**Deleting holds up the disk.** The file system discards what is freed, 1 MB takes 0.8 ms and now and then 40, and nothing else gets through. After a
-snapshot five nodes freed 2.6 GB between them as fast as they could.
+**Deleting holds up the disk, and we did not cure it.** The file system discards what is freed. A megabyte takes 0.8 ms, now and then 40 to 80, and nothing
+else gets through. After a snapshot five nodes free 2.6 GB between them, which doubles p50 for two seconds. Runs of 60 to 80 s at peak:
 
-| Files are freed | p50 and p99 of the two worst seconds then, ms |
-|---|---|
-| 1 MB at a time, without a rest (two runs) | 5.4, 10 and 4.5, 8; 6.4, 39 and 3.5, 9 |
-| 256 KB at a time, with rests | Not measured then. Long waits were more frequent at other times: a small discard is as likely to be slow as a large one |
-| **1 MB at a time, with rests of 16 ms** | No peak: p50 is 0.3 to 0.9 higher for some 15 s |
+| Files are freed | p99 of each run, ms | Runs with a stall of over 100 ms |
+|---|---|---|
+| **1 MB at a time, without a rest**, as before | 7.1, 9.1 | 0 of 2 |
+| The same with rests of 16 ms ([experiments](../experiments/paced-deletion)) | 10.7, 7.2, 6.8, 25, 25, 8.6, 60, 9.8 | 5 of 8 |
+| Never | 8.4, with a p99.9 of 14 | 0 of 1 |
 
-This is a small gain at best: whole runs had a p99 of 7.1 and 9.1 without rests, and 10.7, 7.2 and 8.6 with them. We kept it because it also takes deletion off the
-threads that write the stream and the archive. A file waits in `trash/`, and is not simply unlinked, since a killed process would free it all at once, in the middle of a failover.
+We built the rests, kept them for half an hour, and took them out. Both stalls that we caught in the disk's counters were inside discards. Our guess is that a discard
+waits whenever the host is busy with the file, so it is better to be done quickly than to have one under way most of the time. Steps of 256 KB were no gentler.
 
-**Still there.** Three of the seven long runs with rests had one stall of 200 to 350 ms. The one that we traced was before the commit, so probably in the disk. We have not seen
-such a stall in the two runs without rests, nor shown that the rests cause it. Reusing segments would end the discards, and the zeros written ahead, which double what Raft writes.
-That needs a rename under a live log, which we would not trust without a journal.
+Putting deletion off until a peak is over would help a benchmark of one minute, and no longer peak, so we did not. Mounting without `discard` should end it (reasoned). So would
+reusing segments, which would also save the zeros that double what Raft writes; but that needs a rename under a live log, which we would not trust without a journal.
 
-**Wrong guesses.** That young collections set p99.9 (009): a gateway's now take 2 ms. That smaller steps of deletion would be gentler, though 021 had found otherwise.
+**Wrong guesses.** That young collections set p99.9 (009): a gateway's now take 2 ms. That gentler deletion is better.

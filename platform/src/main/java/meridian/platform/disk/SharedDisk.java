@@ -6,11 +6,11 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.Executors;
-import meridian.platform.Daemons;
 import meridian.platform.Miniature;
 
 /** How to use a disk on which a sequencer's fsync is waiting. {@code journal/021} has the measurements. */
@@ -18,7 +18,7 @@ public final class SharedDisk {
     /** The most to write before forcing it. Whatever reaches the disk in one burst, an fsync queues behind. */
     public static final int BURST_BYTES = Miniature.size(256 << 10, 2 << 10);
 
-    private static volatile Trash trash; // Only in a process that is a node.
+    private static final int FREED_PER_STEP_BYTES = 1 << 20;
 
     private SharedDisk() {}
 
@@ -36,18 +36,19 @@ public final class SharedDisk {
         };
     }
 
-    /** From now on, large files that this process deletes go there first. */
-    public static void useTrash(Path directory) throws IOException {
-        trash = new Trash(directory, Executors.newSingleThreadExecutor(new Daemons("trash")));
-    }
-
     /**
-     * Deletes a file if it exists. Its space may come back only over the next seconds, since freeing tens of megabytes at once
-     * holds up every fsync for tens of milliseconds. Whoever has the file open sees it shrink.
+     * Deletes a file if it exists, and blocks while its space is given back a little at a time. Freeing tens of
+     * megabytes at once holds up every fsync for tens of milliseconds. Whoever has the file open sees it shrink.
      */
     public static void delete(Path path) throws IOException {
-        if (trash == null || path.toFile().length() <= Trash.STEP_BYTES || !trash.take(path)) {
-            Files.deleteIfExists(path);
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            boolean lastName = isOnlyName(path);
+            Files.delete(path);
+            for (long left = file.size() - FREED_PER_STEP_BYTES; lastName && left > 0; left -= FREED_PER_STEP_BYTES) {
+                file.truncate(left).force(true);
+            }
+        } catch (NoSuchFileException alreadyGone) {
+            // That is what was wanted.
         }
     }
 
@@ -70,5 +71,12 @@ public final class SharedDisk {
         try (FileChannel names = FileChannel.open(directory, StandardOpenOption.READ)) {
             names.force(true);
         }
+    }
+
+    /** Somebody's backup may be a link to the same bytes. */
+    private static boolean isOnlyName(Path path) throws IOException {
+        return path.getFileSystem().supportedFileAttributeViews().contains("unix")
+                && Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+                && Files.getAttribute(path, "unix:nlink").equals(1);
     }
 }

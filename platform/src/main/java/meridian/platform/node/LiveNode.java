@@ -25,7 +25,6 @@ import meridian.platform.NodeConfig;
 import meridian.platform.Processors;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
-import meridian.platform.disk.SharedDisk;
 import meridian.platform.memory.Heap;
 import meridian.platform.memory.SerialHeap;
 import meridian.platform.net.NettyNetwork;
@@ -68,13 +67,7 @@ public final class LiveNode implements Node, AutoCloseable {
 
     /** The only one in its process, which a halt ends. It is not ready before {@link #markStarted}. */
     public static LiveNode standalone(ClusterConfig cluster, NodeConfig config, boolean faultInjection) {
-        LiveNode node = new LiveNode(cluster, config, faultInjection, true);
-        try {
-            SharedDisk.useTrash(config.directory().resolve("trash"));
-        } catch (IOException e) {
-            LOG.warn("files will be deleted all at once, which holds up the disk: {}", e.toString());
-        }
-        return node;
+        return new LiveNode(cluster, config, faultInjection, true);
     }
 
     private LiveNode(ClusterConfig cluster, NodeConfig config, boolean faultInjection, boolean ownsProcess) {
