@@ -29,7 +29,7 @@ already had is made up over four times as long. And if most of the others' repli
 | "Two requests are always allowed", times 30,000 sessions, is a second of queue that nobody controlled | When allowances alone fill the pool, everybody waits for a turn |
 | A session was ranked by what had been *read* from it, so whoever was held back looked quiet | Its unread bytes count too. Only the head of the line is measured |
 | An eighth of the turns *offered* went to the oldest. Floods use their turns and the quiet do not, so floods got most of the venue | A turn is charged at what waits in the socket. Overbooking is gone |
-| The price feed was the loudest session, so it starved, and 307,297 orders were rejected for a stale index | Price feeds and operators never wait for a turn |
+| The price feed was among the loudest sessions, so it starved, and 307,297 orders were rejected for a stale index | Price feeds and operators never wait for a turn. Review then found that a busy feed could take all the room, so their requests take none |
 
 The archive now skips reads that nobody waits for, and answers a crowd without two wake-ups for each. Neither was measured by itself.
 

@@ -48,6 +48,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [033](033-start-up-and-collector.md) How nodes are started
 - [034](034-plain-sockets.md) Plain sockets go past Netty's channels
 - [035](035-compact-headers.md) Compact object headers, and passwords that were wrong
+- [036](036-what-an-order-waits-for.md) What an order waits for, stage by stage
+- [037](037-seating.md) The processors are divided among the roles
 
 ## The core
 
@@ -101,6 +103,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [094](094-how-much-outage-can-be-worked-off.md) How much outage can be worked off, and a sequencer that was ready too soon
 - [095](095-an-empty-machine-and-half-an-hour.md) An empty machine, half an hour, and an installation
 - [096](096-collapse-at-scale.md) At full scale, overload feeds itself
+- [097](097-gateways-keep-together.md) Under overload, gateways keep together
+- [098](098-an-outages-backlog-in-order.md) The backlog of an outage goes in the order that it was sent
 - [099](099-outages-and-overload-again.md) Outages and overload on separate machines, again
 
 ## Simulation and the console
