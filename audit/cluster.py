@@ -45,8 +45,10 @@ def build():
 
 
 def free_ports(count):
+    """Below those that outgoing connections get, or one of them could take a port while its node is down."""
+    first_outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     while True:
-        first = random.randrange(10_000, 30_000)
+        first = random.randrange(2_000, min(first_outgoing, 30_000) - count)
         try:
             for port in range(first, first + count):
                 with socket.socket() as probe:
