@@ -33,11 +33,11 @@ else gets through. After a snapshot five nodes free 2.6 GB between them, which d
 
 | Files are freed | p99 of each run, ms | Runs with a stall of over 100 ms |
 |---|---|---|
-| **1 MB at a time, without a rest**, as before | 7.1, 9.1 | 0 of 2 |
+| **1 MB at a time, without a rest**, as before | 7.1, 9.1, 9.1, 8.9, 9.3 | 1 of 5 |
 | The same with rests of 16 ms ([experiments](../experiments/paced-deletion)) | 10.7, 7.2, 6.8, 25, 25, 8.6, 60, 9.8 | 5 of 8 |
 | Never | 8.4, with a p99.9 of 14 | 0 of 1 |
 
-We built the rests, kept them for half an hour, and took them out. Both stalls that we caught in the disk's counters were inside discards. Our guess is that a discard
+We built the rests, kept them for half an hour, and took them out. The runs were not taken strictly in turn, and the host may have changed; a later run of `failover.toml` without rests had six long stalls. Every one that we caught in the disk's counters was inside a discard. Our guess is that a discard
 waits whenever the host is busy with the file, so it is better to be done quickly than to have one under way most of the time. Steps of 256 KB were no gentler.
 
 Putting deletion off until a peak is over would help a benchmark of one minute, and no longer peak, so we did not. Mounting without `discard` should end it (reasoned). So would
