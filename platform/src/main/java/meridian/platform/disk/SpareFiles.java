@@ -1,0 +1,76 @@
+package meridian.platform.disk;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Files that are done with, kept so that their space can be written again. A log that frees its old files has the disk discard
+ * as many bytes as it writes, and every fsync on that disk waits behind the discards (journal/038).
+ *
+ * <p>Any thread may call, and every method blocks on the disk. An operator may empty the directory while the node is stopped.
+ */
+public final class SpareFiles {
+    private final Path directory;
+    private final int most;
+    private final Deque<Path> spares = new ArrayDeque<>();
+
+    /** @param directory on the file system of the files that will be retired, and used for nothing else */
+    public SpareFiles(Path directory, int most) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.most = most;
+        try (Stream<Path> earlier = Files.list(directory)) {
+            earlier.sorted().forEach(spares::add);
+        }
+    }
+
+    /** Takes the file from its place, if it exists. It is deleted if there are spares enough, or if it has another name. */
+    public void retire(Path file) throws IOException {
+        if (count() >= most || !Files.exists(file) || !SharedDisk.isOnlyName(file)) {
+            SharedDisk.delete(file);
+            return;
+        }
+        Path spare = Files.move(file, newName(), ATOMIC_MOVE);
+        // Otherwise a power cut could bring the old name back, with other bytes behind it.
+        SharedDisk.forceDirectory(file.getParent());
+        add(spare);
+    }
+
+    /**
+     * A file with stale bytes, which the caller prepares where it lies and then moves into place. Whoever still has it open
+     * under its old name sees it change. If the process ends first, it is a spare again.
+     */
+    public Optional<Path> take() throws IOException {
+        for (Path spare = poll(); spare != null; spare = poll()) {
+            if (Files.exists(spare) && SharedDisk.isOnlyName(spare)) {
+                return Optional.of(spare);
+            }
+            Files.deleteIfExists(spare);
+        }
+        return Optional.empty();
+    }
+
+    /** Where to prepare a file if there is no spare. */
+    public Path newName() {
+        return directory.resolve(UUID.randomUUID() + ".spare");
+    }
+
+    private synchronized int count() {
+        return spares.size();
+    }
+
+    private synchronized void add(Path spare) {
+        spares.add(spare);
+    }
+
+    private synchronized Path poll() {
+        return spares.poll();
+    }
+}
