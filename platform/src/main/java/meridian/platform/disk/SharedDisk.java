@@ -44,11 +44,18 @@ public final class SharedDisk {
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
             boolean lastName = isOnlyName(path);
             Files.delete(path);
-            for (long left = file.size() - FREED_PER_STEP_BYTES; lastName && left > 0; left -= FREED_PER_STEP_BYTES) {
-                file.truncate(left).force(true);
+            if (lastName && file.size() > FREED_PER_STEP_BYTES) {
+                shrink(file, FREED_PER_STEP_BYTES);
             }
         } catch (NoSuchFileException alreadyGone) {
             // That is what was wanted.
+        }
+    }
+
+    /** Blocks until the file is durably no longer than this, giving its space back a little at a time. */
+    public static void shrink(FileChannel file, long bytes) throws IOException {
+        for (long step = Math.floorDiv(file.size() - bytes - 1, FREED_PER_STEP_BYTES); step >= 0; step--) {
+            file.truncate(bytes + step * FREED_PER_STEP_BYTES).force(true);
         }
     }
 

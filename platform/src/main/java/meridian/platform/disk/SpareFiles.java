@@ -7,8 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Locale;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +20,22 @@ import java.util.stream.Stream;
  * <p>Any thread may call, and every method blocks on the disk. An operator may empty the directory while the node is stopped.
  */
 public final class SpareFiles {
+    /** A disk without room for this many more such files needs the space more than the speed. */
+    private static final int LEAST_ROOM_IN_FILES = 16;
+
     private final Path directory;
     private final int most;
+    private final LongSupplier freeBytes;
+    private final AtomicLong names = new AtomicLong();
     private final Deque<Path> spares = new ArrayDeque<>();
 
     /** @param directory on the file system of the files that will be retired, and used for nothing else */
     public SpareFiles(Path directory, int most) throws IOException {
+        this(directory, most, directory.toFile()::getUsableSpace);
+    }
+
+    SpareFiles(Path directory, int most, LongSupplier freeBytes) throws IOException {
+        this.freeBytes = freeBytes;
         this.directory = Files.createDirectories(directory);
         this.most = most;
         try (Stream<Path> earlier = Files.list(directory)) {
@@ -31,9 +43,12 @@ public final class SpareFiles {
         }
     }
 
-    /** Takes the file from its place, if it exists. It is deleted if there are spares enough, or if it has another name. */
+    /**
+     * Takes the file from its place, if it exists. It is deleted if there are spares enough, if it has another name, or if the
+     * disk is nearly full.
+     */
     public void retire(Path file) throws IOException {
-        if (count() >= most || !Files.exists(file) || !SharedDisk.isOnlyName(file)) {
+        if (count() >= most || !Files.exists(file) || !SharedDisk.isOnlyName(file) || isShortOfRoomFor(file)) {
             SharedDisk.delete(file);
             return;
         }
@@ -57,9 +72,24 @@ public final class SpareFiles {
         return Optional.empty();
     }
 
-    /** Where to prepare a file if there is no spare. */
+    /** Gives a file that was taken its new name. Afterwards no power cut can make it a spare again. */
+    public void place(Path spare, Path file) throws IOException {
+        Files.move(spare, file, ATOMIC_MOVE);
+        SharedDisk.forceDirectory(directory);
+        SharedDisk.forceDirectory(file.getParent());
+    }
+
+    /** Where to prepare a file if there is no spare. Names are counted, so that a simulation's seed decides them. */
     public Path newName() {
-        return directory.resolve(UUID.randomUUID() + ".spare");
+        Path name;
+        do {
+            name = directory.resolve(String.format(Locale.ROOT, "%019d.spare", names.incrementAndGet()));
+        } while (Files.exists(name));
+        return name;
+    }
+
+    private boolean isShortOfRoomFor(Path file) throws IOException {
+        return freeBytes.getAsLong() < LEAST_ROOM_IN_FILES * Files.size(file);
     }
 
     private synchronized int count() {

@@ -1,8 +1,6 @@
 package meridian.platform.disk;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,9 +18,9 @@ class SpareFilesTest {
         Path old = file("old");
         spares.retire(old);
 
-        assertFalse(Files.exists(old));
-        assertEquals("old", Files.readString(spares.take().orElseThrow()));
-        assertTrue(spares.take().isEmpty());
+        assertThat(old).doesNotExist();
+        assertThat(spares.take().orElseThrow()).hasContent("old");
+        assertThat(spares.take()).isEmpty();
     }
 
     @Test
@@ -33,10 +31,10 @@ class SpareFilesTest {
         Path third = file("third");
         spares.retire(third);
 
-        assertFalse(Files.exists(third));
-        assertEquals("first", Files.readString(spares.take().orElseThrow()));
-        assertEquals("second", Files.readString(spares.take().orElseThrow()));
-        assertTrue(spares.take().isEmpty());
+        assertThat(third).doesNotExist();
+        assertThat(spares.take().orElseThrow()).hasContent("first");
+        assertThat(spares.take().orElseThrow()).hasContent("second");
+        assertThat(spares.take()).isEmpty();
     }
 
     @Test
@@ -48,9 +46,29 @@ class SpareFilesTest {
         spares.retire(file("after"));
         Files.createLink(home.resolve("backup-2"), open().take().orElseThrow());
 
-        assertTrue(spares.take().isEmpty());
-        assertEquals("before", Files.readString(home.resolve("backup-1")));
-        assertEquals("after", Files.readString(home.resolve("backup-2")));
+        assertThat(spares.take()).isEmpty();
+        assertThat(home.resolve("backup-1")).hasContent("before");
+        assertThat(home.resolve("backup-2")).hasContent("after");
+    }
+
+    @Test
+    void aPlacedFileIsNoLongerASpare() throws IOException {
+        SpareFiles spares = open();
+        spares.retire(file("old"));
+        spares.place(spares.take().orElseThrow(), home.resolve("new"));
+
+        assertThat(home.resolve("new")).hasContent("old");
+        assertThat(open().take()).isEmpty();
+    }
+
+    @Test
+    void aDiskThatIsNearlyFullGetsItsSpaceBack() throws IOException {
+        SpareFiles spares = new SpareFiles(home.resolve("spare"), 2, () -> 10);
+        Path old = file("old");
+        spares.retire(old);
+
+        assertThat(old).doesNotExist();
+        assertThat(home.resolve("spare")).isEmptyDirectory();
     }
 
     private SpareFiles open() throws IOException {

@@ -44,8 +44,12 @@ record Segment(long firstSequence, long previousDigest) {
 
     /** Empty if the header is torn or damaged. */
     static Optional<Segment> read(Path directory, long firstSequence) throws IOException {
+        return read(path(directory, firstSequence)).filter(segment -> segment.firstSequence == firstSequence);
+    }
+
+    /** The same for a file of any name. */
+    static Optional<Segment> read(Path path) throws IOException {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        Path path = path(directory, firstSequence);
         try (FileChannel file = FileChannel.open(path, READ)) {
             if (file.read(header) < HEADER_BYTES || header.getInt(HEADER_BYTES - 4) != checksum(header)) {
                 return Optional.empty();
@@ -54,18 +58,20 @@ record Segment(long firstSequence, long previousDigest) {
         if (header.getInt(0) != FORMAT) {
             throw new IOException(path + " is in a format that needs a newer binary");
         }
-        return Optional.of(new Segment(header.getLong(4), header.getLong(12)))
-                .filter(segment -> segment.firstSequence == firstSequence);
+        return Optional.of(new Segment(header.getLong(4), header.getLong(12)));
     }
 
     /** Writes the header to a new file, and leaves that open for blocks. */
     FileChannel create(Path path) throws IOException {
+        FileChannel file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+        writeFully(file, header());
+        return file;
+    }
+
+    ByteBuffer header() {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         header.putInt(FORMAT).putLong(firstSequence).putLong(previousDigest);
-        header.putInt(checksum(header)).flip();
-        FileChannel file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
-        writeFully(file, header);
-        return file;
+        return header.putInt(checksum(header)).flip();
     }
 
     static void writeFully(FileChannel file, ByteBuffer... parts) throws IOException {
@@ -73,13 +79,6 @@ record Segment(long firstSequence, long previousDigest) {
             while (part.hasRemaining()) {
                 file.write(part);
             }
-        }
-    }
-
-    /** Makes the creation, renaming and deletion of its files durable. */
-    static void forceDirectory(Path directory) throws IOException {
-        try (FileChannel entries = FileChannel.open(directory, READ)) {
-            entries.force(true);
         }
     }
 

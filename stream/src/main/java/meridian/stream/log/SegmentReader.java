@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.platform.Miniature;
 import meridian.protocol.RecordHandler;
@@ -12,8 +13,8 @@ import meridian.stream.block.RecordCursor;
 import org.agrona.CloseHelper;
 
 /**
- * Reads blocks from a directory of segments, which another process may be writing, truncating or deleting. It copies
- * rather than maps, so none of that can crash it. Reading on is cheap; any other number costs a scan of one segment.
+ * Reads blocks from a directory of segments, which another process may be writing, truncating, reusing or deleting. It
+ * copies rather than maps, so none of that can crash it. Reading on is cheap; any other number costs a scan of one segment.
  */
 public final class SegmentReader implements AutoCloseable {
     private static final int READ_BYTES = Miniature.size(256 << 10, 1 << 10);
@@ -27,9 +28,12 @@ public final class SegmentReader implements AutoCloseable {
 
     private final Path directory;
     private ByteBuffer window = ByteBuffer.allocate(0);
+    private Path path;
     private FileChannel file;
     private boolean inNewestSegment;
     private long nextSequence;
+    private long nextPosition;
+    private long lastDigest;
 
     public SegmentReader(Path directory) {
         this.directory = directory;
@@ -37,28 +41,33 @@ public final class SegmentReader implements AutoCloseable {
 
     /**
      * Hands over the records from one number up to and including another, or to the end of the files. Returns the last
-     * number handed over, and throws if the start is gone or anything on the way is damaged.
+     * number handed over, and throws if anything on the way is gone or damaged.
      */
     public static long replay(Path directory, long fromSequence, long toSequence, RecordHandler handler) {
         Block block = new Block();
         RecordCursor records = new RecordCursor();
         long next = fromSequence;
-        long oldest = oldestSequence(directory);
-        if (next < oldest) {
-            throw new IllegalArgumentException(next + " is gone; the oldest in " + directory + " is " + oldest);
-        }
+        requireRetained(directory, next);
         try (SegmentReader reader = new SegmentReader(directory)) {
             while (next <= toSequence) {
                 Result result = reader.read(next, block);
                 if (result == Result.DAMAGED) {
                     throw new IllegalStateException(directory + " is damaged at " + next);
                 } else if (result == Result.ABSENT) {
+                    requireRetained(directory, next);
                     break;
                 }
                 next += records.open(block, next).deliver(handler, toSequence - next + 1);
             }
         }
         return next - 1;
+    }
+
+    private static void requireRetained(Path directory, long sequence) {
+        long oldest = oldestSequence(directory);
+        if (sequence < oldest) {
+            throw new IllegalArgumentException(sequence + " is gone; the oldest in " + directory + " is " + oldest);
+        }
     }
 
     public static long oldestSequence(Path directory) {
@@ -75,56 +84,84 @@ public final class SegmentReader implements AutoCloseable {
     public Result read(long sequence, Block into) {
         Result result;
         try {
-            result = file != null && sequence == nextSequence ? scan(sequence, into) : Result.ABSENT;
+            result = file != null && sequence == nextSequence ? find(sequence, into) : Result.ABSENT;
             if (result != Result.FOUND) {
-                result = open(sequence) ? scan(sequence, into) : Result.ABSENT;
+                result = open(sequence) ? find(sequence, into) : Result.ABSENT;
             }
         } catch (IOException unreadable) {
             result = Result.DAMAGED;
         }
-        if (result != Result.FOUND) {
-            close();
+        if (result == Result.FOUND) {
+            return result;
         }
-        return result;
+        close();
+        // A file that has lost its name may be shrinking, or may have become another segment.
+        return path != null && Files.notExists(path) ? Result.ABSENT : result;
     }
 
     /** Where in its file the last block that was found ends. */
-    long endPosition() throws IOException {
-        return file.position() - window.remaining();
+    long endPosition() {
+        return nextPosition;
     }
 
     private boolean open(long sequence) throws IOException {
         close();
+        path = null;
         var firsts = Segment.list(directory);
         Long first = firsts.floor(sequence);
         if (first == null) {
             return false;
         }
-        file = FileChannel.open(Segment.path(directory, first));
-        file.position(Segment.HEADER_BYTES);
-        window.limit(0);
+        path = Segment.path(directory, first);
+        file = FileChannel.open(path);
         inNewestSegment = first.equals(firsts.last());
         nextSequence = first;
+        nextPosition = Segment.HEADER_BYTES;
+        forgetReadAhead();
         return true;
     }
 
+    /** What was read ahead may since have been written over, so only a second look is believed to fail. */
+    private Result find(long sequence, Block block) throws IOException {
+        if (scan(sequence, block) == Result.FOUND) {
+            return Result.FOUND;
+        }
+        forgetReadAhead();
+        return scan(sequence, block);
+    }
+
+    private void forgetReadAhead() throws IOException {
+        file.position(nextPosition);
+        window.limit(0);
+    }
+
     private Result scan(long sequence, Block block) throws IOException {
-        while (fill(Block.HEADER_BYTES)) {
-            block.wrap(window.array(), window.position());
-            if (!block.isPlausible() || block.firstSequence() != nextSequence) {
+        while (fill(Block.HEADER_BYTES) && !OpenSegment.startsWithEndMark(window)) {
+            if (!comesNext(block.wrap(window.array(), window.position()))) {
                 return Result.DAMAGED;
             }
             if (!fill(block.length())) {
                 break;
             }
-            block.wrap(window.array(), window.position());
+            boolean found = block.wrap(window.array(), window.position()).contains(sequence);
+            if (found && !block.checksumMatches()) {
+                return Result.DAMAGED;
+            }
             window.position(window.position() + block.length());
+            nextPosition += block.length();
             nextSequence += block.count();
-            if (sequence < nextSequence) {
-                return block.checksumMatches() ? Result.FOUND : Result.DAMAGED;
+            lastDigest = block.digest();
+            if (found) {
+                return Result.FOUND;
             }
         }
         return inNewestSegment ? Result.ABSENT : Result.DAMAGED;
+    }
+
+    private boolean comesNext(Block block) {
+        return block.isPlausible()
+                && block.firstSequence() == nextSequence
+                && (nextPosition == Segment.HEADER_BYTES || block.previousDigest() == lastDigest);
     }
 
     private boolean fill(int bytes) throws IOException {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
 
 /**
@@ -96,7 +97,7 @@ public final class SegmentRebuild implements AutoCloseable {
             if (Long.valueOf(firstSequence).equals(log.files().firsts().lower(successor.firstSequence()))
                     && log.files().firsts().contains(successor.firstSequence())) {
                 Files.move(temporary, Segment.path(log.directory(), firstSequence), ATOMIC_MOVE);
-                Segment.forceDirectory(log.directory());
+                SharedDisk.forceDirectory(log.directory());
             }
         });
     }

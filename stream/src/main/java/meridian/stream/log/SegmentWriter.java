@@ -1,15 +1,15 @@
 package meridian.stream.log;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.NavigableSet;
+import java.util.Optional;
 import meridian.platform.disk.SharedDisk;
+import meridian.platform.disk.SpareFiles;
 import meridian.stream.block.Block;
 
 /** The files of one log. Every method may block on the disk, and the caller keeps them from overlapping. */
@@ -18,17 +18,18 @@ final class SegmentWriter implements AutoCloseable {
     private final Path archiveDirectory;
     private final long segmentBytes;
     private final NavigableSet<Long> firsts;
-    private FileChannel file;
-    private long fileBytes;
+    private final SpareFiles spares;
+    private OpenSegment file;
     private long unforcedBytes;
     private long lastSequence;
     private long lastDigest;
     private long droppedBytes;
 
-    SegmentWriter(Path directory, long segmentBytes, Path archiveDirectory) throws IOException {
+    SegmentWriter(Path directory, long segmentBytes, int mostSpares, Path archiveDirectory) throws IOException {
         this.directory = Files.createDirectories(directory);
         this.archiveDirectory = archiveDirectory == null ? null : Files.createDirectories(archiveDirectory);
         this.segmentBytes = segmentBytes;
+        this.spares = new SpareFiles(directory.resolve("spare"), mostSpares);
         this.firsts = Segment.list(directory);
         keepUpTo(Long.MAX_VALUE);
     }
@@ -52,7 +53,7 @@ final class SegmentWriter implements AutoCloseable {
     private void reopen(Segment segment, long upToSequence) throws IOException {
         lastSequence = segment.firstSequence() - 1;
         lastDigest = segment.previousDigest();
-        fileBytes = Segment.HEADER_BYTES;
+        long keptBytes = Segment.HEADER_BYTES;
         try (SegmentReader reader = new SegmentReader(directory)) {
             Block block = new Block();
             while (reader.read(lastSequence + 1, block) == SegmentReader.Result.FOUND
@@ -60,14 +61,13 @@ final class SegmentWriter implements AutoCloseable {
                     && block.lastSequence() <= upToSequence) {
                 lastSequence = block.lastSequence();
                 lastDigest = block.digest();
-                fileBytes = reader.endPosition();
+                keptBytes = reader.endPosition();
             }
         }
-        file = FileChannel.open(Segment.path(directory, segment.firstSequence()), WRITE);
-        droppedBytes += file.size() - fileBytes;
-        file.truncate(fileBytes).position(fileBytes);
-        file.force(false);
-        Segment.forceDirectory(directory);
+        Path path = Segment.path(directory, segment.firstSequence());
+        droppedBytes += OpenSegment.unmarkedBytesAfter(path, keptBytes);
+        file = OpenSegment.resume(path, keptBytes);
+        SharedDisk.forceDirectory(directory);
     }
 
     /** Retires every file. Oldest first, so that a crash on the way leaves no hole. */
@@ -80,12 +80,11 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     void write(ByteBuffer[] blocks, int length, long newLastSequence, long newLastDigest) throws IOException {
-        Segment.writeFully(file, blocks);
+        file.append(blocks, length);
         lastSequence = newLastSequence;
         lastDigest = newLastDigest;
-        fileBytes += length;
         unforcedBytes += length;
-        if (fileBytes >= segmentBytes) {
+        if (file.bytes() >= segmentBytes) {
             roll();
         } else if (unforcedBytes >= SharedDisk.BURST_BYTES) {
             force();
@@ -102,7 +101,7 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     void force() throws IOException {
-        file.force(false);
+        file.force();
         unforcedBytes = 0;
     }
 
@@ -119,20 +118,48 @@ final class SegmentWriter implements AutoCloseable {
     private void retire(long first) throws IOException {
         Path path = Segment.path(directory, first);
         if (archiveDirectory == null || !Files.exists(path)) {
-            SharedDisk.delete(path);
+            spares.retire(path);
         } else {
             Files.move(path, Segment.path(archiveDirectory, first), REPLACE_EXISTING);
         }
     }
 
     private void begin(Segment segment) throws IOException {
-        file = segment.create(Segment.path(directory, segment.firstSequence()));
-        file.force(false);
-        Segment.forceDirectory(directory);
+        Path path = Segment.path(directory, segment.firstSequence());
+        Optional<Path> spare = spareFor(segment);
+        if (spare.isPresent()) {
+            file = OpenSegment.overwrite(segment, spare.get());
+            spares.place(spare.get(), path);
+        } else {
+            file = OpenSegment.create(segment, path);
+            SharedDisk.forceDirectory(directory);
+        }
         firsts.add(segment.firstSequence());
-        fileBytes = Segment.HEADER_BYTES;
         lastSequence = segment.firstSequence() - 1;
         lastDigest = segment.previousDigest();
+    }
+
+    /**
+     * A power cut can lose the end mark, so no stale block may pass for the next one. To do that it must follow the same digest,
+     * and so the same blocks, at the same position in the file. It cannot if its own segment began earlier.
+     */
+    private Optional<Path> spareFor(Segment segment) throws IOException {
+        Optional<Path> spare = spares.take();
+        if (spare.isEmpty() || beganBefore(spare.get(), segment)) {
+            return spare;
+        }
+        SharedDisk.delete(spare.get());
+        return Optional.empty();
+    }
+
+    private static boolean beganBefore(Path spare, Segment segment) {
+        try {
+            return Segment.read(spare)
+                    .filter(old -> old.firstSequence() < segment.firstSequence())
+                    .isPresent();
+        } catch (IOException unreadable) {
+            return false;
+        }
     }
 
     NavigableSet<Long> firsts() {

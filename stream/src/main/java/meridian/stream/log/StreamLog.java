@@ -21,6 +21,10 @@ import meridian.stream.block.Block;
  */
 public final class StreamLog implements AutoCloseable {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Retention frees a snapshot's worth of segments at once, or two. A record takes about half of this. */
+    private static final int SPARE_BYTES_PER_RECORD = 128;
+
+    private static final int MAX_SPARES = 256;
 
     private final Path directory;
     private final BlockRing ring;
@@ -50,7 +54,7 @@ public final class StreamLog implements AutoCloseable {
     public static StreamLog open(Node node, BlockRing ring) {
         Path home = node.config().directory();
         Path archive = node.cluster().get(Setting.ARCHIVE_STREAM) == 1 ? home.resolve("stream-archive") : null;
-        return new StreamLog(directoryIn(home), segmentBytes(node), archive, ring, node.background());
+        return new StreamLog(directoryIn(home), segmentBytes(node), mostSpares(node), archive, ring, node.background());
     }
 
     public static Path directoryIn(Path nodeDirectory) {
@@ -65,13 +69,21 @@ public final class StreamLog implements AutoCloseable {
         return node.cluster().bytes(Setting.SEGMENT_MB);
     }
 
-    /** @param archiveDirectory where segments go when retention is done with them; null to delete them */
-    public StreamLog(Path directory, long segmentBytes, Path archiveDirectory, BlockRing ring, Executor background) {
+    private static int mostSpares(Node node) {
+        long wanted = node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES) / (segmentBytes(node) / SPARE_BYTES_PER_RECORD);
+        return (int) Math.min(MAX_SPARES, wanted + 2);
+    }
+
+    /**
+     * @param mostSpares how many segments that retention is done with may wait to be written again; the rest are deleted
+     * @param archiveDirectory where all such segments go instead, or null
+     */
+    public StreamLog(Path directory, long segmentBytes, int mostSpares, Path archiveDirectory, BlockRing ring, Executor background) {
         this.directory = directory;
         this.ring = ring;
         this.background = background;
         try {
-            files = new SegmentWriter(directory, segmentBytes, archiveDirectory);
+            files = new SegmentWriter(directory, segmentBytes, mostSpares, archiveDirectory);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the stream in " + directory, e);
         }

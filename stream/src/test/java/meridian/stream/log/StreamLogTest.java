@@ -66,7 +66,7 @@ class StreamLogTest {
     void aReplayOfSmallBlocksBesideTheWriterIsNotTakenForDamage() {
         ExecutorService disk = Executors.newSingleThreadExecutor();
         BlockRing ring = new BlockRing(ByteBuffer.allocateDirect(BlockRing.bytesFor(64 * SEGMENT_BYTES)));
-        try (StreamLog log = new StreamLog(directory, 64 * SEGMENT_BYTES, null, ring, disk)) {
+        try (StreamLog log = new StreamLog(directory, 64 * SEGMENT_BYTES, 0, null, ring, disk)) {
             BlockBuilder builder = new BlockBuilder();
             for (long sequence = 1; sequence <= 3_000_000; sequence++) {
                 log.append(builder.begin(sequence, log.lastDigest())
@@ -215,6 +215,6 @@ class StreamLogTest {
 
     private StreamLog open(Path archive, Executor background) {
         BlockRing ring = new BlockRing(ByteBuffer.allocateDirect(BlockRing.bytesFor(SEGMENT_BYTES)));
-        return new StreamLog(directory, SEGMENT_BYTES, archive, ring, background);
+        return new StreamLog(directory, SEGMENT_BYTES, 2, archive, ring, background);
     }
 }
