@@ -70,7 +70,8 @@ public final class StreamLog implements AutoCloseable {
     }
 
     private static int mostSpares(Node node) {
-        long wanted = node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES) / (segmentBytes(node) / SPARE_BYTES_PER_RECORD);
+        long wanted =
+                node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES) / (segmentBytes(node) / SPARE_BYTES_PER_RECORD);
         return (int) Math.min(MAX_SPARES, wanted + 2);
     }
 
@@ -78,7 +79,13 @@ public final class StreamLog implements AutoCloseable {
      * @param mostSpares how many segments that retention is done with may wait to be written again; the rest are deleted
      * @param archiveDirectory where all such segments go instead, or null
      */
-    public StreamLog(Path directory, long segmentBytes, int mostSpares, Path archiveDirectory, BlockRing ring, Executor background) {
+    public StreamLog(
+            Path directory,
+            long segmentBytes,
+            int mostSpares,
+            Path archiveDirectory,
+            BlockRing ring,
+            Executor background) {
         this.directory = directory;
         this.ring = ring;
         this.background = background;

@@ -163,7 +163,8 @@ class SegmentReuseTest {
         add(5);
         log.truncateAfter(kept);
         assertThat(Files.size(newest(directory)))
-                .isEqualTo(Segment.HEADER_BYTES + History.block(kept - 99, 0, 0, 0).length());
+                .isEqualTo(
+                        Segment.HEADER_BYTES + History.block(kept - 99, 0, 0, 0).length());
     }
 
     @Test
@@ -186,12 +187,13 @@ class SegmentReuseTest {
         long first = log.oldestSequence();
         History.Checker checker = new History.Checker(first);
 
-        assertThatThrownBy(() -> SegmentReader.replay(directory, first, Long.MAX_VALUE, (sequence, time, kind, writer, payload, offset, length) -> {
-                    checker.onRecord(sequence, time, kind, writer, payload, offset, length);
-                    while (log.lastSequence() < 400_000) {
-                        retireBefore(log.lastSequence());
-                    }
-                }))
+        assertThatThrownBy(() -> SegmentReader.replay(
+                        directory, first, Long.MAX_VALUE, (sequence, time, kind, writer, payload, offset, length) -> {
+                            checker.onRecord(sequence, time, kind, writer, payload, offset, length);
+                            while (log.lastSequence() < 400_000) {
+                                retireBefore(log.lastSequence());
+                            }
+                        }))
                 .hasMessageContaining("is gone");
     }
 
