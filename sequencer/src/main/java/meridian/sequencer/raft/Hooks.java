@@ -1,5 +1,6 @@
 package meridian.sequencer.raft;
 
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +19,13 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
  */
 final class Hooks extends BaseStateMachine {
     private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
+    private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
 
     private final Runnable onRoleChange;
     private final Runnable onApplied;
     private final Consumer<Throwable> onLogFailure;
     private volatile SnapshotInfo snapshot;
+    private volatile SlowLane.Task beforeFlush = () -> {};
 
     Hooks(Position checkpoint, Runnable onRoleChange, Runnable onApplied, Consumer<Throwable> onLogFailure) {
         this.onRoleChange = onRoleChange;
@@ -36,6 +39,21 @@ final class Hooks extends BaseStateMachine {
 
     void onCheckpoint(Position checkpoint) {
         snapshot = new FileListSnapshotInfo(List.of(), Protos.termIndex(checkpoint));
+    }
+
+    /** It runs on the log's thread, and if it fails, so does the log. */
+    void beforeFlush(SlowLane.Task task) {
+        beforeFlush = task;
+    }
+
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            beforeFlush.run();
+            return READY;
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
+import meridian.platform.disk.SpareFiles;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
 
@@ -23,11 +25,14 @@ import org.apache.ratis.util.FileUtils;
 final class RaftFiles {
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
     private static final long OPEN = Long.MAX_VALUE;
+    /** A checkpoint retires four or five segments. */
+    private static final int MOST_SPARES = 8;
 
     private final RaftGroupId groupId;
     private final Path root;
     private final Path current;
     private final Path spent;
+    private final SpareFiles spares;
     private final Path lostMark;
 
     /** What a segment file's name says. */
@@ -41,13 +46,14 @@ final class RaftFiles {
         }
     }
 
-    RaftFiles(Node node) {
+    RaftFiles(Node node) throws IOException {
         Path nodeDirectory = node.config().directory();
         groupId =
                 RaftGroupId.valueOf(UUID.nameUUIDFromBytes(node.cluster().name().getBytes(StandardCharsets.UTF_8)));
         root = nodeDirectory.resolve("raft");
         current = root.resolve(groupId.getUuid().toString()).resolve("current");
         spent = nodeDirectory.resolve("raft-spent");
+        spares = new SpareFiles(nodeDirectory.resolve("raft-spare"), MOST_SPARES);
         lostMark = nodeDirectory.resolve("raft-lost");
     }
 
@@ -114,7 +120,7 @@ final class RaftFiles {
 
     /**
      * Ratis deletes segments on the thread that every order waits for. With a second name for each, that costs nothing,
-     * and {@link #freeSpent} does the real work.
+     * and {@link #retireSpent} does the real work.
      */
     void holdSegmentsUpTo(long index) throws IOException {
         Files.createDirectories(spent);
@@ -126,10 +132,23 @@ final class RaftFiles {
         }
     }
 
-    void freeSpent() throws IOException {
+    void retireSpent() throws IOException {
+        SharedDisk.forceDirectory(current); // No name in the log may come back for a file that is being written again.
         for (Path held : list(spent)) {
-            SharedDisk.delete(held);
+            spares.retire(held);
         }
+    }
+
+    /** A file that is no longer needed, or else a name for a new one. */
+    Path takeSpare() throws IOException {
+        return spares.take().orElseGet(spares::newName);
+    }
+
+    /** Puts a spare in the place of a segment that has no entries yet. A crash on the way leaves either. */
+    void replaceEmptySegment(String name, Path spare) throws IOException {
+        Files.move(spare, current.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        SharedDisk.forceDirectory(spare.getParent());
+        SharedDisk.forceDirectory(current);
     }
 
     /** Oldest first. */

@@ -29,6 +29,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private final Supplier<? extends Base> base;
     private final Optional<Predicate<ByteBuffer>> remembered;
     private final RaftFiles files;
+    private final OpenSegments segments;
     private final SyncedMark synced;
     private final SlowLane lane;
     private final SettledLives settledLives;
@@ -74,6 +75,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         this.base = base;
         this.onCommit = onCommit;
         files = new RaftFiles(node);
+        segments = new OpenSegments(files, RatisSettings.segmentBytes(node), node.background());
         synced = files.openSyncedMark();
         markForcedNanos = node.clock().nanoTime();
         lane = new SlowLane(node.background());
@@ -146,6 +148,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         RaftLog log = opened.log();
         synced.set(log.getFlushIndex());
         RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(log, wakeCommitThread));
+        opened.writeThrough(segments);
         server = opened;
         peers.wakeUp();
         onCommit.run();
@@ -158,7 +161,6 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         } else {
             wakeCommitThread.run();
         }
-        RatisInternals.keepSegmentSize(log);
     }
 
     /** Otherwise a commit is noticed sooner, on its way to or from the followers. */
@@ -295,7 +297,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     @Override
     public void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
         purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, replication.oldestWantedIndex() - 1)));
-        files.freeSpent();
+        files.retireSpent();
     }
 
     private synchronized void purge(Position checkpoint, long upToIndex) throws IOException {
@@ -313,5 +315,6 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         if (opened != null) {
             opened.close();
         }
+        segments.close();
     }
 }

@@ -1,6 +1,5 @@
 package meridian.sequencer.raft;
 
-import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -63,20 +62,22 @@ final class RatisInternals {
         replace(AFTER_FLUSH, read(LOG_WORKER, log), replacement);
     }
 
-    /** Puts a {@link SizeKeepingChannel} under the open segment, unless it has one. Only for the log's own thread. */
-    static void keepSegmentSize(RaftLog log) {
-        Object segment = read(OPEN_SEGMENT, read(LOG_WORKER, log));
-        Object buffer = segment == null ? null : read(SEGMENT_BUFFER, segment);
-        if (buffer != null
-                && read(SEGMENT_FILE, buffer) instanceof FileChannel file
-                && !(file instanceof SizeKeepingChannel)
-                && file.isOpen()) {
-            try {
-                SEGMENT_FILE.set(buffer, new SizeKeepingChannel(file));
-            } catch (IllegalAccessException | IOException e) {
-                throw new IllegalStateException("cannot take over the open segment", e);
-            }
-        }
+    /** The file under the open segment, which there must be. Only for the log's own thread. */
+    static FileChannel segmentFile(RaftLog log) {
+        return (FileChannel) read(SEGMENT_FILE, segmentBuffer(log));
+    }
+
+    /** Ratis uses a segment's name as that of its buffer, unless it is carrying on from an earlier start. */
+    static String segmentName(RaftLog log) {
+        return segmentBuffer(log).toString();
+    }
+
+    static void replaceSegmentFile(RaftLog log, FileChannel file) {
+        replace(SEGMENT_FILE, segmentBuffer(log), old -> file);
+    }
+
+    private static Object segmentBuffer(RaftLog log) {
+        return read(SEGMENT_BUFFER, read(OPEN_SEGMENT, read(LOG_WORKER, log)));
     }
 
     /** What that commit thread would do. The caller holds the division's lock, as it would. */

@@ -76,6 +76,11 @@ public final class RatisServer implements AutoCloseable {
         return division.getRaftLog();
     }
 
+    void writeThrough(OpenSegments segments) {
+        RaftLog log = log();
+        hooks.beforeFlush(() -> segments.beforeFlush(log));
+    }
+
     public boolean isAlive() {
         return division.getInfo().isAlive() && log().isOpened();
     }

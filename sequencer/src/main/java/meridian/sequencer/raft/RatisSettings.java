@@ -45,17 +45,18 @@ final class RatisSettings {
         // LogRepair has dealt with a torn tail by now. Whatever else Ratis cannot read, it must not pass over.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
 
-        // Starting a segment stops a member's log for some milliseconds. With sizes of their own, the others carry on.
-        long usualBytes = cluster.bytes(Setting.SEGMENT_MB) / 2;
-        Log.setSegmentSizeMax(
-                properties,
-                SizeInBytes.valueOf(
-                        usualBytes - usualBytes / 61 * (node.config().id() % 8)));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes(node)));
         // An fsync over zeros needs no metadata, but the zeros are written on the same thread.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(SharedDisk.BURST_BYTES));
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setPurgeGap(properties, 1);
         return properties;
+    }
+
+    /** Starting a segment stops a member's log for some milliseconds. With sizes of their own, the others carry on. */
+    static long segmentBytes(Node node) {
+        long usualBytes = node.cluster().bytes(Setting.SEGMENT_MB) / 2;
+        return usualBytes - usualBytes / 61 * (node.config().id() % 8);
     }
 
     private static TimeDuration millis(long millis) {

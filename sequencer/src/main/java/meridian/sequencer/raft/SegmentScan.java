@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
 record SegmentScan(int entries, int intactBytes, boolean damaged) {
     static final int SECTOR_BYTES = 512;
 
-    private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_LENGTH_BYTES = 4;
     private static final int NOWHERE = -1;
 

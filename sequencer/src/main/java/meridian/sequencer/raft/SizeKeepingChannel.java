@@ -2,18 +2,14 @@ package meridian.sequencer.raft;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
-import java.nio.channels.ReadableByteChannel;
-import java.nio.channels.WritableByteChannel;
 
 /**
- * The open segment of the Raft log, for its one writer. Ratis asks for the file's size before every write. Once Linux has been
+ * An open segment that Ratis has made itself. Ratis asks for the file's size before every write. Once Linux has been
  * asked about a file, it gives the next write a new time, and without a journal the fsync must then write the inode as well,
  * which doubles it (journal/036). So the size is kept here, and whatever else Ratis does goes straight to the file.
  */
-final class SizeKeepingChannel extends FileChannel {
+final class SizeKeepingChannel extends WriteOnlyChannel {
     private final FileChannel file;
     private long size;
     private long position;
@@ -72,52 +68,5 @@ final class SizeKeepingChannel extends FileChannel {
     @Override
     protected void implCloseChannel() throws IOException {
         file.close();
-    }
-
-    // Ratis does none of the rest to a segment that it is writing.
-
-    @Override
-    public int read(ByteBuffer bytes) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public int read(ByteBuffer bytes, long at) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long read(ByteBuffer[] buffers, int offset, int length) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long write(ByteBuffer[] buffers, int offset, int length) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long transferTo(long from, long count, WritableByteChannel target) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long transferFrom(ReadableByteChannel source, long at, long count) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public MappedByteBuffer map(MapMode mode, long from, long length) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public FileLock lock(long from, long length, boolean shared) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public FileLock tryLock(long from, long length, boolean shared) {
-        throw new UnsupportedOperationException();
     }
 }

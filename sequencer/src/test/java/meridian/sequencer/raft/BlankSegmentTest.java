@@ -1,0 +1,54 @@
+package meridian.sequencer.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlankSegmentTest {
+    private static final int SEGMENT_BYTES = 700_000;
+
+    /** Zeros after the last entry are how a torn write is told from damage, so they must be there after every write. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300_000, 2_000_000})
+    void theFileIsAlwaysWhatWasWrittenAndThenZeros(int staleBytes, @TempDir Path directory) throws IOException {
+        Random random = new Random(staleBytes);
+        Path path = Files.write(directory.resolve("spare"), randomBytes(random, staleBytes));
+        ByteArrayOutputStream written = new ByteArrayOutputStream();
+        written.write(SegmentScan.HEADER);
+
+        try (BlankSegment segment = BlankSegment.prepare(path, SEGMENT_BYTES)) {
+            assertHolds(path, written);
+            for (int length : new int[] {1, 4087, 4096, 9000, 3, 262_144, 100, 300_000, 5, 200_000, 7}) {
+                ByteBuffer bytes = ByteBuffer.wrap(randomBytes(random, length));
+                while (bytes.hasRemaining()) {
+                    segment.write(bytes);
+                }
+                written.write(bytes.array());
+                assertThat(segment.position()).isEqualTo(written.size());
+                assertHolds(path, written);
+            }
+        }
+    }
+
+    private static void assertHolds(Path path, ByteArrayOutputStream written) throws IOException {
+        byte[] file = Files.readAllBytes(path);
+        assertThat(file.length - Math.max(SEGMENT_BYTES, written.size())).isBetween(0, 4095);
+        assertThat(Arrays.mismatch(file, Arrays.copyOf(written.toByteArray(), file.length)))
+                .isEqualTo(-1);
+    }
+
+    private static byte[] randomBytes(Random random, int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}
