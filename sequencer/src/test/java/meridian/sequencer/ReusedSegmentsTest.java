@@ -1,0 +1,66 @@
+package meridian.sequencer;
+
+import static meridian.sequencer.RejoinTest.PAST_COMPACTION;
+import static meridian.sequencer.RejoinTest.oldest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A busy Raft log goes round and round the same files. */
+@Timeout(180)
+class ReusedSegmentsTest {
+    private static final int SAMPLE_BYTES = 4096;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aCompactedSegmentIsWrittenAgainAndEveryMemberCanStartFromSuchFiles() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            List<String> members = cluster.names();
+            // Held open, so that a new file cannot pass for it by getting its inode.
+            try (FileChannel first = FileChannel.open(oldest(cluster.directory(members.get(0)), "log_inprogress"))) {
+                cluster.trade(200);
+                byte[] original = start(first);
+                cluster.await("its first segment to hold later entries", () -> {
+                    cluster.trade(500);
+                    byte[] now = start(first);
+                    return !Arrays.equals(now, original) && !isZeros(now, SAMPLE_BYTES / 2);
+                });
+            }
+            cluster.crash(cluster.leader()); // The others close a segment early, and keep its zeros.
+            cluster.trade(500);
+            cluster.names().forEach(cluster::crash);
+            for (String member : members) {
+                cluster.start(member);
+            }
+
+            cluster.trade(PAST_COMPACTION);
+            members.forEach(member ->
+                    assertThat(cluster.status(member).get("events").toString()).doesNotContain("damage"));
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    private static byte[] start(FileChannel file) {
+        ByteBuffer bytes = ByteBuffer.allocate(SAMPLE_BYTES);
+        try {
+            file.read(bytes, 0);
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+        return bytes.array();
+    }
+
+    private static boolean isZeros(byte[] bytes, int from) {
+        return Arrays.equals(bytes, from, bytes.length, new byte[bytes.length], from, bytes.length);
+    }
+}
