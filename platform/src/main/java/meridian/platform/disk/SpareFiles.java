@@ -3,6 +3,7 @@ package meridian.platform.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -52,7 +53,13 @@ public final class SpareFiles {
             SharedDisk.delete(file);
             return;
         }
-        Path spare = Files.move(file, newName(), ATOMIC_MOVE);
+        Path spare = newName();
+        try {
+            Files.move(file, spare, ATOMIC_MOVE);
+        } catch (AtomicMoveNotSupportedException onAnotherFileSystem) {
+            SharedDisk.delete(file);
+            return;
+        }
         // Otherwise a power cut could bring the old name back, with other bytes behind it.
         SharedDisk.forceDirectory(file.getParent());
         add(spare);

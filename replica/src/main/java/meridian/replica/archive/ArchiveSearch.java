@@ -98,7 +98,7 @@ final class ArchiveSearch {
         } catch (NoSuchFileException expiredMeanwhile) {
             return true;
         } catch (ChunkReader.DamagedException damage) {
-            // A chunk shrinks while it is being deleted.
+            // A chunk that has expired shrinks, or is written over.
             if (Files.exists(chunk.path(directory))) {
                 onDamage.accept(chunk, damage.getMessage());
             }

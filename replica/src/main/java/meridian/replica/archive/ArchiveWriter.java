@@ -104,7 +104,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         }
         try {
             if (unwritten != null) {
-                long bytes = files.write(unwritten.uncertifiedPath(store.directory()), spare);
+                long bytes = files.write(store.placeFor(unwritten), spare);
                 uncertified.add(new Chunk(unwritten.afterSequence(), unwritten.throughSequence(), bytes));
                 unwritten = null;
             }

@@ -3,6 +3,8 @@ package meridian.replica.archive;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import net.jpountz.lz4.LZ4Exception;
 
@@ -35,12 +37,18 @@ final class ChunkReader {
     /** Visits the stream's messages from the number on. Returns false if the visitor stopped it. */
     boolean visit(Path chunk, long stream, long fromNumber, Visitor visitor) throws IOException {
         try (FileChannel file = FileChannel.open(chunk)) {
-            return visit(file, stream, fromNumber, visitor);
+            return visit(chunk, file, stream, fromNumber, visitor);
         }
     }
 
-    private boolean visit(FileChannel file, long stream, long fromNumber, Visitor visitor) throws IOException {
+    /** The same for a file that was opened under that name, and may have lost it since. */
+    boolean visit(Path chunk, FileChannel file, long stream, long fromNumber, Visitor visitor) throws IOException {
         readIndex(file);
+        // A retired file becomes another chunk, at first uncertified. Once we have the true index, it vouches for each
+        // page.
+        if (Files.notExists(chunk)) {
+            throw new NoSuchFileException(chunk.toString());
+        }
         int end = index.limit() - Chunk.FOOTER_BYTES;
         int entry = 0;
         while (entry + Chunk.INDEX_ENTRY_BYTES < end && startsBy(entry + Chunk.INDEX_ENTRY_BYTES, stream, fromNumber)) {

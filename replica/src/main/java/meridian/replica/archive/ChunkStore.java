@@ -10,22 +10,28 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.platform.disk.SharedDisk;
+import meridian.platform.disk.SpareFiles;
 import meridian.replica.peer.ArchivedFiles;
 
 /** The certified chunks of one directory, oldest first, within a size. Any thread may look. */
 final class ChunkStore implements ArchivedFiles {
     private static final Comparator<Chunk> OLDEST_THEN_LONGEST =
             Comparator.comparingLong(Chunk::afterSequence).thenComparingLong(chunk -> -chunk.throughSequence());
+    /** Each new chunk pushes out about one. */
+    private static final int MOST_SPARES = 4;
 
     private final Path directory;
+    private final SpareFiles spares;
     private final long maxBytes;
     private volatile List<Chunk> chunks;
     private volatile long expiredThroughSequence;
 
     ChunkStore(Path directory, long maxBytes) throws IOException {
         this.directory = Files.createDirectories(directory);
+        this.spares = new SpareFiles(directory.resolveSibling(directory.getFileName() + "-spare"), MOST_SPARES);
         this.maxBytes = maxBytes;
         deleteUncertified();
         keep(files().stream().flatMap(file -> Chunk.named(file).stream()).toList());
@@ -75,6 +81,16 @@ final class ChunkStore implements ArchivedFiles {
         return gapStart < gapEnd ? new Chunk(gapStart, gapEnd, 0) : null;
     }
 
+    /** Where to write a chunk. If there was a spare, a file of stale bytes is there already. */
+    Path placeFor(Chunk chunk) throws IOException {
+        Path file = chunk.uncertifiedPath(directory);
+        Optional<Path> spare = spares.take();
+        if (spare.isPresent()) {
+            spares.place(spare.get(), file);
+        }
+        return file;
+    }
+
     /** The rename is not forced. If a power cut undoes it, the output is made again by replay, or copied again. */
     synchronized void publish(Path file, Chunk chunk) throws IOException {
         if (chunks.stream().anyMatch(held -> held.covers(chunk))) {
@@ -101,7 +117,7 @@ final class ChunkStore implements ArchivedFiles {
         }
         chunks = List.copyOf(kept);
         for (Chunk chunk : dropped) {
-            SharedDisk.delete(chunk.path(directory));
+            spares.retire(chunk.path(directory));
         }
     }
 

@@ -1,7 +1,6 @@
 package meridian.replica.archive;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.agrona.DirectBuffer;
 final class ChunkWriter {
     private static final int PAGE_BYTES = Miniature.size(32 << 10, 1 << 10);
     private static final int MAX_MESSAGE_BYTES = Miniature.size(0xFFFF, 512);
+    private static final int MOST_UNUSED_PERCENT = 12;
 
     private final LZ4Compressor compressor = Chunk.LZ4.fastCompressor();
     private final ByteBuffer page =
@@ -30,9 +30,9 @@ final class ChunkWriter {
     private long runStream;
     private long runNextNumber;
 
-    /** Empties the batch into a file. Returns the size of that, which is then durable. */
+    /** Empties the batch into a file, over whatever is in it. Returns the size of that, which is then durable. */
     long write(Path path, OutputBatch batch) throws IOException {
-        try (FileChannel opened = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
+        try (FileChannel opened = FileChannel.open(path, CREATE, WRITE)) {
             file = opened;
             fileBytes = 0;
             page.clear();
@@ -70,7 +70,15 @@ final class ChunkWriter {
         index.putInt(index.position()).putInt(Chunk.FORMAT);
         index.putInt(Chunk.checksum(index, index.position()));
         write(unwritten.flip());
-        write(index.flip());
+        // The index says where the pages are, so what is left of a slightly larger file can lie unused before it.
+        long neededBytes = (long) fileBytes + index.flip().limit();
+        long unusedBytes = Math.max(0, file.size() - neededBytes);
+        if (unusedBytes > neededBytes * MOST_UNUSED_PERCENT / 100) {
+            SharedDisk.shrink(file, neededBytes);
+        } else {
+            file.position(fileBytes + unusedBytes);
+        }
+        write(index);
         file.force(false);
         return file.size();
     }

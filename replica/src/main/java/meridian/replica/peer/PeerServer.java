@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -100,6 +102,9 @@ public final class PeerServer implements LinkHandler {
             file.position(offset);
             for (int read = 0; read >= 0 && into.hasRemaining(); ) {
                 read = file.read(into);
+            }
+            if (Files.notExists(path)) {
+                throw new NoSuchFileException(path + " was retired, and may have been written over");
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
