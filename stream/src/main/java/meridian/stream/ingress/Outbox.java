@@ -8,6 +8,12 @@ final class Outbox {
     /** Bounds what a leader can be holding for us, which also shares it out among submitters under overload. */
     private static final int WINDOW_BYTES = 512 * 1024;
 
+    /**
+     * A new leader gets every submitter's backlog at once. If each sent a whole window, the oldest order of the last would
+     * be sequenced behind the newest of all the others. So the window starts small, and grows by what is committed.
+     */
+    private static final int FIRST_WINDOW_BYTES = Batch.MAX_BYTES / 2;
+
     private static final int WINDOW_BATCHES = 256;
 
     private final long submitter;
@@ -21,6 +27,7 @@ final class Outbox {
     private long newestNumber;
     private long closedBytes;
     private int sentBytes;
+    private int windowBytes = FIRST_WINDOW_BYTES;
 
     Outbox(long submitter) {
         this.submitter = submitter;
@@ -41,7 +48,7 @@ final class Outbox {
     /** Returns the number of batches that the window let through. */
     int send(Link link) {
         int count = 0;
-        while (!unsent.isEmpty() && sentBytes < WINDOW_BYTES && sent.size() < WINDOW_BATCHES) {
+        while (!unsent.isEmpty() && sentBytes < windowBytes && sent.size() < WINDOW_BATCHES) {
             Batch batch = unsent.remove();
             if (batch == filling) {
                 stopFilling();
@@ -61,6 +68,7 @@ final class Outbox {
             Batch batch = sent.remove();
             sentBytes -= batch.length();
             closedBytes -= batch.length();
+            windowBytes = Math.min(WINDOW_BYTES, windowBytes + batch.length());
             if (spare.size() < WINDOW_BATCHES) {
                 spare.push(batch);
             }
@@ -74,6 +82,7 @@ final class Outbox {
             unsent.addFirst(sent.removeLast());
         }
         sentBytes = 0;
+        windowBytes = FIRST_WINDOW_BYTES;
     }
 
     boolean awaitsCommit() {
