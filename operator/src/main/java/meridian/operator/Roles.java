@@ -4,9 +4,11 @@ import java.io.IOException;
 import meridian.dropcopy.DropCopy;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
+import meridian.operator.warmup.SequencerWarmUp;
 import meridian.operator.warmup.WarmUp;
-import meridian.platform.Node;
+
 import meridian.platform.NodeRole;
+import meridian.platform.node.LiveNode;
 import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
 import meridian.risk.Risk;
@@ -18,10 +20,13 @@ public final class Roles {
     private Roles() {}
 
     /** @param newCluster true only for a founding sequencer's very first start */
-    public static void start(Node node, boolean newCluster) throws IOException {
+    public static void start(LiveNode node, boolean newCluster) throws IOException {
         NodeRole role = node.config().role();
         switch (role) {
-            case SEQUENCER -> Sequencer.start(node, newCluster);
+            case SEQUENCER -> {
+                Sequencer.start(node, newCluster);
+                SequencerWarmUp.start(node, newCluster);
+            }
             case RELAY -> Relay.start(node);
             default -> Replica.start(node, factory(role), WarmUp.start(node, factory(role)));
         }

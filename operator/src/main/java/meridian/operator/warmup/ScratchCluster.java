@@ -1,15 +1,12 @@
 package meridian.operator.warmup;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import meridian.operator.local.Directories;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -98,11 +95,9 @@ public final class ScratchCluster implements AutoCloseable {
 
     /** A snapshotter rehearses as a matching replica, since its own part is writing to the disk. */
     private static ClusterConfig layOut(NodeRole role, Path directory) throws IOException {
-        String host = spareLoopbackAddress();
-        int port;
-        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getByName(host))) {
-            port = probe.getLocalPort();
-        }
+        SpareAddress spare = SpareAddress.find();
+        String host = spare.host();
+        int port = spare.port();
         NodeRole rehearsed = role == NodeRole.SNAPSHOTTER ? NodeRole.MATCHING : role;
         int id = role == NodeRole.MATCHING ? ScratchMarket.WITNESSES[0] : OTHER_REPLICA_ID;
         int venuePort = port - NodeConfig.PORTS;
@@ -112,11 +107,5 @@ public final class ScratchCluster implements AutoCloseable {
                 new NodeConfig(VENUE_ID + 1, "scratch-relay", NodeRole.RELAY, host, venuePort, directory));
         return new ClusterConfig(
                 "scratch", "", nodes, Map.of(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.min()));
-    }
-
-    /** On Linux all of 127/8 is loopback, so the ports of a random address are nobody else's. */
-    private static String spareLoopbackAddress() {
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        return "127." + random.nextInt(128, 255) + "." + random.nextInt(256) + "." + random.nextInt(1, 255);
     }
 }

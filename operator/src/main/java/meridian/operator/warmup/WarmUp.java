@@ -36,8 +36,8 @@ public final class WarmUp {
 
     /** Returns at once. The result never fails: a node that could not warm up is slow at first, but right. */
     public static CompletableFuture<?> start(Node node, RoleFactory roles) {
-        Duration duration = Duration.ofMillis(node.cluster().get(Setting.WARM_UP_MS));
-        if (duration.isZero() || Runtime.getRuntime().availableProcessors() < FEWEST_CORES) {
+        Duration duration = durationFor(node);
+        if (duration.isZero()) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<?> over = new CompletableFuture<>();
@@ -54,6 +54,13 @@ public final class WarmUp {
             }
         });
         return over;
+    }
+
+    /** Zero if the node is not to warm up. */
+    static Duration durationFor(Node node) {
+        return Runtime.getRuntime().availableProcessors() < FEWEST_CORES
+                ? Duration.ZERO
+                : Duration.ofMillis(node.cluster().get(Setting.WARM_UP_MS));
     }
 
     static Result run(NodeRole role, RoleFactory roles, Duration duration, BooleanSupplier stopping)
