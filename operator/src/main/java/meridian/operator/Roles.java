@@ -6,7 +6,6 @@ import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
 import meridian.operator.warmup.SequencerWarmUp;
 import meridian.operator.warmup.WarmUp;
-
 import meridian.platform.NodeRole;
 import meridian.platform.node.LiveNode;
 import meridian.replica.Replica;

@@ -48,7 +48,8 @@ final class ScratchGroup implements AutoCloseable {
 
     /** Always the same for one node, so that its next start removes what a killed process left behind. */
     static Path directoryOf(Path owner) {
-        return MEMORY.resolve("meridian-scratch-" + Integer.toHexString(owner.toAbsolutePath().hashCode()));
+        return MEMORY.resolve(
+                "meridian-scratch-" + Integer.toHexString(owner.toAbsolutePath().hashCode()));
     }
 
     /** @param owner the real node's directory, which is not touched */
