@@ -71,6 +71,10 @@ final class Connection {
         return session;
     }
 
+    long touch() {
+        return sentNanos + link.touch();
+    }
+
     void onHeard() {
         heardNanos = connections.nowNanos();
     }

@@ -32,6 +32,8 @@ final class Connections {
     private int roundSize;
     /** A round runs downwards, so that new connections, and those moved to fill a gap, are behind it. */
     private int unvisited;
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    private long touched;
 
     Connections(DeskStatus status, BooleanSupplier roomForMore, long nowNanos) {
         this.roomForMore = roomForMore;
@@ -72,7 +74,9 @@ final class Connections {
 
     void step(Consumer<Connection> visitor) {
         long leftNanos = Math.max(0, roundNanos + ROUND_NANOS - nowNanos);
-        for (long mayRemain = roundSize * leftNanos / ROUND_NANOS; unvisited > mayRemain; ) {
+        int mayRemain = (int) (roundSize * leftNanos / ROUND_NANOS);
+        touchDownTo(mayRemain);
+        while (unvisited > mayRemain) {
             Connection connection = all.get(--unvisited);
             if (connection.isClosed()) {
                 ArrayListUtil.fastUnorderedRemove(all, unvisited);
@@ -83,6 +87,14 @@ final class Connections {
         if (leftNanos == 0) {
             roundNanos = nowNanos;
             roundSize = unvisited = all.size();
+        }
+    }
+
+    /** In a loop this short, the cache misses of the coming visits overlap (journal/068). */
+    private void touchDownTo(int last) {
+        for (int index = unvisited - 1; index >= last; index--) {
+            LiveSession session = all.get(index).session();
+            touched += session == null ? 0 : session.touch();
         }
     }
 

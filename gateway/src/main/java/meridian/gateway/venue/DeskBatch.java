@@ -19,9 +19,13 @@ final class DeskBatch {
     private static final short ANSWER = 2;
     private static final short CREDENTIAL = 3;
 
+    private static final int TOUCHED_AT_ONCE = 32;
+
     private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer(64 << 10);
     private final Queue<Runnable> answers = new ArrayDeque<>();
     private int sizeBytes;
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    private long touched;
 
     int sizeBytes() {
         return sizeBytes;
@@ -53,7 +57,10 @@ final class DeskBatch {
     }
 
     void drainTo(VenueFeed.Responses responses) {
-        for (int at = 0; at < sizeBytes; ) {
+        for (int at = 0, touchedUpTo = 0; at < sizeBytes; ) {
+            if (at == touchedUpTo) {
+                touchedUpTo = touchFrom(at, responses);
+            }
             int length = entries.getShort(at + LENGTH);
             int sessionId = entries.getInt(at + SESSION_ID);
             long number = entries.getLong(at + NUMBER);
@@ -70,5 +77,17 @@ final class DeskBatch {
             at += MESSAGE + length;
         }
         sizeBytes = 0;
+    }
+
+    /** In a loop this short, the sessions' cache misses overlap (journal/068). Returns where it stopped. */
+    private int touchFrom(int start, VenueFeed.Responses responses) {
+        int at = start;
+        for (int count = 0; count < TOUCHED_AT_ONCE && at < sizeBytes; count++) {
+            if (entries.getShort(at + KIND) == LIVE) {
+                touched += responses.touch(entries.getInt(at + SESSION_ID));
+            }
+            at += MESSAGE + entries.getShort(at + LENGTH);
+        }
+        return at;
     }
 }

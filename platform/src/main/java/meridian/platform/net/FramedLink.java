@@ -164,6 +164,10 @@ abstract class FramedLink implements Link {
         return attachment;
     }
 
+    final long touchWithHandler() {
+        return touch() + handler.touch(this);
+    }
+
     final long createdNanos() {
         return createdNanos;
     }

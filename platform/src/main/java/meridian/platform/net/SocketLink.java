@@ -32,6 +32,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     private Socket socket;
     private IoRegistration registration;
     private Future<?> connectTimeout;
+    private int readyEvents;
     private boolean awaitsRoom;
     private long sealedBytes;
     /** The queue's head is kept apart, since it is nearly always the only one. */
@@ -113,7 +114,25 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
 
     @Override
     public void handle(IoRegistration from, IoEvent event) {
-        int events = ((EpollIoEvent) event).ops().value();
+        readyEvents = ((EpollIoEvent) event).ops().value();
+        if (connectTimeout == null) {
+            network.readyLinks().add(this);
+        } else {
+            serve(); // Before the loop goes on to its timeouts, which after a stall are all due.
+        }
+    }
+
+    @Override
+    public long touch() {
+        return queuedBytes() + (socket == null || writing != null ? 0 : socket.intValue());
+    }
+
+    /** Does what the socket was found ready for, unless it has been closed since. */
+    void serve() {
+        if (registration == null) {
+            return;
+        }
+        int events = readyEvents;
         try {
             if (connectTimeout != null) {
                 finishConnecting();
@@ -126,7 +145,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
                 writeQueued();
                 flush();
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             end(e);
         }
     }
