@@ -24,8 +24,12 @@ public final class SharedDisk {
 
     /** Appends to a file, which it creates if need be, and waits for the disk after each burst. */
     public static OutputStream appendInBursts(Path path) throws IOException {
-        OutputStream file = Files.newOutputStream(
-                path, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+        return inBursts(Files.newOutputStream(
+                path, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC));
+    }
+
+    /** The same for a file that the caller has opened with {@code DSYNC}. */
+    public static OutputStream inBursts(OutputStream file) {
         return new BufferedOutputStream(file, BURST_BYTES) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {

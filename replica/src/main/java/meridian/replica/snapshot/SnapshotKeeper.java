@@ -110,13 +110,12 @@ public final class SnapshotKeeper {
         return holdOnly(scarce, copies, scarceRounds < ROUNDS_BEFORE_STANDING_IN ? 0 : Long.MAX_VALUE);
     }
 
-    /** Deletes the others, and copies the newest of these that is missing here, unless it is after {@code copyThrough}. */
+    /** Retires the others, and copies the newest of these that is missing here, unless it is after {@code copyThrough}. */
     private CompletableFuture<Void> holdOnly(Set<Long> wanted, List<Copy> copies, long copyThrough) {
         List<Long> own =
                 copies.stream().filter(sources::isOwn).map(Copy::sequence).toList();
-        CompletableFuture<Void> pruned = sources.runInBackground(() -> own.stream()
-                .filter(sequence -> !wanted.contains(sequence))
-                .forEach(sequence -> SnapshotStore.delete(store.file(sequence))));
+        CompletableFuture<Void> pruned = sources.runInBackground(() ->
+                own.stream().filter(sequence -> !wanted.contains(sequence)).forEach(store::retire));
         return copies.stream()
                 .filter(copy -> copy.sequence() <= copyThrough && wanted.contains(copy.sequence()))
                 .filter(copy -> !own.contains(copy.sequence()))

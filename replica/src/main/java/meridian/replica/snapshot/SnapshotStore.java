@@ -7,12 +7,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,6 +24,7 @@ import java.util.zip.CheckedOutputStream;
 import meridian.core.Core;
 import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
+import meridian.platform.disk.SpareFiles;
 import meridian.protocol.OutputHandler;
 
 /**
@@ -33,7 +37,11 @@ public final class SnapshotStore {
     /** A file is checked every few seconds. A larger buffer would be born old, and stay as garbage. */
     private static final int CHECK_BUFFER_BYTES = Miniature.size(8 << 10, 1 << 10);
 
+    private static final int MOST_SPARES = 2;
+
     private final Path directory;
+    /** Null until a snapshot is written here. A node that only holds copies has no use for spares. */
+    private volatile SpareFiles spares;
 
     public SnapshotStore(Path directory) {
         this.directory = directory;
@@ -58,7 +66,11 @@ public final class SnapshotStore {
         verify(file);
         return unchecked(() -> {
             try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
-                return Core.readSnapshot(in, outputs);
+                Core core = Core.readSnapshot(in, outputs);
+                if (Files.notExists(file)) {
+                    throw new NoSuchFileException(file + " was retired, and may have been written over");
+                }
+                return core;
             }
         });
     }
@@ -85,16 +97,30 @@ public final class SnapshotStore {
 
     Path writeDraft(Core core) {
         Path draft = newDraft();
-        try (OutputStream file = SharedDisk.appendInBursts(draft)) {
+        try (FileChannel channel = openOverSpare(draft)) {
+            OutputStream file = SharedDisk.inBursts(Channels.newOutputStream(channel));
             CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
             core.writeSnapshot(checked);
             checked.flush();
             new DataOutputStream(file).writeInt((int) checked.getChecksum().getValue());
+            file.flush();
+            SharedDisk.shrink(channel, channel.position());
             return draft;
         } catch (IOException | RuntimeException e) {
             delete(draft);
             throw e instanceof IOException io ? new UncheckedIOException(io) : (RuntimeException) e;
         }
+    }
+
+    private synchronized FileChannel openOverSpare(Path draft) throws IOException {
+        if (spares == null) {
+            spares = new SpareFiles(directory.resolveSibling(directory.getFileName() + "-spare"), MOST_SPARES);
+        }
+        Optional<Path> spare = spares.take();
+        if (spare.isPresent()) {
+            spares.place(spare.get(), draft);
+        }
+        return FileChannel.open(draft, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     }
 
     static void append(Path draft, byte[] part, boolean durably) {
@@ -115,6 +141,18 @@ public final class SnapshotStore {
                 names.force(true);
                 return null;
             }
+        });
+    }
+
+    /** Lets go of a snapshot. The next one may be written over it. */
+    void retire(long sequence) {
+        unchecked(() -> {
+            if (spares == null) {
+                SharedDisk.delete(file(sequence));
+            } else {
+                spares.retire(file(sequence));
+            }
+            return null;
         });
     }
 
