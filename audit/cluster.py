@@ -20,6 +20,8 @@ SETTINGS = {"initial_rules": 1, "segment_mb": 1, "snapshot_every_messages": 20_0
             "warm_up_ms": 0}
 JVM_FLAGS = "-Xms256m -XX:TieredStopAtLevel=1"
 PORTS_EACH = 4
+PORT_ATTEMPTS = 1_000
+OUTGOING_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")
 PATIENCE_SECONDS = 45
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -44,11 +46,21 @@ def build():
     return (home / "dist/latest/meridian").resolve()
 
 
+def ports_to_choose_from(count):
+    """Outside those that outgoing connections get, or one of them could take a port while its node is down."""
+    usual = range(2_000, 30_000)
+    try:
+        lowest, highest = map(int, OUTGOING_PORTS.read_text().split())
+    except OSError:
+        return usual
+    below, above = range(usual.start, min(lowest, usual.stop)), range(max(highest + 1, usual.start), 65_536)
+    return next((ports for ports in (below, above) if len(ports) >= 10 * count), usual)
+
+
 def free_ports(count):
-    """Below those that outgoing connections get, or one of them could take a port while its node is down."""
-    first_outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-    while True:
-        first = random.randrange(2_000, min(first_outgoing, 30_000) - count)
+    ports = ports_to_choose_from(count)
+    for _ in range(PORT_ATTEMPTS):
+        first = random.choice(ports[:-count])
         try:
             for port in range(first, first + count):
                 with socket.socket() as probe:
@@ -56,6 +68,7 @@ def free_ports(count):
             return first
         except OSError:
             continue
+    raise Stuck(f"found no {count} free ports in a row from {ports.start} to {ports[-1]}")
 
 
 class Node:
