@@ -24,7 +24,9 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     private long lastIndex;
     private long committedIndex = -1;
     private long leadingTerm = NOT_LEADING;
+    private long electedIndex;
     private long appendedIndex;
+    private long writtenIndex;
     private int leaderId;
     private boolean wiped;
 
@@ -82,7 +84,7 @@ public final class Seat implements ReplicatedLog, CommittedLog {
 
     void lead(long term, long newestIndex) {
         leadingTerm = term;
-        appendedIndex = newestIndex;
+        electedIndex = appendedIndex = writtenIndex = newestIndex;
     }
 
     void stepDown() {
@@ -117,13 +119,24 @@ public final class Seat implements ReplicatedLog, CommittedLog {
         if (term != leadingTerm) {
             return REFUSED;
         }
-        log.append(this, ++appendedIndex, entry);
-        return appendedIndex;
+        log.noteAppend(appendedIndex - Math.max(electedIndex, committedIndex), isWriting());
+        long index = ++appendedIndex;
+        log.append(this, index, entry);
+        node.process().inBackground(() -> onWritten(term, index));
+        return index;
+    }
+
+    /** Its own disk may be slow, which does not keep the followers from committing. */
+    private void onWritten(long term, long index) {
+        if (term == leadingTerm) {
+            writtenIndex = Math.max(writtenIndex, index);
+            wakeUp.run();
+        }
     }
 
     @Override
     public boolean isWriting() {
-        return false;
+        return writtenIndex < appendedIndex;
     }
 
     @Override

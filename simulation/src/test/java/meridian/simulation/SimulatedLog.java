@@ -25,6 +25,7 @@ import meridian.simulator.Trace;
 public final class SimulatedLog {
     private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(40);
     private static final int MISSED_HEARTBEATS = 6;
+    private static final int USUAL_ENTRIES_IN_FLIGHT = 4;
 
     private final Scheduler scheduler;
     private final Trace trace;
@@ -76,6 +77,13 @@ public final class SimulatedLog {
         Committed entry = entries.get((int) index);
         return new Committed(
                 entry.position(), entry.input() == null ? null : entry.input().duplicate(), entry.membership());
+    }
+
+    /** Only a leader whose disk hiccups adds to entries that it is still writing, or to more than a few. */
+    void noteAppend(long entriesInFlight, boolean writing) {
+        if (entriesInFlight > 0 && writing) {
+            trace.saw(entriesInFlight < USUAL_ENTRIES_IN_FLIGHT ? "hiccup" : "long_hiccup");
+        }
     }
 
     /** A deposed leader's entry goes nowhere. */

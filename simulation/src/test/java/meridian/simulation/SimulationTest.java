@@ -25,6 +25,8 @@ class SimulationTest {
     private static final List<String> MUST_HAPPEN = List.of(
             "fill",
             "election_losing_entries",
+            "hiccup",
+            "long_hiccup",
             "fence",
             "diverged",
             "restored",
