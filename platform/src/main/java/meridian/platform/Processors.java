@@ -74,8 +74,8 @@ public final class Processors {
 
     /** That of the first thread, which never takes a seat. */
     private static Optional<String> allowedList() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-            return lines.filter(line -> line.startsWith(ALLOWED_FIELD))
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream().filter(line -> line.startsWith(ALLOWED_FIELD))
                     .map(line -> line.substring(ALLOWED_FIELD.length()).strip())
                     .findFirst();
         } catch (IOException notLinux) {
@@ -93,11 +93,13 @@ public final class Processors {
                     .start();
             String said = new String(taskset.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             taskset.getOutputStream().close();
-            if (taskset.onExit().join().exitValue() != 0) {
+            if (taskset.waitFor() != 0) {
                 throw new IOException(said.strip());
             }
         } catch (IOException e) {
             LOG.warn("this thread could not be moved to processors {}: {}", list, e.getMessage());
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
         }
     }
 }

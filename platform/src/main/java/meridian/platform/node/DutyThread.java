@@ -23,20 +23,18 @@ final class DutyThread implements AutoCloseable {
         this.duty = duty;
         this.clock = clock;
         this.onFailure = onFailure;
-        this.thread = NettyNetwork.newPollingThread(name, () -> {
-            onStart.run();
-            cycleUntilStopped();
-        });
+        this.thread = NettyNetwork.newPollingThread(name, () -> cycleUntilStopped(onStart));
     }
 
     void start() {
         thread.start();
     }
 
-    private void cycleUntilStopped() {
+    private void cycleUntilStopped(Runnable onStart) {
         try (network;
                 duty) {
             try {
+                onStart.run();
                 while (running) {
                     int work = duty.doWork(clock.nanoTime());
                     network.poll(work > 0 ? 0 : duty.idleNanos());
