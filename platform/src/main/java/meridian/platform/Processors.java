@@ -75,7 +75,8 @@ public final class Processors {
     /** That of the first thread, which never takes a seat. */
     private static Optional<String> allowedList() {
         try {
-            return Files.readAllLines(Path.of("/proc/self/status")).stream().filter(line -> line.startsWith(ALLOWED_FIELD))
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .filter(line -> line.startsWith(ALLOWED_FIELD))
                     .map(line -> line.substring(ALLOWED_FIELD.length()).strip())
                     .findFirst();
         } catch (IOException notLinux) {

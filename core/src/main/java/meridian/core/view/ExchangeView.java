@@ -171,6 +171,12 @@ public abstract class ExchangeView {
                 instrument.hasStaleIndex(state.venue.checked().lastTimeNanos()));
     }
 
+    /** 0 unless the instrument is a perpetual. */
+    public final long markPrice(int instrumentId) {
+        Instrument instrument = state.instruments.find(instrumentId);
+        return instrument == null ? 0 : instrument.markPrice();
+    }
+
     /** Visits one side of a book in priority. */
     public final void forEachOrder(int instrumentId, Side side, Consumer<OrderView> visitor) {
         forEachOrder(instrumentId, side, 0, Integer.MAX_VALUE, visitor);

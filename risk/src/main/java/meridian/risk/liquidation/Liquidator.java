@@ -18,7 +18,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Liquidator {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long MIN_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int ACCOUNTS_PER_STEP = 512;
     private static final int REVIEWS_PER_STEP = 32;
 
@@ -30,6 +29,7 @@ public final class Liquidator {
     private final ReplicaContext replica;
     private final Core core;
     private final DeleveragingQueues deleveraging;
+    private final PassSchedule passes;
     private final Queue<DistressedAccount> distressed = new ArrayDeque<>();
     private final BitSet distressedIds = new BitSet();
     private final Queue<Proposal> uncertified = new ArrayDeque<>();
@@ -40,7 +40,6 @@ public final class Liquidator {
     private final AtomicLong proposed = new AtomicLong();
     private final AtomicLong distressedCount = new AtomicLong();
     private long stepAtNanos;
-    private long passAtNanos;
     private int nextAccountId = 1;
 
     public Liquidator(ReplicaContext replica) {
@@ -48,7 +47,7 @@ public final class Liquidator {
         this.core = replica.core();
         this.deleveraging = new DeleveragingQueues(core);
         stepAtNanos = replica.node().clock().nanoTime();
-        passAtNanos = stepAtNanos;
+        passes = new PassSchedule(core::markPrice, stepAtNanos);
         Admin admin = replica.node().admin();
         admin.counter("liquidations_proposed", "Liquidations proposed by this replica", proposed::get);
         admin.gauge("accounts_distressed", "Accounts below their maintenance margin", distressedCount::get);
@@ -78,9 +77,9 @@ public final class Liquidator {
                 distressed.add(new DistressedAccount(core, deleveraging, nextAccountId, nowNanos));
             }
         }
-        if (nextAccountId > core.highestAccountId() && nowNanos - passAtNanos >= MIN_PASS_NANOS) {
+        if (nextAccountId > core.highestAccountId()
+                && passes.begins(nowNanos, core.sequence(), !distressed.isEmpty())) {
             nextAccountId = 1;
-            passAtNanos = nowNanos;
         }
     }
 
