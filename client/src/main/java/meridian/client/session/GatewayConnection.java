@@ -141,15 +141,6 @@ final class GatewayConnection implements LinkHandler {
         link.flush();
     }
 
-    long touch() {
-        return sentNanos + link.touch();
-    }
-
-    @Override
-    public long touch(Link readable) {
-        return session.touch();
-    }
-
     @Override
     public void onFrame(Link from, DirectBuffer packet, int offset, int length) {
         heardNanos = clock.nanoTime();

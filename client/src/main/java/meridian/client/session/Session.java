@@ -86,15 +86,6 @@ public final class Session implements Duty {
     }
 
     /**
-     * Starts bringing the session into the processor's cache, and returns nothing of use. A thread with thousands of
-     * sessions gains by touching the next few in one loop before it sends on them.
-     */
-    public long touch() {
-        long own = nextClientOrderId + unanswered.touch() + venueTime.at(0) + listener.touch();
-        return own + (connection == null ? 0 : connection.touch());
-    }
-
-    /**
      * Queues a copy of an SBE request, to leave in the next {@link #doWork}. Its client order ID, which is returned, is
      * filled in, and so is a deadline of 0.
      */

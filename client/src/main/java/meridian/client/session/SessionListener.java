@@ -26,11 +26,6 @@ public interface SessionListener {
     /** For an audit trail: each response as it arrives, before it is checked. */
     default void onReceived(DirectBuffer message, int offset, int length, long nowNanos) {}
 
-    /** Part of {@link Session#touch}: reads what the listener keeps for this session, and changes nothing. */
-    default long touch() {
-        return 0;
-    }
-
     /** The session has given up for good, because no gateway would answer otherwise. */
     void onFailed(String reason);
 }

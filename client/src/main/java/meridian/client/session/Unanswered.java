@@ -20,10 +20,6 @@ final class Unanswered {
         return Math.max(0, size - WINDOW);
     }
 
-    long touch() {
-        return oldest == null ? 0 : oldest.clientOrderId;
-    }
-
     /** Null if there is none. */
     Request oldest() {
         return oldest;

@@ -36,13 +36,6 @@ final class ClientPackets implements LinkHandler {
     }
 
     @Override
-    public long touch(Link link) {
-        return link.attachment() instanceof Connection connection && connection.session() != null
-                ? connection.session().touch()
-                : 0;
-    }
-
-    @Override
     public void onFrame(Link link, DirectBuffer packet, int offset, int length) {
         Connection connection = (Connection) link.attachment();
         connection.onHeard();

@@ -31,6 +31,9 @@ final class Connection {
     private boolean accepted;
     private boolean closed;
     private boolean unflushed;
+    /** False if the socket is known to have taken everything. It spares nearly every visit a look at the link. */
+    private boolean mayHoldBytes;
+
     private boolean paused;
     private boolean toldUnavailable;
     /** What a client that has asked, before logging in, was last told of this gateway. */
@@ -69,10 +72,6 @@ final class Connection {
     /** Null until its login has been sequenced. */
     LiveSession session() {
         return session;
-    }
-
-    long touch() {
-        return sentNanos + link.touch();
     }
 
     void onHeard() {
@@ -117,6 +116,7 @@ final class Connection {
 
     void send(DirectBuffer packet, int length) {
         link.send(packet, 0, length);
+        mayHoldBytes = true;
         sentNanos = connections.nowNanos();
         if (!unflushed) {
             unflushed = true;
@@ -127,6 +127,7 @@ final class Connection {
     void flush() {
         unflushed = false;
         link.flush();
+        mayHoldBytes = link.queuedBytes() > 0;
     }
 
     void tell(Code code, long number, String text) {
@@ -144,7 +145,7 @@ final class Connection {
 
     /** Only what the socket has refused counts, or one long cycle would make a busy client look like a slow one. */
     private boolean holdsAtLeast(int bytes) {
-        if (link.queuedBytes() < bytes) {
+        if (!mayHoldBytes || link.queuedBytes() < bytes) {
             return false;
         }
         link.flush();
@@ -159,6 +160,11 @@ final class Connection {
         paused = pause;
         heardNanos = connections.nowNanos();
         link.pauseReading(pause);
+    }
+
+    /** Starts bringing what a {@link #visit} reads into the cache, and returns nothing of use. */
+    long touch() {
+        return sentNanos + (session == null ? 0 : session.touch());
     }
 
     /** Everything that depends on time alone. Called about twenty times a second. */

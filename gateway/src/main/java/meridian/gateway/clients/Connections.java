@@ -75,7 +75,10 @@ final class Connections {
     void step(Consumer<Connection> visitor) {
         long leftNanos = Math.max(0, roundNanos + ROUND_NANOS - nowNanos);
         int mayRemain = (int) (roundSize * leftNanos / ROUND_NANOS);
-        touchDownTo(mayRemain);
+        // In a loop this short, the cache misses of the coming visits overlap (journal/068).
+        for (int index = mayRemain; index < unvisited; index++) {
+            touched += all.get(index).touch();
+        }
         while (unvisited > mayRemain) {
             Connection connection = all.get(--unvisited);
             if (connection.isClosed()) {
@@ -87,14 +90,6 @@ final class Connections {
         if (leftNanos == 0) {
             roundNanos = nowNanos;
             roundSize = unvisited = all.size();
-        }
-    }
-
-    /** In a loop this short, the cache misses of the coming visits overlap (journal/068). */
-    private void touchDownTo(int last) {
-        for (int index = unvisited - 1; index >= last; index--) {
-            LiveSession session = all.get(index).session();
-            touched += session == null ? 0 : session.touch();
         }
     }
 

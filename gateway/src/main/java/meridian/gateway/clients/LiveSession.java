@@ -89,11 +89,6 @@ final class LiveSession {
         return activity;
     }
 
-    /** Starts bringing all that a request, a response or a visit needs into the cache. Returns nothing of use. */
-    long touch() {
-        return timedId + connection.touch() + (cursor.isBehind() ? 1 : 0);
-    }
-
     /** Its recent requests, read or not. Going by those that were read, whoever is held back would look quiet. */
     double measureDemand() {
         unread = (int) ((connection.link().unreadBytes() + USUAL_REQUEST_BYTES - 1) / USUAL_REQUEST_BYTES);
@@ -217,6 +212,10 @@ final class LiveSession {
         } else if (templateId == LoggedOutDecoder.TEMPLATE_ID) {
             sessions.onLoggedOut(this);
         }
+    }
+
+    long touch() {
+        return timedId + (cursor.isBehind() ? 1 : 0);
     }
 
     void visit(long nowNanos) {

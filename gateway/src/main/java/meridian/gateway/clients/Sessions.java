@@ -62,12 +62,6 @@ final class Sessions implements VenueFeed.Responses {
     }
 
     @Override
-    public long touch(int sessionId) {
-        LiveSession session = live.get(sessionId);
-        return session == null ? 0 : session.touch();
-    }
-
-    @Override
     public void onLive(int sessionId, long number, DirectBuffer message, int offset, int length) {
         LiveSession session = live.get(sessionId);
         if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {

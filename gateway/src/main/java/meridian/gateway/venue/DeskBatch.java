@@ -19,13 +19,9 @@ final class DeskBatch {
     private static final short ANSWER = 2;
     private static final short CREDENTIAL = 3;
 
-    private static final int TOUCHED_AT_ONCE = 32;
-
     private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer(64 << 10);
     private final Queue<Runnable> answers = new ArrayDeque<>();
     private int sizeBytes;
-    /** Keeps the compiler from dropping loads that only fill the cache. */
-    private long touched;
 
     int sizeBytes() {
         return sizeBytes;
@@ -57,10 +53,7 @@ final class DeskBatch {
     }
 
     void drainTo(VenueFeed.Responses responses) {
-        for (int at = 0, touchedUpTo = 0; at < sizeBytes; ) {
-            if (at == touchedUpTo) {
-                touchedUpTo = touchFrom(at, responses);
-            }
+        for (int at = 0; at < sizeBytes; ) {
             int length = entries.getShort(at + LENGTH);
             int sessionId = entries.getInt(at + SESSION_ID);
             long number = entries.getLong(at + NUMBER);
@@ -77,17 +70,5 @@ final class DeskBatch {
             at += MESSAGE + length;
         }
         sizeBytes = 0;
-    }
-
-    /** In a loop this short, the sessions' cache misses overlap (journal/068). Returns where it stopped. */
-    private int touchFrom(int start, VenueFeed.Responses responses) {
-        int at = start;
-        for (int count = 0; count < TOUCHED_AT_ONCE && at < sizeBytes; count++) {
-            if (entries.getShort(at + KIND) == LIVE) {
-                touched += responses.touch(entries.getInt(at + SESSION_ID));
-            }
-            at += MESSAGE + entries.getShort(at + LENGTH);
-        }
-        return at;
     }
 }

@@ -33,9 +33,6 @@ public final class VenueFeed {
 
     /** Messages are certified, and valid only during the call. */
     public interface Responses {
-        /** A message for the session is about to come, so bring it into the cache. Returns nothing of use. */
-        long touch(int sessionId);
-
         /** Each response of a watched session, once and in order. */
         void onLive(int sessionId, long number, DirectBuffer message, int offset, int length);
 

@@ -5,12 +5,10 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import meridian.harness.traffic.OrderFlow;
 import meridian.harness.traffic.Schedule;
 import meridian.harness.traffic.Share;
 import meridian.harness.traffic.Timeline;
-import meridian.harness.workload.Mix;
 import meridian.harness.workload.Phase;
 import meridian.harness.workload.Workload;
 import org.agrona.DirectBuffer;
@@ -27,28 +25,6 @@ final class Phases {
 
     private record Resend(long dueNanos, TraderSession session, DirectBuffer request) {}
 
-    /** A request that has fallen due. They are reused, so that trading makes no garbage. */
-    private static final class Intent {
-        long dueNanos;
-        int trader;
-        int instrumentId;
-        Mix.Kind kind;
-        boolean invalid;
-        boolean resent;
-
-        void takeFrom(Schedule schedule) {
-            dueNanos = schedule.dueNanos();
-            trader = schedule.trader();
-            instrumentId = schedule.instrumentId();
-            kind = schedule.kind();
-            invalid = schedule.invalid();
-            resent = schedule.resent();
-            schedule.advance();
-        }
-    }
-
-    private final Intent[] due =
-            Stream.generate(Intent::new).limit(SENDS_PER_CYCLE).toArray(Intent[]::new);
     private final Timeline timeline;
     private final Schedule schedule;
     private final Floor floor;
@@ -62,8 +38,6 @@ final class Phases {
 
     private int phaseIndex = -1;
     private long nextReconnectNanos = Long.MAX_VALUE;
-    /** Keeps the compiler from dropping loads that only fill the cache. */
-    private long touched;
 
     Phases(Workload workload, Share share, Floor floor, Stopwatch stopwatch, List<TraderSession> sessions) {
         timeline = new Timeline(workload.phases());
@@ -86,7 +60,10 @@ final class Phases {
             enter(++phaseIndex);
         }
         flow.movePrices(timeline.priceFactor(nanos));
-        sendWhatIsDue(nanos);
+        for (int sent = 0; sent < SENDS_PER_CYCLE && schedule.dueNanos() <= nanos; sent++) {
+            send(nanos);
+            schedule.advance();
+        }
         while (!resends.isEmpty() && resends.element().dueNanos <= nanos) {
             Resend resend = resends.remove();
             resend.session.sendAgain(resend.request);
@@ -121,33 +98,19 @@ final class Phases {
         nextReconnectNanos = dueNanos < timeline.startNanos(phaseIndex + 1) ? (long) dueNanos : Long.MAX_VALUE;
     }
 
-    private void sendWhatIsDue(long nanos) {
-        int count = 0;
-        while (count < SENDS_PER_CYCLE && schedule.dueNanos() <= nanos) {
-            due[count++].takeFrom(schedule);
-        }
-        // In a loop this short, the sessions' cache misses overlap (journal/068).
-        for (int index = 0; index < count; index++) {
-            touched += sessions.get(due[index].trader).touchWithSession();
-        }
-        for (int index = 0; index < count; index++) {
-            send(due[index], nanos);
-        }
-    }
-
-    private void send(Intent intent, long nanos) {
-        TraderSession session = sessions.get(intent.trader);
-        if (intent.invalid) {
-            flow.writeInvalid(session.nextClientOrderId(), intent.instrumentId);
+    private void send(long nanos) {
+        TraderSession session = sessions.get(schedule.trader());
+        if (schedule.invalid()) {
+            flow.writeInvalid(session.nextClientOrderId(), schedule.instrumentId());
         } else {
-            flow.write(session.trader(), session.nextClientOrderId(), intent.kind, intent.instrumentId);
+            flow.write(session.trader(), session.nextClientOrderId(), schedule.kind(), schedule.instrumentId());
         }
-        boolean resent = intent.resent && !session.hasFailed();
-        DirectBuffer copy = session.send(flow.request(), intent.dueNanos, intent.invalid, resent);
-        stopwatch.onSend(phaseIndex, intent.dueNanos, nanos);
+        boolean resent = schedule.resent() && !session.hasFailed();
+        DirectBuffer copy = session.send(flow.request(), schedule.dueNanos(), schedule.invalid(), resent);
+        stopwatch.onSend(phaseIndex, schedule.dueNanos(), nanos);
         if (resent) {
             long delayNanos = resendRandom.nextBoolean() ? 0 : resendRandom.nextLong(LATEST_RESEND_NANOS);
-            resends.add(new Resend(intent.dueNanos + delayNanos, session, copy));
+            resends.add(new Resend(schedule.dueNanos() + delayNanos, session, copy));
         }
     }
 }

@@ -63,15 +63,6 @@ final class TraderSession implements SessionListener {
         return failed;
     }
 
-    long touchWithSession() {
-        return session.touch();
-    }
-
-    @Override
-    public long touch() {
-        return receivedNanos + trader.touch();
-    }
-
     /** Connects, flushes, sends heartbeats and notices silence. */
     void takeTurn(long nowNanos) {
         awaitsTurn = false;

@@ -19,10 +19,6 @@ final class OpenOrders {
         return size;
     }
 
-    long touchYoungest() {
-        return orders[Math.max(0, size - 1) * FIELDS];
-    }
-
     /** References only ever grow, which keeps the array sorted. */
     void add(long orderRef, int instrumentId, Side side, long price, int lots) {
         if (size * FIELDS == orders.length) {

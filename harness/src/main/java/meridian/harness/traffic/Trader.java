@@ -19,11 +19,6 @@ public final class Trader {
         this.number = number;
     }
 
-    /** Starts bringing the trader into the cache, and returns nothing of use. */
-    public long touch() {
-        return newestAggressor + openOrders.touchYoungest();
-    }
-
     void sentAggressor(long clientOrderId) {
         aggressors.addLong(clientOrderId);
         newestAggressor = clientOrderId;

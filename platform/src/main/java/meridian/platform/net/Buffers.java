@@ -11,8 +11,10 @@ final class Buffers {
     static final PooledByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
     static final int LARGEST_READ_BYTES = 128 << 10;
 
-    private static final int SMALL_BYTES = 256;
-    private static final int SMALL_ONES_KEPT = 4_096;
+    /** Enough for what a busy desk sends the leader at a time, too. */
+    private static final int SMALL_BYTES = 2_048;
+
+    private static final int SMALL_ONES_KEPT = 1_024;
 
     private final ByteBuf[] small = new ByteBuf[SMALL_ONES_KEPT];
     private final UnsafeBuffer incomingView = new UnsafeBuffer();

@@ -164,10 +164,6 @@ abstract class FramedLink implements Link {
         return attachment;
     }
 
-    final long touchWithHandler() {
-        return touch() + handler.touch(this);
-    }
-
     final long createdNanos() {
         return createdNanos;
     }

@@ -27,11 +27,6 @@ public interface Link {
     /** Writes what the socket takes at once, then closes. No further frame is delivered. */
     void close();
 
-    /** Starts bringing the link into the processor's cache, and returns nothing of use. */
-    default long touch() {
-        return 0;
-    }
-
     void attach(Object attachment);
 
     Object attachment();

@@ -57,7 +57,6 @@ public final class NettyNetwork implements Network {
     private final ManualIoEventLoop loop;
     private final boolean usesPlainSockets;
     private final Buffers buffers = new Buffers();
-    private final ReadyLinks readyLinks = new ReadyLinks();
     private final Set<FramedLink> links = new HashSet<>();
     private final Set<ServerChannel> listeners = new HashSet<>();
     private final Queue<FramedLink> toConnect = new ArrayDeque<>();
@@ -183,7 +182,6 @@ public final class NettyNetwork implements Network {
         insideLoop = true;
         mayReport = true;
         int work = runLoop(toReport.isEmpty() ? maxWaitNanos : 0);
-        readyLinks.serve();
         mayReport = false;
         insideLoop = false;
         if (closed) {
@@ -343,10 +341,6 @@ public final class NettyNetwork implements Network {
 
     Buffers buffers() {
         return buffers;
-    }
-
-    ReadyLinks readyLinks() {
-        return readyLinks;
     }
 
     ManualIoEventLoop loop() {

@@ -32,7 +32,6 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     private Socket socket;
     private IoRegistration registration;
     private Future<?> connectTimeout;
-    private int readyEvents;
     private boolean awaitsRoom;
     private long sealedBytes;
     /** The queue's head is kept apart, since it is nearly always the only one. */
@@ -114,25 +113,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
 
     @Override
     public void handle(IoRegistration from, IoEvent event) {
-        readyEvents = ((EpollIoEvent) event).ops().value();
-        if (connectTimeout == null) {
-            network.readyLinks().add(this);
-        } else {
-            serve(); // Before the loop goes on to its timeouts, which after a stall are all due.
-        }
-    }
-
-    @Override
-    public long touch() {
-        return queuedBytes() + (socket == null || writing != null ? 0 : socket.intValue());
-    }
-
-    /** Does what the socket was found ready for, unless it has been closed since. */
-    void serve() {
-        if (registration == null) {
-            return;
-        }
-        int events = readyEvents;
+        int events = ((EpollIoEvent) event).ops().value();
         try {
             if (connectTimeout != null) {
                 finishConnecting();
@@ -145,7 +126,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
                 writeQueued();
                 flush();
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException e) {
             end(e);
         }
     }
