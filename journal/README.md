@@ -78,6 +78,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [065](065-move-only-to-somewhere-better.md) Nobody moves unless somewhere else is better
 - [066](066-what-a-login-costs.md) What a login costs, and what it may break
 - [067](067-several-desks.md) Several desks in a gateway, and fewer gateways
+- [068](068-what-a-socket-costs.md) What a socket costs, and how little of that is ours
 
 ## Risk and the feeds
 
