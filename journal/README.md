@@ -112,6 +112,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [100](100-a-simulation-in-miniature.md) The simulation runs the real classes in miniature
 - [101](101-what-the-simulation-found.md) What the simulation and the fuzzers found
+- [102](102-a-slow-gateway-going-first.md) Letting a slow gateway's backlog go first did not help
 - [103](103-a-calm-venue-is-scanned-less.md) A calm venue's margins are looked at once a second
 - [105](105-the-console-has-no-server.md) The console has no server of its own
 - [106](106-what-the-runbooks-found.md) Following the runbooks found two ways to be stuck
