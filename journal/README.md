@@ -117,6 +117,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [105](105-the-console-has-no-server.md) The console has no server of its own
 - [106](106-what-the-runbooks-found.md) Following the runbooks found two ways to be stuck
 - [107](107-the-units-under-systemd.md) The units under systemd
+- [108](108-a-cycle-that-overfilled-the-ring.md) A cycle could make more output than the ring holds
 
 ## The audit
 

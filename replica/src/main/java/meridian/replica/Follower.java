@@ -10,6 +10,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
+import meridian.replica.output.RecentOutput;
 import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -23,20 +24,24 @@ final class Follower implements RecordHandler {
     private final Core core;
     private final StreamTail tail;
     private final ChainHistory chains;
+    private final RecentOutput recent;
     private final Certifier certifier;
     private final ReadAhead readAhead;
     private final Foresight foresight;
     private final ScrubPace scrubPace = new ScrubPace();
     private final boolean stopsAtMarkers;
     private boolean atMarker;
+    private boolean mayCutShort;
+    private boolean cutShort;
     private long requests;
     private long indexPrices;
 
-    Follower(Core core, StreamTail tail, ChainHistory chains, boolean stopsAtMarkers) {
+    Follower(Core core, StreamTail tail, ChainHistory chains, RecentOutput recent, boolean stopsAtMarkers) {
         this.core = core;
         this.readAhead = core.readingAhead(this);
         this.tail = tail;
         this.chains = chains;
+        this.recent = recent;
         this.stopsAtMarkers = stopsAtMarkers;
         foresight = new Foresight(core, this);
         chains.restart(core.sequence(), core.chain());
@@ -48,8 +53,14 @@ final class Follower implements RecordHandler {
         if (atMarker) {
             return 0;
         }
-        int records = tail.poll(foresight.wanted() ? foresight : readAhead, RECORDS_PER_CYCLE);
+        recent.startCycle();
+        mayCutShort = !foresight.wanted();
+        int records = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_CYCLE);
         readAhead.flush();
+        if (cutShort) {
+            cutShort = false;
+            tail.seek(core.sequence() + 1);
+        }
         return records;
     }
 
@@ -63,6 +74,10 @@ final class Follower implements RecordHandler {
             int offset,
             int length) {
         if (atMarker) {
+            return;
+        }
+        if (mayCutShort && recent.hasEnoughForOneCycle()) {
+            cutShort = true;
             return;
         }
         try {

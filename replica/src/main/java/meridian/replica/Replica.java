@@ -305,7 +305,7 @@ public final class Replica implements Duty {
             if (snapshotting != null) {
                 snapshotting.begin(core);
             }
-            follower = new Follower(core, tail, chains, snapshotting != null);
+            follower = new Follower(core, tail, chains, recent, snapshotting != null);
             progress = new Progress(node.clock().nanoTime(), follower);
             attester = is(NodeRole.MATCHING) ? new Attester(tail, chains) : null;
             status.enter(ReplicaState.CATCHING_UP);

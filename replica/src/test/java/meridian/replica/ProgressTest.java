@@ -3,24 +3,24 @@ package meridian.replica;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import meridian.core.Core;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
-import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.replica.certify.ChainHistory;
-import meridian.stream.StreamTail;
+import meridian.replica.output.RecentOutput;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The venue makes two records a millisecond, and one witness agrees with whatever the replica has applied. */
-class ProgressTest implements StreamTail {
+class ProgressTest {
     private static final short WITNESS = 1;
 
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
@@ -37,7 +37,7 @@ class ProgressTest implements StreamTail {
                 .rules((short) 1)
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
-        follower = new Follower(core, this, chains, false);
+        follower = new Follower(core, new SilentTail(), chains, new RecentOutput(Set.of(), 0), false);
         progress = new Progress(nowNanos, follower);
     }
 
@@ -97,33 +97,4 @@ class ProgressTest implements StreamTail {
             progress.update(nowNanos, follower, head);
         }
     }
-
-    @Override
-    public long head() {
-        return head;
-    }
-
-    @Override
-    public void seek(long sequence) {}
-
-    @Override
-    public int poll(RecordHandler handler, int limit) {
-        return 0;
-    }
-
-    @Override
-    public long oldest() {
-        return 1;
-    }
-
-    @Override
-    public void attest(long sequence, long chain) {}
-
-    @Override
-    public int pollAttestations(AttestationHandler handler) {
-        return 0;
-    }
-
-    @Override
-    public void close() {}
 }

@@ -39,18 +39,21 @@ public final class RecentOutput implements OutputHandler {
     /** Room is made a page at a time, from a note of where each page's entries end, without reading them. */
     private static final int PAGE_BYTES = Miniature.size(16 << 10, MAX_ENTRY_BYTES);
 
+    private static final int CYCLES_PER_RING = 8;
     private static final int MOST_FETCHED_AHEAD_BYTES = 32 << 10;
     private static final int KEY_BITS = Miniature.size(20, 8);
     private static final Channel[] CHANNELS = Channel.values();
 
     private final UnsafeBuffer ring;
     private final int capacity;
+    private final int bytesPerCycle;
     /** For each wanted channel, two places to a key: the positions of its newest entry and newest milestone. */
     private final long[][] newest = new long[CHANNELS.length][];
 
     private final long[] pageEnds;
     private final long[] pageLastSequences;
 
+    private long cycleBytes;
     private long tail;
     private long released;
     private long linked;
@@ -62,6 +65,7 @@ public final class RecentOutput implements OutputHandler {
 
     public RecentOutput(Set<Channel> channels, int capacityBytes) {
         capacity = channels.isEmpty() ? PAGE_BYTES : Integer.highestOneBit(capacityBytes);
+        bytesPerCycle = Integer.highestOneBit(capacityBytes) / CYCLES_PER_RING;
         ring = new UnsafeBuffer(new byte[capacity + MAX_ENTRY_BYTES]);
         pageEnds = new long[capacity / PAGE_BYTES];
         pageLastSequences = new long[capacity / PAGE_BYTES];
@@ -82,9 +86,22 @@ public final class RecentOutput implements OutputHandler {
 
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        cycleBytes += MESSAGE + length;
         if (newest[channel.ordinal()] != null) {
             append(channel.ordinal() << KEY_BITS | key, number, message, offset, length);
         }
+    }
+
+    public void startCycle() {
+        cycleBytes = 0;
+    }
+
+    /**
+     * Output is certified only between cycles, ours and the witnesses', so neither may make nearly a ringful in one. That is
+     * why output counts whether or not it is kept here.
+     */
+    public boolean hasEnoughForOneCycle() {
+        return cycleBytes > bytesPerCycle;
     }
 
     private void append(int stream, long number, DirectBuffer message, int offset, int length) {

@@ -1,0 +1,36 @@
+package meridian.replica;
+
+import meridian.protocol.RecordHandler;
+import meridian.stream.StreamTail;
+
+/** A stream with nothing in it, for tests to fill in what they need. */
+class SilentTail implements StreamTail {
+    @Override
+    public long head() {
+        return 0;
+    }
+
+    @Override
+    public void seek(long sequence) {}
+
+    @Override
+    public int poll(RecordHandler handler, int limit) {
+        return 0;
+    }
+
+    @Override
+    public long oldest() {
+        return 1;
+    }
+
+    @Override
+    public void attest(long sequence, long chain) {}
+
+    @Override
+    public int pollAttestations(AttestationHandler handler) {
+        return 0;
+    }
+
+    @Override
+    public void close() {}
+}
