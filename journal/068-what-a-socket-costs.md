@@ -35,6 +35,18 @@ client library's `Session`. They are in [experiments/touching-sockets](../experi
 | Edge-triggered epoll | 0.8 | 1.8 | One missed edge is a session that hangs |
 | Both | 2.8 | 2.1 | |
 
+**Moving between processors** costs more than any of these. A desk wakes 2,600 times a second, and 750 times it is on another processor.
+We dealt the 18 threads into groups, and changed that every 2 s:
+
+| Their 15 processors | Processors used | Waiting for one | p50, ms | p99 of twelve seconds, ms |
+|---|---|---|---|---|
+| Shared by all | 9.44 | 1.74 | 3.2 | 5 to 11 |
+| Three groups of five | 9.04 | 2.26 | 3.0 to 3.3 | 6 to 11, and once 227, which we did not explain |
+| Five groups of three | 8.82 | 2.35 | 3.0 to 3.1 | 5 to 8 |
+
+Another run had 9.28 and 8.71 for the first and the last. We did not try it on the second machine, where groups would be fuller, and where
+one processor for each desk was much worse ([037](037-seating.md)).
+
 **Bare acknowledgements** (reasoned, from the sockets' counters and the kernel's rules). A gateway already sends its own with the response.
 A client's could only ride on its next request, which for most sessions comes later than the 40 ms that the kernel will wait, and a timer
 then finds the socket cold. Those of the leader are at most 7% of its consensus thread, and Linux acknowledges every second small packet
