@@ -1,6 +1,8 @@
 package meridian.sequencer.raft;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ final class LogRepair {
     private final long checkpointIndex;
     private final Path evidence;
     private boolean lostEntries;
+    private ByteBuffer contents = ByteBuffer.allocate(0);
 
     LogRepair(Node node, RaftFiles files, long checkpointIndex) {
         this.node = node;
@@ -45,13 +48,15 @@ final class LogRepair {
         for (int i = 0; i < segments.size(); i++) {
             Segment segment = segments.get(i);
             Segment next = i + 1 < segments.size() ? segments.get(i + 1) : null;
-            SegmentScan scan = SegmentScan.of(segment.path());
+            SegmentScan scan = SegmentScan.of(read(segment));
             endIndex = segment.firstIndex() + scan.entries() - 1;
             kept.add(segment);
             boolean whole = segment.isOpen() ? !scan.damaged() : endIndex == segment.lastIndex();
             if (whole && (next == null || next.firstIndex() == endIndex + 1)) {
                 if (segment.isOpen()) {
                     keepOpen(segment, scan);
+                } else if (scan.intactBytes() < contents.limit()) {
+                    cut(segment, scan); // It was closed early. Ratis would read all its zeros, and stop at a bad one.
                 }
             } else if (next != null && next.firstIndex() <= checkpointIndex) {
                 report("is damaged after entry " + endIndex + ", which its checkpoint makes up for");
@@ -77,16 +82,37 @@ final class LogRepair {
         }
     }
 
-    /** Cuts durably, or the next power cut could mix the old tail with the new. */
+    /** Into one buffer for all, since a new process pays more for fresh memory than for reading. */
+    private ByteBuffer read(Segment segment) throws IOException {
+        try (FileChannel file = FileChannel.open(segment.path())) {
+            int size = Math.toIntExact(file.size());
+            if (contents.capacity() < size) {
+                contents = ByteBuffer.allocateDirect(size + size / 8);
+            }
+            contents.clear().limit(size);
+            while (contents.hasRemaining()) {
+                if (file.read(contents) < 0) {
+                    throw new EOFException(segment.path() + " shrank while it was read");
+                }
+            }
+            return contents.flip();
+        }
+    }
+
     private static void keepOpen(Segment segment, SegmentScan scan) throws IOException {
         if (scan.entries() == 0) {
             Files.delete(segment.path());
             return;
         }
+        cut(segment, scan);
+        Files.move(segment.path(), segment.pathWhileOpen());
+    }
+
+    /** Durably, or the next power cut could mix the old tail with the new. */
+    private static void cut(Segment segment, SegmentScan scan) throws IOException {
         try (FileChannel file = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
             file.truncate(scan.intactBytes()).force(false);
         }
-        Files.move(segment.path(), segment.pathWhileOpen());
     }
 
     private void setAside(List<Segment> segments) throws IOException {

@@ -1,11 +1,7 @@
 package meridian.sequencer.raft;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -25,13 +21,10 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
     /** Every entry begins with its term, which is field 1. */
     private static final byte TERM_TAG = 0x08;
 
-    static SegmentScan of(Path segment) throws IOException {
-        return of(Files.readAllBytes(segment));
-    }
-
-    static SegmentScan of(byte[] file) {
-        if (file.length < HEADER.length || !Arrays.equals(file, 0, HEADER.length, HEADER, 0, HEADER.length)) {
-            return new SegmentScan(0, 0, file.length >= HEADER.length && firstUnwritten(file, 0) > 0);
+    /** @param file all of it, from index 0 to the limit */
+    static SegmentScan of(ByteBuffer file) {
+        if (file.limit() < HEADER.length || !file.slice(0, HEADER.length).equals(ByteBuffer.wrap(HEADER))) {
+            return new SegmentScan(0, 0, file.limit() >= HEADER.length && firstUnwritten(file, 0) > 0);
         }
         int entries = 0;
         int at = HEADER.length;
@@ -41,7 +34,7 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
         return new SegmentScan(entries, at, !isTornAt(file, at));
     }
 
-    private static boolean isTornAt(byte[] file, int start) {
+    private static boolean isTornAt(ByteBuffer file, int start) {
         int unwritten = firstUnwritten(file, start);
         if (unwritten > start && declaredEnd(file, start) <= unwritten) {
             return false;
@@ -56,43 +49,43 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
     }
 
     /** The start, or else the first sector boundary after it, from which a sector is all zeros; or the file's end. */
-    private static int firstUnwritten(byte[] file, int start) {
+    private static int firstUnwritten(ByteBuffer file, int start) {
         int piece = start;
-        for (int at = start; at < file.length && at / SECTOR_BYTES == piece / SECTOR_BYTES; ) {
-            if (file[at] == 0) {
+        for (int at = start; at < file.limit() && at / SECTOR_BYTES == piece / SECTOR_BYTES; ) {
+            if (file.get(at) == 0) {
                 at++;
             } else {
                 piece = at = (at / SECTOR_BYTES + 1) * SECTOR_BYTES;
             }
         }
-        return Math.min(piece, file.length);
+        return Math.min(piece, file.limit());
     }
 
-    private static boolean isIntact(byte[] file, int start) {
+    private static boolean isIntact(ByteBuffer file, int start) {
         int end = declaredEnd(file, start);
-        if (end == NOWHERE || end > file.length || file[start] == 0 || file[bodyStart(file, start)] != TERM_TAG) {
+        if (end == NOWHERE || end > file.limit() || file.get(start) == 0 || file.get(bodyStart(file, start)) != TERM_TAG) {
             return false;
         }
         CRC32C crc = new CRC32C();
-        crc.update(file, start, end - Integer.BYTES - start);
-        return (int) crc.getValue() == ByteBuffer.wrap(file).getInt(end - Integer.BYTES);
+        crc.update(file.slice(start, end - Integer.BYTES - start));
+        return (int) crc.getValue() == file.getInt(end - Integer.BYTES);
     }
 
-    private static int declaredEnd(byte[] file, int start) {
+    private static int declaredEnd(ByteBuffer file, int start) {
         int body = bodyStart(file, start);
         if (body == NOWHERE) {
             return NOWHERE;
         }
         int length = 0;
-        for (int at = Math.min(body, file.length) - 1; at >= start; at--) {
-            length = length << 7 | file[at] & 0x7F;
+        for (int at = Math.min(body, file.limit()) - 1; at >= start; at--) {
+            length = length << 7 | file.get(at) & 0x7F;
         }
         return body + length + Integer.BYTES;
     }
 
-    private static int bodyStart(byte[] file, int start) {
+    private static int bodyStart(ByteBuffer file, int start) {
         for (int at = start; at < start + MAX_LENGTH_BYTES; at++) {
-            if (at >= file.length || file[at] >= 0) {
+            if (at >= file.limit() || file.get(at) >= 0) {
                 return at + 1;
             }
         }

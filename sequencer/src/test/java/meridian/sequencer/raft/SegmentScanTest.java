@@ -54,7 +54,7 @@ class SegmentScanTest {
 
     @Test
     void aWholeSegmentIsReadToItsEnd() {
-        assertThat(SegmentScan.of(file)).isEqualTo(new SegmentScan(ENTRIES, starts.get(ENTRIES), false));
+        assertThat(SegmentScan.of(ByteBuffer.wrap(file))).isEqualTo(new SegmentScan(ENTRIES, starts.get(ENTRIES), false));
     }
 
     @Test
@@ -71,7 +71,7 @@ class SegmentScanTest {
             }
             int length = random.nextBoolean() ? torn.length : random.nextInt(syncedBytes, starts.get(ENTRIES));
 
-            SegmentScan scan = SegmentScan.of(Arrays.copyOf(torn, length));
+            SegmentScan scan = SegmentScan.of(ByteBuffer.wrap(Arrays.copyOf(torn, length)));
 
             assertThat(scan.damaged()).as("trial %d", trial).isFalse();
             assertThat(scan.entries()).isGreaterThanOrEqualTo(syncedEntries);
@@ -84,7 +84,7 @@ class SegmentScanTest {
         for (int at = 0; at < starts.get(ENTRIES); at++) {
             for (int bit = 0; bit < Byte.SIZE && at != lastStart && at != lastStart + 1; bit++) {
                 file[at] ^= (byte) (1 << bit);
-                assertThat(SegmentScan.of(file).damaged())
+                assertThat(SegmentScan.of(ByteBuffer.wrap(file)).damaged())
                         .as("bit %d of byte %d", bit, at)
                         .isTrue();
                 file[at] ^= (byte) (1 << bit);
