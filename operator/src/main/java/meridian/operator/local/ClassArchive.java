@@ -13,7 +13,7 @@ import meridian.operator.OperatorException;
 import meridian.platform.NodeRole;
 
 /**
- * A sequencer's classes, already parsed and linked, in the JDK's ahead-of-time cache. It only saves time: a JVM passes over
+ * A sequencer's classes, already parsed and verified, in the JDK's ahead-of-time cache. It only saves time: a JVM passes over
  * one that is missing or damaged, or was made for other jars or by another JDK (journal/054).
  */
 public record ClassArchive(Distribution distribution) {

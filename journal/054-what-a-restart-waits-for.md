@@ -1,0 +1,36 @@
+# 054: Half of a sequencer's restart was loading classes
+
+**Problem.** After a power loss the venue is down until a majority of sequencers has started and replayed, and all that gathers meanwhile must be
+worked off in two seconds (094).
+
+One sequencer was killed at 300,000 a second and started a second later, on three processors that it shared with the other two and the relays.
+Times are ms from the start of its process, over six restarts before.
+
+| | Before |
+|---|---|
+| The JVM and the command line are done | 500 to 580 |
+| The cluster file is read | 730 to 820 |
+| Sockets, the stream and the checkpoint are open | 1,110 to 1,280 |
+| `LogRepair` has scanned the Raft log | 1,450 to 1,650 |
+| Ratis has read it again: the member can vote | 2,160 to 2,440 |
+| It has replayed its log | 2,820 to 4,090 |
+
+The first three rows do almost nothing but load classes. Journal 033 declined an archive of classes for all nodes, since it does nothing for compiled
+code. But a sequencer's start is an outage, and its rehearsal (053) is a ready-made training run. In that run alone, on four processors, a group had its first leader after:
+
+| | ms, two runs |
+|---|---|
+| No archive | 1,942; the other was not recorded |
+| A dynamic archive of classes | 1,393; 1,348. The JVM logs errors at each start, because its own archive was made without our `--add-opens` |
+| **Java 25's ahead-of-time cache** | 1,587; 1,430 |
+| That cache with Shenandoah, which unlike ZGC can load archived objects | 1,053; 945. Not every JDK has it (053) |
+
+The cache suits one JDK and one set of files, so it is made on the machine, by `meridian archive-classes`. Making it in every build would cost 10 s each time.
+The JVM checks its sum, and starts without it if anything is amiss.
+
+`LogRepair` now reads all segments through one buffer instead of a new array for each, and cuts the zeros from a segment that was closed early.
+
+| Not done | |
+|---|---|
+| Spare Ratis its reading | It has to index the entries, and uses a CRC written in Java. Dropping the segments behind the checkpoint would halve that, but a member that is slightly behind needs them (reasoned) |
+| Replay less | `segment_mb = 16` does that, at a price (017) |
