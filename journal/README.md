@@ -67,6 +67,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [050](050-an-independent-model.md) A second exchange, written from the rules alone
 - [051](051-what-the-checker-keeps.md) Whole messages from clients, digests from the model
 - [052](052-a-quicker-checker.md) A quicker checker, with a model that is still plain
+- [053](053-what-a-takeover-waits-for.md) A takeover waited for cold code, and for other gateways' backlogs
+- [054](054-what-a-restart-waits-for.md) Half of a sequencer's restart was loading classes
 
 ## The gateway
 
