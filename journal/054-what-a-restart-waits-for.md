@@ -26,7 +26,8 @@ code. But a sequencer's start is an outage, and its rehearsal (053) is a ready-m
 | That cache with Shenandoah, which unlike ZGC can load archived objects | 1,053; 945. Not every JDK has it (053) |
 
 The cache suits one JDK and one set of files, so it is made on the machine, by `meridian archive-classes`. Making it in every build would cost 10 s each time.
-The JVM checks its sum, and starts without it if anything is amiss.
+We damaged one and cut one short, and the JVM said so and started without it. But 25.0.3 took a cache from *another build* without a word. So the launcher
+passes it only if no jar has changed since it was written.
 
 `LogRepair` now reads all segments through one buffer instead of a new array for each, and cuts the zeros from a segment that was closed early.
 

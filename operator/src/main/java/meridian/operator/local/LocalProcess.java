@@ -30,7 +30,11 @@ public final class LocalProcess {
     private volatile LastStart lastStart;
     private volatile Process child;
 
-    LocalProcess(Path clusterDirectory, String name, List<String> identifyingArguments, Function<Distribution, List<String>> usualFlags) {
+    LocalProcess(
+            Path clusterDirectory,
+            String name,
+            List<String> identifyingArguments,
+            Function<Distribution, List<String>> usualFlags) {
         this.usualFlags = usualFlags;
         this.name = name;
         this.recordFile = clusterDirectory.resolve("run").resolve(name + ".json");

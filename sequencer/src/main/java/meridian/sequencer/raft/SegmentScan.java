@@ -63,7 +63,10 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
 
     private static boolean isIntact(ByteBuffer file, int start) {
         int end = declaredEnd(file, start);
-        if (end == NOWHERE || end > file.limit() || file.get(start) == 0 || file.get(bodyStart(file, start)) != TERM_TAG) {
+        if (end == NOWHERE
+                || end > file.limit()
+                || file.get(start) == 0
+                || file.get(bodyStart(file, start)) != TERM_TAG) {
             return false;
         }
         CRC32C crc = new CRC32C();

@@ -54,7 +54,8 @@ class SegmentScanTest {
 
     @Test
     void aWholeSegmentIsReadToItsEnd() {
-        assertThat(SegmentScan.of(ByteBuffer.wrap(file))).isEqualTo(new SegmentScan(ENTRIES, starts.get(ENTRIES), false));
+        assertThat(SegmentScan.of(ByteBuffer.wrap(file)))
+                .isEqualTo(new SegmentScan(ENTRIES, starts.get(ENTRIES), false));
     }
 
     @Test
