@@ -39,6 +39,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [026](026-a-search-that-lost-a-race.md) A search that lost a race was taken for damage
 - [027](027-where-the-memory-goes.md) Where a replica's memory goes
 - [028](028-prices-do-not-end-a-lull.md) Prices do not end a lull
+- [029](029-reusing-files.md) Stream files, output and snapshots are reused, not freed
 
 ## Platform and operations
 

@@ -197,6 +197,16 @@ class SegmentReuseTest {
                 .hasMessageContaining("is gone");
     }
 
+    /** A link to nothing is listed but cannot be opened, like a file that is retired between the two. */
+    @Test
+    void aFileThatLosesItsNameDuringAReadIsNotDamaged() throws IOException {
+        Files.createSymbolicLink(Segment.path(directory, 1), home.resolve("retired"));
+
+        try (SegmentReader reader = new SegmentReader(directory)) {
+            assertThat(reader.read(1, new Block())).isEqualTo(ABSENT);
+        }
+    }
+
     @Test
     void readersAtBothEndsOfABusyLogGetTheRightBlockOrNone() {
         var writing = CompletableFuture.runAsync(() -> {
