@@ -42,7 +42,7 @@ is not free where sequencers share processors: it raised one second's p99 from a
 
 Both changes went in together, so the table does not say how the gain divides. Kills went from 182, 135 and 108 ms to 103, 106 and 81.
 The first three seconds of a venue that starts at peak had a p99 of 15, 10 and 8 ms. Earlier runs had 25 to 85 in the first, and our one run
-before the change had over 800.
+before the change had over 800. A later run had a kill of 123 ms, a freeze of 295, a cut-off leader of 324, a handover of 60, and 29 in the first second.
 
 ## What is left
 
@@ -59,4 +59,4 @@ Most of a kill is now the kernel's: 30 to 77 ms pass before it closes the dead p
 **Our wrong guess** was that Shenandoah would therefore save 20 ms. At peak the followers of three such leaders knew after 48, 76 and 59 ms, against 68, 52 and 48
 under ZGC. We do not know why. Not every JDK has it, so ZGC stays.
 
-A freeze is the timeout of 250 ms, which stays, and then the desks' time for 80,000 responses.
+A freeze is the timeout of 250 ms, which stays, and then the working off of what gathered.

@@ -1,4 +1,4 @@
-# 054: Half of a sequencer's restart was loading classes
+# 054: A sequencer starts from an archive of its classes, which saves less than we hoped
 
 **Problem.** After a power loss the venue is down until a majority of sequencers has started and replayed, and all that gathers meanwhile must be
 worked off in two seconds (094).
@@ -30,6 +30,12 @@ We damaged one and cut one short, and the JVM said so and started without it. Bu
 passes it only if no jar has changed since it was written.
 
 `LogRepair` now reads all segments through one buffer instead of a new array for each, and cuts the zeros from a segment that was closed early.
+
+**The gain at peak is small, and within the machine's variation.** In the one restart since, the member could vote after 2,150 ms and had replayed after
+4,050. Three with Shenandoah and the cache could vote after 1,500 to 1,620, so the collector is the next thing to try.
+
+With all three killed at peak and started together, all could vote after 1,950 ms, a leader took input after 2,270, and two had replayed after 2,620. The worst wait was
+3.6 s, with the 0.3 s for which they stayed dead, and 397,000 orders were shed. That is one run, with nothing like it before: 017's 3.3 to 4.4 s are from another rig.
 
 | Not done | |
 |---|---|

@@ -69,7 +69,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [051](051-what-the-checker-keeps.md) Whole messages from clients, digests from the model
 - [052](052-a-quicker-checker.md) A quicker checker, with a model that is still plain
 - [053](053-what-a-takeover-waits-for.md) A takeover waited for cold code, and for other gateways' backlogs
-- [054](054-what-a-restart-waits-for.md) Half of a sequencer's restart was loading classes
+- [054](054-what-a-restart-waits-for.md) A sequencer starts from an archive of its classes, which saves less than we hoped
 
 ## The gateway
 

@@ -140,6 +140,31 @@ class DamagedLogTest {
     }
 
     @Test
+    void aBadByteAmongTheZerosOfASegmentThatWasClosedEarlyIsNoLoss() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            List<String> members = cluster.names();
+            for (String member : members) {
+                while (closedSegments(cluster.directory(member)).isEmpty()) {
+                    cluster.trade(200);
+                }
+            }
+            members.forEach(cluster::crash);
+            for (String member : members) {
+                Path segment = closedSegments(cluster.directory(member)).get(0);
+                byte[] padded = Arrays.copyOf(Files.readAllBytes(segment), (int) Files.size(segment) + PAGE_BYTES);
+                padded[padded.length - 20] = 1;
+                Files.write(segment, padded);
+                cluster.start(member);
+            }
+
+            cluster.trade(500);
+            members.forEach(member ->
+                    assertThat(cluster.status(member).get("events").toString()).doesNotContain("damage"));
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
     void closedSegmentsBehindTheCheckpointAreNoLoss() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             cluster.trade(PAST_COMPACTION);

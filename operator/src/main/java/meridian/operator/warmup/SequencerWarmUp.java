@@ -73,9 +73,10 @@ public final class SequencerWarmUp {
     private static void afterRejoining(LiveNode node, CompletableFuture<?> over) throws IOException {
         SequencerWarmUp warmUp = new SequencerWarmUp(
                 () -> over.isDone() || node.admin().status().get("leader").equals(1L));
-        do {
-            warmUp.pause(QUIET_AFTER_REJOINING);
-        } while (!node.admin().reasonsNotReady().isEmpty());
+        while (!node.admin().reasonsNotReady().isEmpty()) {
+            warmUp.pause(CHECK_INTERVAL);
+        }
+        warmUp.pause(QUIET_AFTER_REJOINING);
         warmUp.run(node.config().directory(), Plan.GENTLE);
     }
 
