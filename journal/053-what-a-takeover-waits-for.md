@@ -37,12 +37,15 @@ every other gateway's *newest*, and waited for the outage and then for nearly th
 | **Three real sequencers in the process, on `/dev/shm`, that lose their leader under load** | Chosen: `SequencerWarmUp` |
 
 A founder does it at full speed, with three takeovers and some 350,000 records, because nobody trades yet. That is no use to a venue that has
-been rolled once, so a restarted member does it too: once, gently, and only after it has caught up. Its election then took 19 to 21 ms. That rehearsal
-is not free where sequencers share processors: it raised one second's p99 from about 7 ms to between 12 and 22.
+been rolled once, so a restarted member does it too: once, gently, and only after it has caught up. Its election then took about 20 ms. That rehearsal
+is not free where sequencers share processors: it raised one second's p99 from about 7 ms to between 12 and 31.
 
 Both changes went in together, so the table does not say how the gain divides. Kills went from 182, 135 and 108 ms to 103, 106 and 81.
 The first three seconds of a venue that starts at peak had a p99 of 15, 10 and 8 ms. Earlier runs had 25 to 85 in the first, and our one run
-before the change had over 800. A later run had a kill of 123 ms, a freeze of 295, a cut-off leader of 324, a handover of 60, and 29 in the first second.
+before the change had over 800.
+
+Three later runs had kills of 78, 80, 122, 123, 129, 134 and 136 ms, and freezes of 295, 406 and 449. One had a cut-off leader of 324 and a handover of 60. Their worst
+second at the start had a p99 of 18 to 52 ms, so that cliff is lower and shorter, but not gone. Relays are still not rehearsed.
 
 ## What is left
 

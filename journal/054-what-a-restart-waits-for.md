@@ -31,8 +31,15 @@ passes it only if no jar has changed since it was written.
 
 `LogRepair` now reads all segments through one buffer instead of a new array for each, and cuts the zeros from a segment that was closed early.
 
-**The gain at peak is small, and within the machine's variation.** In the one restart since, the member could vote after 2,150 ms and had replayed after
-4,050. Three with Shenandoah and the cache could vote after 1,500 to 1,620, so the collector is the next thing to try.
+**At peak it saves about half a second.** Two runs of one build, one after the other, with three restarts each:
+
+| | Can vote | Has caught up, by the benchmark | Worst second's p99 as the venue starts |
+|---|---|---|---|
+| No archive, not even the JDK's | 2,550; 2,240; 3,400 | 5,420; 3,650; 4,680 | 18 |
+| The cache | 2,000; 2,040; 2,760 | 4,280; 3,340; 4,010 | 52 |
+
+The last column may be a cost: two more runs with the cache had 20 and 29, and one more without it 15. The cache also holds the training run's profiles, which we have not
+tried turning off. Three restarts with Shenandoah and the cache could vote after 1,500 to 1,620 ms, so the collector is the next thing to try.
 
 With all three killed at peak and started together, all could vote after 1,950 ms, a leader took input after 2,270, and two had replayed after 2,620. The worst wait was
 3.6 s, with the 0.3 s for which they stayed dead, and 397,000 orders were shed. That is one run, with nothing like it before: 017's 3.3 to 4.4 s are from another rig.
