@@ -5,7 +5,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -146,9 +145,7 @@ final class RaftFiles {
 
     /** Puts a spare in the place of a segment that has no entries yet. A crash on the way leaves either. */
     void replaceEmptySegment(String name, Path spare) throws IOException {
-        Files.move(spare, current.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        SharedDisk.forceDirectory(spare.getParent());
-        SharedDisk.forceDirectory(current);
+        spares.place(spare, current.resolve(name));
     }
 
     /** Oldest first. */
