@@ -4,6 +4,8 @@ package meridian.platform;
 public enum Setting {
     // Sequencer
     ELECTION_TIMEOUT_MS(250, 50, 60_000, "A leader that is silent for this long is replaced"),
+    ENTRY_INTERVAL_US(
+            0, 0, 10_000, "The least time between Raft entries; about 700 helps sequencers that lack processors"),
 
     // Stream
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),

@@ -78,7 +78,7 @@ public final class Consensus implements Duty {
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         leadership = new Leadership(node, raft, guard, survey);
         venueClock = new VenueClock(ownClockOffsetNanos());
-        intake = new Intake(leadership, venueClock::timeNanos);
+        intake = new Intake(leadership, venueClock::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, intake);
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
     }
@@ -101,7 +101,8 @@ public final class Consensus implements Duty {
 
     @Override
     public long idleNanos() {
-        return watch.isUrgent(clock.nanoTime()) ? URGENT_SURVEY_NANOS : IDLE_NANOS;
+        long nowNanos = clock.nanoTime();
+        return Math.min(intake.idleNanos(nowNanos), watch.isUrgent(nowNanos) ? URGENT_SURVEY_NANOS : IDLE_NANOS);
     }
 
     private void survey(long nowNanos) {

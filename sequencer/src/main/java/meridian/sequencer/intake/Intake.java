@@ -31,6 +31,7 @@ public final class Intake implements LinkHandler {
 
     private final ReplicatedLog log;
     private final LongUnaryOperator venueTime;
+    private final long intervalNanos;
     private final IngressFrames frames = new IngressFrames();
     private final List<Submitter> submitters = new ArrayList<>();
     private final ArrayDeque<Link> paused = new ArrayDeque<>();
@@ -46,8 +47,12 @@ public final class Intake implements LinkHandler {
     private long announcedNanos;
     private long cycleNanos;
 
-    /** @param venueTime from the monotonic clock's reading to venue time */
-    public Intake(ReplicatedLog log, LongUnaryOperator venueTime) {
+    /**
+     * @param venueTime from the monotonic clock's reading to venue time
+     * @param intervalNanos the least time from one entry to the next, unless that is full
+     */
+    public Intake(ReplicatedLog log, LongUnaryOperator venueTime, long intervalNanos) {
+        this.intervalNanos = intervalNanos;
         this.log = log;
         this.venueTime = venueTime;
     }
@@ -72,7 +77,20 @@ public final class Intake implements LinkHandler {
         return 1;
     }
 
+    /** How long until gathered input will have waited out the interval; for ever if none is waiting for that. */
+    public long idleNanos(long nowNanos) {
+        boolean heldBack = nextBytes > Entry.HEADER_BYTES && restOfIntervalNanos(cycleNanos) > 0;
+        return heldBack ? restOfIntervalNanos(nowNanos) : Long.MAX_VALUE;
+    }
+
+    private long restOfIntervalNanos(long nowNanos) {
+        return nextBytes > FULL_BYTES ? 0 : Math.max(0, intervalNanos - Math.abs(nowNanos - appendedNanos));
+    }
+
     private boolean mayAppend(long nowNanos) {
+        if (restOfIntervalNanos(nowNanos) > 0) {
+            return false;
+        }
         if (indicesInFlight.isEmpty() || !log.isWriting()) {
             return indicesInFlight.size() < ENTRIES_IN_FLIGHT;
         }

@@ -32,13 +32,15 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class IntakeTest implements ReplicatedLog {
     private static final int CLIENTS = 4;
+    /** Shorter than any cycle, so that only a test with a clock of its own meets it. */
+    private static final long INTERVAL_NANOS = 10;
 
     private final List<byte[]> log = new ArrayList<>();
     private final List<Ingress> clients = new ArrayList<>();
     private final long[] offered = new long[CLIENTS];
     private final long[] numbered = new long[CLIENTS];
     private final Numbering numbering = new Numbering(NumberingState.EMPTY);
-    private final Intake intake = new Intake(this, nowNanos -> 0);
+    private final Intake intake = new Intake(this, nowNanos -> 0, INTERVAL_NANOS);
 
     private LiveNode node;
     private Network network;
@@ -120,6 +122,24 @@ class IntakeTest implements ReplicatedLog {
 
         assertThat(log.size() - committed).isEqualTo(Intake.ENTRIES_IN_A_HICCUP);
         drain();
+    }
+
+    @Test
+    void inputWaitsOutTheIntervalAndTheThreadIsToldWhenToWake() {
+        commitAll();
+        long tickNanos = System.nanoTime() + 2 * Intake.TICK_NANOS;
+        assertThat(intake.propose(tickNanos)).isOne();
+        intake.report(tickNanos);
+        assertThat(intake.idleNanos(tickNanos)).isEqualTo(Long.MAX_VALUE);
+
+        offer(0, 1);
+        while (intake.idleNanos(tickNanos + 4) != INTERVAL_NANOS - 4) {
+            assertThat(Thread.interrupted()).as("timed out").isFalse();
+            clients.get(0).poll(System.nanoTime());
+            network.poll(0);
+        }
+        assertThat(intake.propose(tickNanos + INTERVAL_NANOS - 1)).isZero();
+        assertThat(intake.propose(tickNanos + INTERVAL_NANOS)).isOne();
     }
 
     private void offer(int client, int messages) {
