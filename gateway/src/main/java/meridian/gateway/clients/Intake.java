@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The desk's way into the sequence, and how long the way there and back is taking. */
 final class Intake {
     /** A write for every request would cost the leader more than the requests do. */
-    private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(200);
+    private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(300);
 
     private static final long UPKEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);

@@ -35,7 +35,7 @@ public final class NettyNetwork implements Network {
     static final int READS_PER_POLL = 4;
 
     private static final int CROWD_LINKS = 1_000;
-    private static final long CROWD_PACE_NANOS = 200_000;
+    private static final long CROWD_PACE_NANOS = 300_000;
     private static final int NAPS_BEFORE_BLOCKING = 4;
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
