@@ -22,6 +22,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.console.Console;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
+import meridian.platform.Setting;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
 import org.slf4j.LoggerFactory;
@@ -54,8 +55,7 @@ public final class Bench {
             Path clusterFile = options.cluster;
             Testbed testbed;
             if (clusterFile == null) {
-                LocalCluster local = startCluster(workspace, shares);
-                loadFlags.addAll(sizing.seating(local.config(), shares).flagsForLoad());
+                LocalCluster local = startCluster(workspace, shares, loadFlags);
                 clusterFile = local.clusterFile();
                 testbed = new Testbed(local.cluster(), local);
             } else {
@@ -79,7 +79,8 @@ public final class Bench {
         }
     }
 
-    private LocalCluster startCluster(Workspace workspace, int loadShares) {
+    /** @param loadFlags is given the load's own seats */
+    private LocalCluster startCluster(Workspace workspace, int loadShares, List<String> loadFlags) {
         ClusterLayout layout = sizing.layout(
                         workspace.directory(), options.gateways == 0 ? sizing.gateways() : options.gateways)
                 .basePort(options.basePort);
@@ -88,6 +89,10 @@ public final class Bench {
             layout.withKeys();
         }
         Seating seating = sizing.seating(layout.build(), loadShares);
+        if (seating != Seating.ANYWHERE && !options.settings.containsKey(Setting.ENTRY_INTERVAL_US)) {
+            layout.set(Setting.ENTRY_INTERVAL_US, Seating.ENTRY_INTERVAL_MICROS);
+        }
+        loadFlags.addAll(seating.flagsForLoad());
         LocalCluster local = workspace.hosts(LocalCluster.create(layout, node -> sizing.launch(node, seating)));
         progress("starting " + local.config().nodes().size() + " nodes"
                 + (seating == Seating.ANYWHERE ? "" : ", with the processors divided among them"));

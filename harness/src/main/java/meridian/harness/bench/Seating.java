@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Processors;
@@ -19,8 +20,11 @@ import meridian.platform.Processors;
 final class Seating {
     static final Seating ANYWHERE = new Seating();
 
+    /** Left to themselves the sequencers would make entries until their few processors were full (journal/039). */
+    static final long ENTRY_INTERVAL_MICROS = 700;
+
     private static final int FOR_SEQUENCING = 3;
-    /** Of a processor for each thread that shares. At peak one takes 0.45 to 0.65. */
+    /** Of a processor for each thread that shares. At peak one takes 0.45 to 0.7. */
     private static final double SHARE = 0.75;
 
     private final Map<String, String> seatsByNode = new HashMap<>();
@@ -29,12 +33,12 @@ final class Seating {
     private Seating() {}
 
     /** {@link #ANYWHERE} if there are too few processors. */
-    static Seating of(List<Integer> processors, List<NodeConfig> nodes, int witnesses, int socketThreads) {
+    static Seating of(List<Integer> processors, ClusterConfig cluster, int witnesses, int socketThreads) {
         List<NodeConfig> onPath = Stream.concat(
-                        withRole(nodes, NodeRole.GATEWAY),
-                        withRole(nodes, NodeRole.MATCHING).limit(witnesses))
+                        cluster.nodes(NodeRole.GATEWAY).stream(),
+                        cluster.nodes(NodeRole.MATCHING).stream().limit(witnesses))
                 .toList();
-        long offPath = nodes.stream().filter(node -> node.role().isReplica()).count() - onPath.size();
+        int offPath = cluster.replicas().size() - onPath.size();
         int forOffPath = (int) Math.ceil(SHARE * offPath);
         int forSockets = processors.size() - onPath.size() - forOffPath - FOR_SEQUENCING;
         if (forSockets < SHARE * socketThreads) {
@@ -44,12 +48,14 @@ final class Seating {
         Map<NodeConfig, String> own = new HashMap<>();
         onPath.forEach(node -> own.put(node, take(free, 1)));
         String sockets = take(free, forSockets);
+        // Sockets gain much from one more processor, and the other replicas seldom need their last.
+        sockets += "," + free.element();
         String rest = take(free, forOffPath);
         String sequencing = take(free, FOR_SEQUENCING);
 
         Seating seating = new Seating();
         seating.loadSeats = "load=" + sockets;
-        for (NodeConfig node : nodes) {
+        for (NodeConfig node : cluster.nodes()) {
             seating.seatsByNode.put(
                     node.name(),
                     node.role().isReplica()
@@ -69,10 +75,6 @@ final class Seating {
 
     private static List<String> flags(String seats) {
         return seats == null ? List.of() : List.of("-D" + Processors.PROPERTY + "=" + seats);
-    }
-
-    private static Stream<NodeConfig> withRole(List<NodeConfig> nodes, NodeRole role) {
-        return nodes.stream().filter(node -> node.role() == role);
     }
 
     private static String take(Queue<Integer> free, int count) {

@@ -84,7 +84,7 @@ record Sizing(Workload workload, int cores) {
         long desks = cluster.nodes(NodeRole.GATEWAY).size() * cluster.get(Setting.GATEWAY_DESKS);
         return workload.highestRate() < CROWDED_RATE || processors.size() != cores
                 ? Seating.ANYWHERE
-                : Seating.of(processors, cluster.nodes(), WITNESSES, (int) desks + loadShares);
+                : Seating.of(processors, cluster, WITNESSES, (int) desks + loadShares);
     }
 
     Launch launch(NodeConfig node, Seating seating) {

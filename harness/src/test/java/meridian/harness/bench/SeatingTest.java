@@ -15,19 +15,20 @@ class SeatingTest {
             LocalCluster.standardLayout(Path.of("unused")).basePort(1_000).build();
 
     @Test
-    void onlyTheAllowedProcessorsAreDividedAndNoneIsGivenTwice() {
-        Seating seating = Seating.of(processorsFrom100(16), cluster.nodes(), 3, 2);
+    void onlyTheAllowedProcessorsAreDividedAndOnlyOneIsGivenTwice() {
+        Seating seating = Seating.of(processorsFrom100(16), cluster, 3, 2);
 
-        assertThat(seats(seating, "gateway-2")).isEqualTo("replica=101/clients=105,106/others=107,108,109,110,111,112");
+        assertThat(seats(seating, "gateway-2"))
+                .isEqualTo("replica=101/clients=105,106,107/others=107,108,109,110,111,112");
         assertThat(seats(seating, "matching-3")).startsWith("replica=104/");
         assertThat(seats(seating, "risk-1")).startsWith("replica=107,108,109,110,111,112/");
         assertThat(seats(seating, "relay-1")).isEqualTo("others=113,114,115");
-        assertThat(seating.flagsForLoad()).containsExactly("-Dmeridian.processors=load=105,106");
+        assertThat(seating.flagsForLoad()).containsExactly("-Dmeridian.processors=load=105,106,107");
     }
 
     @Test
     void withTooFewProcessorsEverythingRunsAnywhere() {
-        Seating seating = Seating.of(processorsFrom100(15), cluster.nodes(), 3, 2);
+        Seating seating = Seating.of(processorsFrom100(15), cluster, 3, 2);
 
         assertThat(seating.flagsFor(cluster.nodes(NodeRole.GATEWAY).get(0))).isEmpty();
         assertThat(seating.flagsForLoad()).isEmpty();
