@@ -41,7 +41,7 @@ public final class ClassTraining {
         Main.commandLine(command).parseArgs(command);
         ClusterConfig cluster = ClusterFile.read(file);
         Distribution.current().buildId();
-        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1")) {
+        try (LiveNode node = LiveNode.scratch(cluster, "sequencer-1")) {
             ActionRecorder.start(node);
             Console.serve(cluster, node.admin());
         }
