@@ -1,4 +1,4 @@
-# 054: A sequencer starts from an archive of its classes, which saves less than we hoped
+# 054: What a restart waits for, and why sequencers have no archive of their classes
 
 **Problem.** After a power loss the venue is down until a majority of sequencers has started and replayed, and all that gathers meanwhile must be
 worked off in two seconds (094).
@@ -25,9 +25,9 @@ code. But a sequencer's start is an outage, and its rehearsal (053) is a ready-m
 | **Java 25's ahead-of-time cache** | 1,587; 1,430 |
 | That cache with Shenandoah, which unlike ZGC can load archived objects | 1,053; 945. Not every JDK has it (053) |
 
-The cache suits one JDK and one set of files, so it is made on the machine, by `meridian archive-classes`. Making it in every build would cost 10 s each time.
+The cache suits one JDK and one set of files, so we made it on the machine, with a new command. Making it in every build would cost 10 s each time.
 We damaged one and cut one short, and the JVM said so and started without it. But 25.0.3 took a cache from *another build* without a word. So the launcher
-passes it only if no jar has changed since it was written.
+passed it only if no jar has changed since it was written.
 
 `LogRepair` now reads all segments through one buffer instead of a new array for each, and cuts the zeros from a segment that was closed early.
 
@@ -43,6 +43,10 @@ tried turning off. Three restarts with Shenandoah and the cache could vote after
 
 With all three killed at peak and started together, all could vote after 1,950 ms, a leader took input after 2,270, and two had replayed after 2,620. The worst wait was
 3.6 s, with the 0.3 s for which they stayed dead, and 397,000 orders were shed. That is one run, with nothing like it before: 017's 3.3 to 4.4 s are from another rig.
+
+**Choice.** The cache was on main for a quarter of an hour, and is now [an experiment](../experiments/class-archive). Half a second of a rare outage does not pay for a
+step in every installation, a start that may be colder, and a way to run the wrong build's code in a sequencer. The runs above that had it are a little
+better than main.
 
 | Not done | |
 |---|---|

@@ -51,6 +51,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [035](035-compact-headers.md) Compact object headers, and passwords that were wrong
 - [036](036-what-an-order-waits-for.md) What an order waits for, stage by stage
 - [037](037-seating.md) The processors are divided among the roles
+- [038](038-the-raft-log-reuses-its-files.md) A busy Raft log goes round the same files
 
 ## The core
 
@@ -69,7 +70,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [051](051-what-the-checker-keeps.md) Whole messages from clients, digests from the model
 - [052](052-a-quicker-checker.md) A quicker checker, with a model that is still plain
 - [053](053-what-a-takeover-waits-for.md) A takeover waited for cold code, and for other gateways' backlogs
-- [054](054-what-a-restart-waits-for.md) A sequencer starts from an archive of its classes, which saves less than we hoped
+- [054](054-what-a-restart-waits-for.md) What a restart waits for, and why sequencers have no archive of their classes
 
 ## The gateway
 

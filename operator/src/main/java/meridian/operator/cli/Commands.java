@@ -7,7 +7,6 @@ import meridian.operator.Subcommand;
 import meridian.operator.cli.history.HashesCommand;
 import meridian.operator.cli.history.RehearseCommand;
 import meridian.operator.cli.history.ReplayCommand;
-import meridian.operator.cli.nodes.ArchiveClassesCommand;
 import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
 import meridian.operator.cli.nodes.KeysCommand;
@@ -76,7 +75,6 @@ public final class Commands {
                             NodeCommand.class,
                             CredentialCommand.class,
                             KeysCommand.class,
-                            ArchiveClassesCommand.class,
                             ReaddressCommand.class,
                             UpgradeCommands.Snapshot.class,
                             WitnessCommand.class,

@@ -29,11 +29,6 @@ public final class Jvm {
         return builder;
     }
 
-    static List<String> nodeFlags(NodeRole role, Distribution distribution) {
-        List<String> archive = role == NodeRole.SEQUENCER ? new ClassArchive(distribution).flags() : List.of();
-        return Stream.concat(archive.stream(), nodeFlags(role).stream()).toList();
-    }
-
     /** The heap and collector of a node, followed by whatever {@code MERIDIAN_JVM_FLAGS} adds. */
     static List<String> nodeFlags(NodeRole role) {
         List<String> flags = new ArrayList<>(options("node"));

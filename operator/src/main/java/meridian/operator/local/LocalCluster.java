@@ -94,7 +94,7 @@ public final class LocalCluster implements AutoCloseable {
                             directory,
                             node.name(),
                             List.of("node", node.name(), "--cluster", file),
-                            distribution -> Jvm.nodeFlags(node.role(), distribution)));
+                            Jvm.nodeFlags(node.role())));
         }
         for (String command : List.of(INDEX_FEED, SIMULATE)) {
             processes.put(
@@ -103,7 +103,7 @@ public final class LocalCluster implements AutoCloseable {
                             directory,
                             command,
                             List.of(command, "--cluster", file),
-                            distribution -> List.of("-XX:+UseSerialGC", "-Xmx128m")));
+                            List.of("-XX:+UseSerialGC", "-Xmx128m")));
         }
         Runtime.getRuntime().addShutdownHook(orphanGuard);
     }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.function.Function;
 import meridian.operator.Main;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
@@ -26,15 +25,11 @@ public final class LocalProcess {
     private final Path recordFile;
     private final Path log;
     private final List<String> identifyingArguments;
-    private final Function<Distribution, List<String>> usualFlags;
+    private final List<String> usualFlags;
     private volatile LastStart lastStart;
     private volatile Process child;
 
-    LocalProcess(
-            Path clusterDirectory,
-            String name,
-            List<String> identifyingArguments,
-            Function<Distribution, List<String>> usualFlags) {
+    LocalProcess(Path clusterDirectory, String name, List<String> identifyingArguments, List<String> usualFlags) {
         this.usualFlags = usualFlags;
         this.name = name;
         this.recordFile = clusterDirectory.resolve("run").resolve(name + ".json");
@@ -84,7 +79,7 @@ public final class LocalProcess {
         if (!launch.detached()) {
             arguments.add(Main.SUPERVISED_OPTION);
         }
-        List<String> flags = new ArrayList<>(usualFlags.apply(launch.distribution()));
+        List<String> flags = new ArrayList<>(usualFlags);
         flags.addAll(launch.jvmFlags());
         ProcessBuilder builder = Jvm.process(launch.distribution(), flags, Main.class, arguments)
                 .redirectErrorStream(true)
