@@ -49,7 +49,7 @@ public final class ScratchCluster implements AutoCloseable {
     }
 
     private LiveNode embed(ClusterConfig cluster, String name) {
-        LiveNode node = LiveNode.embedded(cluster, name);
+        LiveNode node = LiveNode.scratch(cluster, name);
         nodes.add(0, node);
         return node;
     }

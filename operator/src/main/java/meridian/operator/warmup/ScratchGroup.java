@@ -61,7 +61,7 @@ final class ScratchGroup implements AutoCloseable {
             for (NodeConfig member : cluster.nodes(NodeRole.SEQUENCER)) {
                 start(member.name(), true);
             }
-            outside = LiveNode.embedded(cluster, "scratch-gateway");
+            outside = LiveNode.scratch(cluster, "scratch-gateway");
             Network network = outside.newNetwork();
             submitters = new ScratchSubmitters(outside, network, batchPeriod);
             outside.run("submitters", network, submitters);
@@ -72,7 +72,7 @@ final class ScratchGroup implements AutoCloseable {
     }
 
     private void start(String name, boolean newCluster) throws IOException {
-        LiveNode member = LiveNode.embedded(cluster, name);
+        LiveNode member = LiveNode.scratch(cluster, name);
         members.put(name, member);
         Sequencer.start(member, newCluster);
     }

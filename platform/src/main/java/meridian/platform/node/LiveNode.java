@@ -59,8 +59,17 @@ public final class LiveNode implements Node, AutoCloseable {
 
     /** One of several in a JVM, as in a test: faults can be injected, and a halt stops only this node. */
     public static LiveNode embedded(ClusterConfig cluster, String name) {
+        return sharingItsProcess(cluster, name, true);
+    }
+
+    /** The same inside a real node's process, where nobody may be offered faults. */
+    public static LiveNode scratch(ClusterConfig cluster, String name) {
+        return sharingItsProcess(cluster, name, false);
+    }
+
+    private static LiveNode sharingItsProcess(ClusterConfig cluster, String name, boolean faultInjection) {
         NodeConfig config = cluster.node(name).orElseThrow(() -> new IllegalArgumentException("no node " + name));
-        LiveNode node = new LiveNode(cluster, config, true, false);
+        LiveNode node = new LiveNode(cluster, config, faultInjection, false);
         node.markStarted();
         return node;
     }

@@ -78,6 +78,14 @@ class LiveNodeTest {
     }
 
     @Test
+    void norHasAScratchNodeInsideIt() {
+        try (LiveNode scratch = LiveNode.scratch(cluster, "relay-2")) {
+            assertThatThrownBy(() -> client.fault(scratch.config(), "isolate", Map.of()))
+                    .hasMessageContaining("has nothing at");
+        }
+    }
+
+    @Test
     void aFailingDutyHaltsItsNodeWhichClosesEverythingInReverse() throws Exception {
         List<String> closed = new ArrayList<>();
         node.onStop(() -> closed.add("first"));
