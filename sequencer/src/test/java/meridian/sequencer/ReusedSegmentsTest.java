@@ -5,11 +5,15 @@ import static meridian.sequencer.RejoinTest.oldest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NoSuchElementException;
+import meridian.platform.disk.SharedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +51,44 @@ class ReusedSegmentsTest {
             members.forEach(member ->
                     assertThat(cluster.status(member).get("events").toString()).doesNotContain("damage"));
             cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void aDeposedLeaderTakesItsLastEntriesBackFromABlankSegment() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            List<String> members = cluster.names();
+            for (int round = 0; round < 3; round++) {
+                String deposed = cluster.leader();
+                cluster.await("a blank segment", () -> {
+                    cluster.trade(100);
+                    return hasJustBegunABlank(cluster.directory(deposed));
+                });
+                cluster.isolate(deposed, true); // It goes on logging ticks, which nobody else gets.
+                cluster.trade(100);
+                cluster.isolate(deposed, false);
+                cluster.awaitAllReady();
+                cluster.awaitAllApplied();
+            }
+            members.forEach(cluster::crash);
+            for (String member : members) {
+                cluster.start(member);
+            }
+
+            cluster.trade(500);
+            members.forEach(member ->
+                    assertThat(cluster.status(member).get("events").toString()).doesNotContain("damage"));
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    /** Ratis by itself writes only one burst of zeros ahead. */
+    private static boolean hasJustBegunABlank(Path member) {
+        try {
+            byte[] open = Files.readAllBytes(oldest(member, "log_inprogress"));
+            return open.length > SharedDisk.BURST_BYTES && isZeros(open, SharedDisk.BURST_BYTES / 2);
+        } catch (IOException | UncheckedIOException | NoSuchElementException betweenSegments) {
+            return false;
         }
     }
 
