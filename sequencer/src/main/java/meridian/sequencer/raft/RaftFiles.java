@@ -131,8 +131,12 @@ final class RaftFiles {
         }
     }
 
+    /** No name in the log may come back after a power cut, once its file is being written again. */
+    void forceNames() throws IOException {
+        SharedDisk.forceDirectory(current);
+    }
+
     void retireSpent() throws IOException {
-        SharedDisk.forceDirectory(current); // No name in the log may come back for a file that is being written again.
         for (Path held : list(spent)) {
             spares.retire(held);
         }

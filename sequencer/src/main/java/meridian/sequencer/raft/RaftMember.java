@@ -296,16 +296,20 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     @Override
     public void compact(Position checkpoint, long spareIndex, long overdueIndex) throws IOException {
-        purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, replication.oldestWantedIndex() - 1)));
-        files.retireSpent();
+        if (purge(checkpoint, Math.max(overdueIndex, Math.min(spareIndex, replication.oldestWantedIndex() - 1)))) {
+            files.retireSpent();
+        }
     }
 
-    private synchronized void purge(Position checkpoint, long upToIndex) throws IOException {
+    private synchronized boolean purge(Position checkpoint, long upToIndex) throws IOException {
         RatisServer open = server;
-        if (open != null && open.isAlive()) {
-            files.holdSegmentsUpTo(upToIndex);
-            open.compact(checkpoint, upToIndex);
+        if (open == null || !open.isAlive()) {
+            return false;
         }
+        files.holdSegmentsUpTo(upToIndex);
+        open.compact(checkpoint, upToIndex);
+        files.forceNames();
+        return true;
     }
 
     @Override
