@@ -31,7 +31,7 @@ class ReusedSegmentsTest {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             List<String> members = cluster.names();
             // Held open, so that a new file cannot pass for it by getting its inode.
-            try (FileChannel first = FileChannel.open(oldest(cluster.directory(members.get(0)), "log_inprogress"))) {
+            try (FileChannel first = FileChannel.open(openSegment(cluster.directory(members.get(0))))) {
                 cluster.trade(200);
                 byte[] original = start(first);
                 cluster.await("its first segment to hold later entries", () -> {
@@ -85,11 +85,16 @@ class ReusedSegmentsTest {
     /** Ratis by itself writes only one burst of zeros ahead. */
     private static boolean hasJustBegunABlank(Path member) {
         try {
-            byte[] open = Files.readAllBytes(oldest(member, "log_inprogress"));
+            byte[] open = Files.readAllBytes(openSegment(member));
             return open.length > SharedDisk.BURST_BYTES && isZeros(open, SharedDisk.BURST_BYTES / 2);
         } catch (IOException | UncheckedIOException | NoSuchElementException betweenSegments) {
             return false;
         }
+    }
+
+    /** Not that of the rehearsal, which a member has beside its log just after it starts. */
+    private static Path openSegment(Path member) throws IOException {
+        return oldest(member.resolve("raft"), "log_inprogress");
     }
 
     private static byte[] start(FileChannel file) {
