@@ -52,6 +52,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [036](036-what-an-order-waits-for.md) What an order waits for, stage by stage
 - [037](037-seating.md) The processors are divided among the roles
 - [038](038-the-raft-log-reuses-its-files.md) A busy Raft log goes round the same files
+- [039](039-who-needs-the-next-processor.md) The sequencers and the sockets both wanted one more processor
 
 ## The core
 
