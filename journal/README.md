@@ -134,3 +134,4 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [115](115-stand-ins-for-a-snapshotter.md) Stand-ins for a missing snapshotter
 - [116](116-actions-in-the-sequence.md) Actions on a node, in the sequence
 - [117](117-replicas-that-run-twice.md) Gateways and witnesses that run twice, in the simulation
+- [118](118-a-relay-that-lived-off-its-neighbour.md) A wiped relay could live off its neighbour, and nobody knew

@@ -57,7 +57,9 @@ public final class Source extends Connection {
             owingSinceNanos = nowNanos;
         }
         boolean outrun = feed != Feed.STATUS && sequence - incomingSequence > FAR_BEHIND;
-        if (wantedFeed != feed || outrun || nowNanos - owingSinceNanos > RESUBSCRIBE_NANOS) {
+        // The server sends nothing after a number that it has dropped, but the reader may have got past it elsewhere.
+        boolean dropped = feed != Feed.STATUS && incomingSequence < oldestSequence && sequence >= oldestSequence;
+        if (wantedFeed != feed || outrun || dropped || nowNanos - owingSinceNanos > RESUBSCRIBE_NANOS) {
             feed = wantedFeed;
             subscribe(nowNanos);
         }

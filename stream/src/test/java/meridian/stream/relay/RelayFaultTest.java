@@ -165,6 +165,30 @@ class RelayFaultTest {
     }
 
     @Test
+    void aRelayThatGotFromAnotherWhatTheSequencersHadDroppedGoesOnWithoutIt() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.stop("relay-2");
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-1");
+            for (String sequencer : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+                StreamLog log = cluster.log(sequencer);
+                log.restartAfter(log.lastSequence(), log.lastDigest());
+            }
+            cluster.node("relay-1").isolate(true);
+            cluster.start("relay-2");
+            cluster.await("it has asked the sequencers", () -> cluster.number("relay-2", "head") == 1_000);
+            cluster.node("relay-1").isolate(false);
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-2");
+
+            cluster.stop("relay-1");
+            cluster.commit(1_000);
+
+            cluster.awaitRelay("relay-2");
+        }
+    }
+
+    @Test
     void aRelayWithAnotherClustersDiskHalts() {
         try (var cluster = new StreamCluster(directory, 3, 2)) {
             cluster.commit(1_000);
