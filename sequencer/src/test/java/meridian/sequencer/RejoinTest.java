@@ -119,7 +119,7 @@ class RejoinTest {
                 String member = cluster.followers().get(0);
                 cluster.crash(member);
                 Path victim = oldest(cluster.directory(member), damaged);
-                scribbleOn(victim, Files.size(victim) / 2);
+                scribbleOn(victim, bytesBeforeZeros(victim) / 2);
                 cluster.start(member);
                 cluster.trade(2_000);
                 cluster.awaitAllReady();
@@ -275,11 +275,21 @@ class RejoinTest {
     /** Among the files in use. */
     static Path oldest(Path directory, String namePattern) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(path -> !directory.relativize(path).toString().startsWith("raft-"))
+            return paths.filter(path -> !directory.relativize(path).toString().matches("(raft-|rehearsal).*"))
                     .filter(path -> path.getFileName().toString().matches(namePattern + ".*"))
                     .min(Comparator.comparing(path -> path.toFile().lastModified()))
                     .orElseThrow();
         }
+    }
+
+    /** A segment that began as a blank may be mostly zeros, and damage to those loses nothing. */
+    private static int bytesBeforeZeros(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int length = bytes.length;
+        while (length > 0 && bytes[length - 1] == 0) {
+            length--;
+        }
+        return length;
     }
 
     static void scribbleOn(Path victim, long offset) throws IOException {
