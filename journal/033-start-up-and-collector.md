@@ -18,7 +18,7 @@ on a machine with a load average above 60, so the wall times are rough; CPU is u
 | CPU of a sequencer | 3.9-4.3 s | 2.8-2.9 s |
 
 It saves about a third, but needs a training run and 5 s more for every build and JDK. It does nothing for the compiler's
-warm-up, which is what an order feels after a restart. (Sequencers have since been given one, because their start is an outage: 054.)
+warm-up, which is what an order feels after a restart. (We have since tried one for sequencers, and declined that too: 054.)
 
 **Collector: our first guess was wrong.** We began with ZGC everywhere, for its short pauses. But its heap is shared memory,
 which gets no huge pages where `shmem_enabled` is `never`, and the core's reads are scattered. All figures are from a busy
