@@ -38,7 +38,8 @@ The last sitting had that interval and a pace of **300 µs** throughout:
 **Choice.** The bold rows. Sharing a processor is as good as taking it, and leaves the feeds some slack. The interval is a setting, `entry_interval_us`, because sequencers with
 processors of their own only lose by it (reasoned); the benchmark sets it when it divides the processors. The pace of 300 µs is for every venue, and is between two that we measured.
 
-**What it costs.** On a full machine the feeds are less steady. A venue with slack pays about 0.1 ms for the slower pace (reasoned).
+**What it costs.** In whole runs on the EPYC the feeds' p99 doubled, from about 23 ms to 48, while the orders' gain was within the spread of the runs. So the shared processor
+is the first thing to take back. A venue with slack pays about 0.1 ms for the slower pace (reasoned).
 
 **Not built.** Processes that hold only sockets would free three seats (067), which is what the EPYC lacks. Committing without waking Ratis's own two threads would save 0.09 of a processor.
 
