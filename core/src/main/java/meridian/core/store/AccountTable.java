@@ -3,6 +3,7 @@ package meridian.core.store;
 import java.util.function.IntConsumer;
 
 /** Records that an account has one of for each asset or instrument that it uses. Row {@link #NONE} stays blank. */
+@SuppressWarnings("this-escape") // The constructor allocates only once the fields that this needs are set.
 public abstract class AccountTable extends PooledTable {
     private final Directory directory;
     private final DenseTable accounts;

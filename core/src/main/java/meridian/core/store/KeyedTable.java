@@ -3,6 +3,7 @@ package meridian.core.store;
 import java.util.function.IntConsumer;
 
 /** Derived records that are found by their keys. The layout must be {@link Layout#chained}. */
+@SuppressWarnings("this-escape") // Chains is given the table once the superclass has laid it out.
 public abstract class KeyedTable extends PooledTable {
     private final Chains chains = new Chains(this);
 

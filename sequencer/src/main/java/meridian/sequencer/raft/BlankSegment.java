@@ -3,11 +3,11 @@ package meridian.sequencer.raft;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.agrona.BitUtil;
 
@@ -58,12 +58,19 @@ final class BlankSegment extends WriteOnlyChannel {
     private static FileChannel openUncached(Path path) throws IOException {
         try {
             if (BLOCK_BYTES % Files.getFileStore(path.getParent()).getBlockSize() == 0) {
-                return FileChannel.open(path, CREATE, WRITE, ExtendedOpenOption.DIRECT);
+                return FileChannel.open(path, CREATE, WRITE, direct());
             }
-        } catch (IOException | UnsupportedOperationException notOnThisFileSystem) {
+        } catch (IOException | ReflectiveOperationException | UnsupportedOperationException notOnThisFileSystem) {
             // Any other cause is met again below.
         }
         return FileChannel.open(path, CREATE, WRITE);
+    }
+
+    /** Looked up by name, because newer compilers warn of {@code jdk.unsupported} in a way that cannot be suppressed. */
+    private static OpenOption direct() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
     }
 
     private static ByteBuffer alignedBuffer() {
