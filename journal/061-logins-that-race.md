@@ -37,3 +37,8 @@ second at 60 random bits.
 **Two clients on one session.** While writing the library we saw that a client which loses its session to another, and comes
 back, would be replayed the other's outcome under its own pending client order ID, and believe it. It now notes whose
 `LoggedIn` began each stretch of responses, and stops with an error on an outcome from a stretch that was not its own.
+
+**The Python client did not get this fix** until it was seen to print another client's acceptance in place of sending its own
+order. Both clients now run `ReconnectScenarios` against a real cluster, through a proxy that loses a chosen packet. A scripted
+gateway would have been quicker to start, but would have shared our assumptions. Of the eight scenarios, Java passed all and
+Python failed the three in which another client trades.

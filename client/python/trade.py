@@ -5,6 +5,7 @@
 
 Each line of input is `buy|sell INSTRUMENT PRICE QUANTITY`, in the instrument's integer units, or `cancel ORDER_REF`.
 Responses are printed as they are read. If a gateway fails, the client moves on and its request still executes once.
+If another client has sent requests in the same session meanwhile, this one stops with an error.
 """
 
 import itertools
@@ -16,7 +17,7 @@ import time
 
 PATIENCE_S = 0.7
 ORDER_LIFETIME_NS = 1_500_000_000
-FATAL_NOTICES = {"not_authorized", "gone", "in_the_future", "protocol_error"}
+FATAL_NOTICES = {"not_authorized", "gone", "in_the_future", "protocol_error", "skipped_id"}
 RESPONSES = {  # The fields that follow sequence, time and client order ID.
     100: ("LoggedIn", "<qii", "nextClientOrderId accountId epoch"),
     101: ("LoggedOut", "<i", "epoch"),
@@ -35,6 +36,7 @@ class Session:
         self.login = f"{session_id:<6}{password:<10}{'':>10}"
         self.connection = None
         self.epoch = None
+        self.in_own_epoch = False  # Whether the newest LoggedIn so far began one of our connections.
         self.next_response = 0
         self.next_id = None
         self.venue_offset_ns = -(2**63)
@@ -113,11 +115,15 @@ class Session:
         self.venue_offset_ns = max(self.venue_offset_ns, venue_ns - time.monotonic_ns())
         name, layout, names = RESPONSES.get(template, (f"Template{template}", "", ""))
         fields = dict(zip(names.split(), struct.unpack_from(layout, message, 32)))
+        if outcome_id and self.next_id is not None and not self.in_own_epoch:
+            sys.exit(f"another client has used client order ID {outcome_id}; no unanswered request was executed")
         print(name, f"clientOrderId={outcome_id}", *(f"{key}={value}" for key, value in fields.items()), flush=True)
-        if outcome_id:
+        if name == "LoggedIn":
+            self.in_own_epoch = fields["epoch"] == self.epoch
+            if self.in_own_epoch:
+                self.next_id = fields["nextClientOrderId"]
+        elif outcome_id and self.in_own_epoch:
             self.next_id = outcome_id + 1
-        elif name == "LoggedIn":
-            self.next_id = fields["nextClientOrderId"]
         return name, fields.get("epoch")
 
 

@@ -35,6 +35,12 @@ final class NassauClient implements SoupBinTCPClientStatusListener, AutoCloseabl
         readUntil(() -> nextNumber > 0 || rejection != 0);
     }
 
+    /** For a client that asked for no earlier responses. */
+    Response.LoggedIn ownLogin() throws IOException {
+        readUntil(() -> !responses.isEmpty());
+        return (Response.LoggedIn) responses.get(0);
+    }
+
     void buy(long clientOrderId, int instrumentId, long price, long quantity) throws IOException {
         ByteBuffer order = ByteBuffer.allocate(47).order(ByteOrder.LITTLE_ENDIAN);
         order.putShort((short) 39).putShort((short) 1).putShort((short) 7).putShort((short) 1);

@@ -4,19 +4,14 @@ import static meridian.operator.venue.ExampleVenue.ALICE;
 import static meridian.operator.venue.ExampleVenue.BOB;
 import static meridian.operator.venue.ExampleVenue.MARKET_MAKER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.BufferedReader;
-import java.io.File;
-import java.io.PrintWriter;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import meridian.client.Order;
 import meridian.client.Response;
+import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
 import meridian.client.example.FirstTrade;
 import meridian.operator.cluster.Await;
@@ -41,6 +37,7 @@ import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -174,27 +171,48 @@ class OrderEntryTest {
 
     @Test
     void aPythonClientTradesThroughTheLossOfItsConnection() throws Exception {
-        assumeTrue(Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .anyMatch(directory -> Files.isExecutable(Path.of(directory, "python3"))));
-        Process python = asBob(
-                new ProcessBuilder("python3", "../client/python/trade.py", "" + BOB, addresses(NodeRole.GATEWAY)));
-        List<String> lines = new ArrayList<>();
-        try (BufferedReader output = python.inputReader()) {
-            try (PrintWriter input = new PrintWriter(python.outputWriter())) {
-                lines.add(output.readLine());
-                new NassauClient(gateway(1), BOB, password(BOB), 0).close();
-                input.println("buy " + BITCOIN + " " + ABOVE_THE_ASK + " " + HUNDREDTH);
-                input.println("cancel 999999");
-            }
-            output.lines().forEach(lines::add);
+        try (var python = new ClientUnderTest.Python(bob())) {
+            new NassauClient(gateway(1), BOB, password(BOB), 0).close();
+            python.buy(BITCOIN, ABOVE_THE_ASK, HUNDREDTH);
+            python.type("cancel 999999");
+
+            assertThat(python.printed().stream().filter(line -> !line.startsWith("Logged")))
+                    .satisfiesExactly(
+                            line -> assertThat(line).startsWith("OrderAccepted"),
+                            line -> assertThat(line).startsWith("OrderFilled").contains("price=6003000 quantity=100"),
+                            line -> assertThat(line).startsWith("Rejected").contains("reason=24"));
+            assertThat(python.finish().error()).isEmpty();
+        }
+    }
+
+    @Nested
+    class TheJavaClient extends ReconnectScenarios {
+        @Override
+        SessionConfig session() {
+            return bob();
         }
 
-        assertThat(lines.stream().filter(line -> !line.startsWith("Logged")))
-                .satisfiesExactly(
-                        line -> assertThat(line).startsWith("OrderAccepted"),
-                        line -> assertThat(line).startsWith("OrderFilled").contains("price=6003000 quantity=100"),
-                        line -> assertThat(line).startsWith("Rejected").contains("reason=24"));
-        assertThat(python.waitFor()).isZero();
+        @Override
+        ClientUnderTest start(SessionConfig config) {
+            return new ClientUnderTest.Java(config);
+        }
+    }
+
+    @Nested
+    class ThePythonClient extends ReconnectScenarios {
+        @Override
+        SessionConfig session() {
+            return bob();
+        }
+
+        @Override
+        ClientUnderTest start(SessionConfig config) throws IOException {
+            return new ClientUnderTest.Python(config);
+        }
+    }
+
+    private static SessionConfig bob() {
+        return new SessionConfig(cluster.cluster().addresses(NodeRole.GATEWAY), BOB, password(BOB));
     }
 
     private static void bid(TraderClient trader) {
