@@ -53,6 +53,6 @@ public record ClusterConfig(
 
     /** Without a path or a final slash. */
     public String adminUrl(NodeConfig node) {
-        return (keys.isPresent() ? "https://" : "http://") + node.host() + ":" + node.port();
+        return (keys.isPresent() ? "https://" : "http://") + node.adminHost() + ":" + node.port();
     }
 }

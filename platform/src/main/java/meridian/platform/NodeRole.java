@@ -17,6 +17,11 @@ public enum NodeRole {
         return this != SEQUENCER && this != RELAY;
     }
 
+    /** Whether a node of this role has a port for clients of the venue. */
+    public boolean servesClients() {
+        return this == GATEWAY || this == RISK || this == MARKETDATA || this == DROPCOPY;
+    }
+
     /** The role's name in cluster files and reports. */
     public String label() {
         return name().toLowerCase(Locale.ROOT);

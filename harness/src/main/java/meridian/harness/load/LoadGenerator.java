@@ -88,7 +88,7 @@ public final class LoadGenerator implements AutoCloseable {
                         role,
                         cluster.nodes(role).stream()
                                 .map(node -> new Assignment.Address(
-                                        node.host(), node.serviceAddress().getPort()))
+                                        node.clientHost(), node.serviceAddress().getPort()))
                                 .toList()));
         String certificate = cluster.keys().isEmpty()
                 ? null

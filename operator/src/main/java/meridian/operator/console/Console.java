@@ -50,7 +50,7 @@ public final class Console {
     /** In the form of Prometheus's HTTP service discovery. */
     private static Map<String, ?> scrapeTarget(NodeConfig node) {
         return Map.of(
-                "targets", List.of(node.host() + ":" + node.port()),
+                "targets", List.of(node.adminHost() + ":" + node.port()),
                 "labels", Map.of("node", node.name(), "role", node.role().label()));
     }
 

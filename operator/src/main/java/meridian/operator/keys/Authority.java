@@ -71,9 +71,9 @@ record Authority(X500Name name, PrivateKey privateKey) {
         signAndSave(certificate, pair, files);
     }
 
-    static boolean isIssuedFor(Identity files, String host) throws IOException {
+    static boolean isIssuedFor(Identity files, String... hosts) throws IOException {
         return Files.exists(files.certificate())
-                && hostNames(host)
+                && hostNames(hosts)
                         .equals(GeneralNames.fromExtensions(
                                 ((X509CertificateHolder) readPem(files.certificate())).getExtensions(),
                                 Extension.subjectAlternativeName));

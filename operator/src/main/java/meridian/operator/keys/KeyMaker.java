@@ -14,15 +14,16 @@ import meridian.platform.NodeConfig;
 public final class KeyMaker {
     private KeyMaker() {}
 
-    /** Gives a key to each node that has none for its host, and each named operator that has none, and returns how many that was. */
+    /** Gives a key to each node that has none for its hosts, and each named operator that has none, and returns how many that was. */
     public static int makeMissing(ClusterConfig cluster, List<String> operators) {
         Keys keys = keysOf(cluster);
         int made = 0;
         try {
             Authority forNodes = Authority.loadOrCreate(keys.nodeAuthority(), cluster.name() + " nodes");
             for (NodeConfig node : cluster.nodes()) {
-                if (!Authority.isIssuedFor(keys.node(node.name()), node.host())) {
-                    forNodes.issue(keys.node(node.name()), node.name(), node.host());
+                String[] hosts = node.hosts().toArray(String[]::new);
+                if (!Authority.isIssuedFor(keys.node(node.name()), hosts)) {
+                    forNodes.issue(keys.node(node.name()), node.name(), hosts);
                     made++;
                 }
             }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.HttpsURLConnection;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterLayout;
@@ -51,6 +54,10 @@ class TlsTest {
     void startAnEchoingNode() {
         cluster = clusterWithKeys("ours");
         keys = cluster.keys().orElseThrow();
+        startServer();
+    }
+
+    private void startServer() {
         server = LiveNode.embedded(cluster, "relay-1");
         Network network = server.newNetwork();
         network.listen(server.config().peerAddress(), Wire.PEER, new Echo());
@@ -81,6 +88,33 @@ class TlsTest {
         assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isFalse();
 
         assertThat(serverHeard).isEmpty();
+    }
+
+    @Test
+    void eachPortCanHaveItsOwnAddressWhichTheNodesKeyThenNames() {
+        server.close();
+        NodeConfig was = server.config();
+        NodeConfig apart = new NodeConfig(
+                was.id(),
+                was.name(),
+                NodeRole.GATEWAY,
+                was.host(),
+                "127.0.0.2",
+                "127.0.0.3",
+                was.port(),
+                was.directory());
+        cluster = new ClusterConfig("apart", "", List.of(apart), Map.of(), cluster.keys());
+        assertThat(KeyMaker.makeMissing(cluster, List.of())).isOne();
+        startServer();
+
+        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isTrue();
+        assertThat(isEchoed(Tls.forClient(cluster), Wire.SOUP)).isTrue();
+        assertThat(new AdminClient(cluster.keys()).status(apart)).isPresent();
+        for (int port :
+                new int[] {apart.adminAddress().getPort(), apart.peerAddress().getPort()}) {
+            assertThatThrownBy(() -> new Socket(apart.clientHost(), port).close())
+                    .isInstanceOf(ConnectException.class);
+        }
     }
 
     @Test

@@ -72,7 +72,7 @@ public final class AdminClient {
     }
 
     private byte[] request(NodeConfig node, String method, String path, Duration timeout) throws IOException {
-        URI uri = URI.create((tls == null ? "http://" : "https://") + node.host() + ":"
+        URI uri = URI.create((tls == null ? "http://" : "https://") + node.adminHost() + ":"
                 + node.adminAddress().getPort() + path);
         var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secure) {

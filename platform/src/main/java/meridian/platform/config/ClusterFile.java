@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -88,16 +89,25 @@ public final class ClusterFile {
     }
 
     private static NodeConfig readNode(TomlTable table, Path base) {
-        table.allowOnly(List.of("id", "name", "role", "host", "port", "directory"));
+        table.allowOnly(List.of("id", "name", "role", "host", "admin_host", "client_host", "port", "directory"));
         String name = table.text("name", "gateway-1");
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
             throw table.refusal("name", "cannot be \"" + name + "\"; use letters, digits, '-', '_' and '.'");
         }
+        NodeRole role = readRole(table);
+        if (table.has("client_host") && !role.servesClients()) {
+            throw table.refusal(
+                    "client_host",
+                    "is of no use to a " + role.label() + ", which only other nodes connect to; remove it");
+        }
+        String host = table.text("host", "10.0.0.1");
         return new NodeConfig(
                 (int) table.number("id", 1, MAX_NODE_ID),
                 name,
-                readRole(table),
-                table.text("host", "10.0.0.1"),
+                role,
+                host,
+                table.has("admin_host") ? table.text("admin_host", "10.0.1.1") : host,
+                table.has("client_host") ? table.text("client_host", "192.0.2.1") : host,
                 (int) table.number("port", 1, MAX_FIRST_PORT),
                 base.resolve(table.text("directory", "/var/lib/meridian/" + name))
                         .normalize());
@@ -121,7 +131,8 @@ public final class ClusterFile {
         if (node.name().equals(earlier.name())) {
             throw table.refusal("name", "repeats \"" + earlier.name() + "\"; give each node its own");
         }
-        if (sameHost && Math.abs(node.port() - earlier.port()) < NodeConfig.PORTS) {
+        if (!Collections.disjoint(node.hosts(), earlier.hosts())
+                && Math.abs(node.port() - earlier.port()) < NodeConfig.PORTS) {
             throw table.refusal(
                     "port", "overlaps the ports of " + earlier.name() + "; keep them " + NodeConfig.PORTS + " apart");
         }
@@ -148,6 +159,12 @@ public final class ClusterFile {
         for (NodeConfig node : cluster.nodes()) {
             toml.append("\n[[node]]\nid = " + node.id() + "\nname = " + quote(node.name()));
             toml.append("\nrole = " + quote(node.role().label()) + "\nhost = " + quote(node.host()));
+            if (!node.adminHost().equals(node.host())) {
+                toml.append("\nadmin_host = " + quote(node.adminHost()));
+            }
+            if (!node.clientHost().equals(node.host())) {
+                toml.append("\nclient_host = " + quote(node.clientHost()));
+            }
             toml.append("\nport = " + node.port() + "\ndirectory = "
                     + quote(node.directory().toString()) + "\n");
         }

@@ -4,8 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,15 +18,20 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
     private static final long REST_MILLIS = 250;
 
-    private final Consumer<Channel> onAccepted;
+    private final BiConsumer<Channel, InetSocketAddress> onAccepted;
 
-    Acceptor(Consumer<Channel> onAccepted) {
+    Acceptor(BiConsumer<Channel, InetSocketAddress> onAccepted) {
         this.onAccepted = onAccepted;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-        onAccepted.accept((Channel) accepted);
+        Channel channel = (Channel) accepted;
+        if (channel.remoteAddress() instanceof InetSocketAddress from) {
+            onAccepted.accept(channel, from);
+        } else {
+            channel.unsafe().closeForcibly(); // It has been reset already.
+        }
     }
 
     /** Usually the process is out of file descriptors, and trying again at once would spin. */

@@ -31,9 +31,10 @@ final class ChannelLink extends FramedLink {
         tls = network.tls();
     }
 
-    void takeOver(Channel accepted, Wire wire) {
+    @Override
+    void takeOver(Channel accepted) {
         if (tls.isOn()) {
-            accepted.pipeline().addLast(tls.accepting(wire, Buffers.ALLOCATOR));
+            accepted.pipeline().addLast(tls.accepting(wire, place(), this::isPaused));
         }
         equip(accepted);
         EventLoopGroup group = network.loop();
@@ -104,7 +105,10 @@ final class ChannelLink extends FramedLink {
 
     @Override
     void closeSocket() {
-        if (channel != null) {
+        if (channel != null && isNewcomer()) {
+            // From below TLS, which would keep the socket for a while to say goodbye.
+            channel.pipeline().firstContext().close();
+        } else if (channel != null) {
             channel.close();
         }
     }

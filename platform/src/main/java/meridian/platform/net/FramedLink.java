@@ -1,6 +1,7 @@
 package meridian.platform.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -13,9 +14,11 @@ abstract class FramedLink implements Link {
     /** A batch is sealed at this size instead of being copied into an ever larger buffer. */
     private static final int LARGEST_BATCH_BYTES = 256 << 10;
 
-    final NettyNetwork network;
+    private static final int LARGEST_FIRST_FRAME_BYTES = 64 << 10;
 
-    private final Wire wire;
+    final NettyNetwork network;
+    final Wire wire;
+
     private final LinkHandler handler;
     private final InetSocketAddress remoteAddress;
     private final boolean accepted;
@@ -33,6 +36,11 @@ abstract class FramedLink implements Link {
     private boolean paused;
     private String endReason;
     private Object attachment;
+    /** Only an accepted link with a handshake to make has these. */
+    private PortLimits port;
+
+    private Newcomers.Place place;
+    private boolean awaitsGreeting;
 
     FramedLink(
             NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
@@ -42,6 +50,9 @@ abstract class FramedLink implements Link {
         this.remoteAddress = remoteAddress;
         this.accepted = accepted;
     }
+
+    /** Makes a newly accepted connection this link's own. */
+    abstract void takeOver(Channel accepted);
 
     /** Ends in {@link #onConnected} or {@link #end}, now or later. */
     abstract void startConnecting();
@@ -176,9 +187,58 @@ abstract class FramedLink implements Link {
         return endReason != null;
     }
 
+    /** Counts an accepted link against its port's limits, before its socket is first read. */
+    final void arriveAt(PortLimits limits) {
+        port = limits;
+        place = limits.arrive(remoteAddress.getAddress(), this::close);
+    }
+
+    final boolean isNewcomer() {
+        return place != null && !connected;
+    }
+
+    final Newcomers.Place place() {
+        return place;
+    }
+
+    /** Nodes without TLS greet each other with an empty frame, which tells a peer with nothing to say from an idle socket. */
     final void onConnected() {
-        connected = true;
+        boolean greets = wire == Wire.PEER && !network.tls().isOn();
+        if (greets && accepted) {
+            awaitsGreeting = true;
+            return;
+        }
+        if (greets && endReason == null) {
+            batch = network.buffers().take(Integer.BYTES);
+            Framing.writePrefix(wire, batch, 0);
+            unflushed = true;
+            flush();
+        }
+        onHandshakeDone();
         network.reportSoon(this);
+    }
+
+    private void onHandshakeDone() {
+        if (place != null) {
+            place.leave();
+        }
+        connected = port == null || port.tryOpenLink();
+        if (!connected) {
+            close();
+        }
+    }
+
+    /** Any other first frame does as well, and is delivered. Returns false while there is more to wait for. */
+    private boolean readGreeting() {
+        int length = unread.isReadable(Integer.BYTES) ? Framing.peekLength(wire, unread) : 0;
+        if (length < 0 || length > LARGEST_FIRST_FRAME_BYTES) {
+            close();
+        } else if (unread.isReadable(Integer.BYTES + length)) {
+            awaitsGreeting = false;
+            unread.skipBytes(length == 0 ? Integer.BYTES : 0);
+            onHandshakeDone();
+        }
+        return !awaitsGreeting || endReason != null;
     }
 
     /** The bytes are only lent. Whole frames go to the handler where they lie, and the rest is copied. */
@@ -212,6 +272,9 @@ abstract class FramedLink implements Link {
     final void end(String reason) {
         if (endReason == null) {
             endReason = reason;
+            if (place != null) {
+                place.leave();
+            }
             pushToSocket();
         }
         network.reportSoon(this);
@@ -232,6 +295,9 @@ abstract class FramedLink implements Link {
 
     /** Tells the handler, in order, whatever it has not heard yet. */
     final void report() {
+        if (awaitsGreeting && unread != null && !readGreeting()) {
+            return;
+        }
         if (connected && !openReported && !closedLocally && !closeReported) {
             openReported = true;
             handler.onOpen(this);
@@ -243,6 +309,9 @@ abstract class FramedLink implements Link {
         if (endReason != null && !closeReported && unread == null) {
             closeReported = true;
             network.forget(this);
+            if (connected && port != null) {
+                port.onLinkClosed();
+            }
             // A listener never hears of a stranger whose handshake failed.
             if (openReported || !accepted) {
                 handler.onClose(this, endReason);

@@ -5,12 +5,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.agrona.LangUtil;
 
@@ -41,7 +41,10 @@ public final class NettyNetwork implements Network {
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Netty's 16 would let a dead gateway's clients overflow the backlog, which costs each of them a second. */
-    private static final int ACCEPTS_PER_POLL = 256;
+    private static final int CLIENT_ACCEPTS_PER_POLL = 256;
+
+    /** Few enough that a flood takes little of a cycle, and that a newcomer is read before others can displace it. */
+    private static final int PEER_ACCEPTS_PER_POLL = 16;
 
     static {
         // By default Netty takes a stack trace for one buffer in 128, on the order path.
@@ -54,6 +57,7 @@ public final class NettyNetwork implements Network {
     private final Tls tls;
     private final BooleanSupplier isolated;
     private final UnaryOperator<InetSocketAddress> forwarding;
+    private final Predicate<InetAddress> inCluster;
     private final ManualIoEventLoop loop;
     private final boolean usesPlainSockets;
     private final Buffers buffers = new Buffers();
@@ -80,18 +84,29 @@ public final class NettyNetwork implements Network {
     }
 
     public NettyNetwork(Tls tls) {
-        this(tls, () -> false, UnaryOperator.identity());
+        this(tls, () -> false, UnaryOperator.identity(), any -> false);
     }
 
     /**
      * @param isolated while it is true no socket is touched; afterwards everything that waited goes through
      * @param forwarding where a connection to an address really goes
+     * @param inCluster whether an address is that of one of the cluster's machines
      */
-    public NettyNetwork(Tls tls, BooleanSupplier isolated, UnaryOperator<InetSocketAddress> forwarding) {
-        this(Transport.best(), tls, isolated, forwarding);
+    public NettyNetwork(
+            Tls tls,
+            BooleanSupplier isolated,
+            UnaryOperator<InetSocketAddress> forwarding,
+            Predicate<InetAddress> inCluster) {
+        this(Transport.best(), tls, isolated, forwarding, inCluster);
     }
 
-    NettyNetwork(Transport transport, Tls tls, BooleanSupplier isolated, UnaryOperator<InetSocketAddress> forwarding) {
+    NettyNetwork(
+            Transport transport,
+            Tls tls,
+            BooleanSupplier isolated,
+            UnaryOperator<InetSocketAddress> forwarding,
+            Predicate<InetAddress> inCluster) {
+        this.inCluster = inCluster;
         this.forwarding = forwarding;
         this.tls = tls;
         this.transport = transport;
@@ -123,10 +138,12 @@ public final class NettyNetwork implements Network {
             throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         listeners.add(listener);
+        PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop, inCluster) : PortLimits.forClients(loop);
+        int acceptsPerPoll = wire == Wire.PEER ? PEER_ACCEPTS_PER_POLL : CLIENT_ACCEPTS_PER_POLL;
         listener.config()
-                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_POLL));
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(acceptsPerPoll));
         EventLoopGroup group = loop;
-        listener.pipeline().addLast(new Acceptor(accepted -> accept(accepted, wire, handler)));
+        listener.pipeline().addLast(new Acceptor((accepted, from) -> accept(accepted, from, limits, wire, handler)));
         group.register(listener);
         return () -> {
             if (listeners.remove(listener)) {
@@ -135,22 +152,18 @@ public final class NettyNetwork implements Network {
         };
     }
 
-    private void accept(Channel channel, Wire wire, LinkHandler handler) {
-        InetSocketAddress from = (InetSocketAddress) channel.remoteAddress();
-        if (usesPlainSockets) {
-            adopt(new SocketLink(this, wire, handler, from, true)).takeOver((Socket) ((UnixChannel) channel).fd());
-        } else {
-            adopt(new ChannelLink(this, wire, handler, from, true)).takeOver(channel, wire);
+    private void accept(Channel channel, InetSocketAddress from, PortLimits limits, Wire wire, LinkHandler handler) {
+        FramedLink link = newLink(wire, handler, from, true);
+        if (wire == Wire.PEER || tls.isOn()) {
+            link.arriveAt(limits);
         }
+        link.takeOver(channel);
     }
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        InetSocketAddress to = forwarding.apply(address);
-        FramedLink link = usesPlainSockets
-                ? new SocketLink(this, wire, handler, to, false)
-                : new ChannelLink(this, wire, handler, to, false);
-        toConnect.add(adopt(link));
+        FramedLink link = newLink(wire, handler, forwarding.apply(address), false);
+        toConnect.add(link);
         return link;
     }
 
@@ -301,7 +314,10 @@ public final class NettyNetwork implements Network {
         }
     }
 
-    private <L extends FramedLink> L adopt(L link) {
+    private FramedLink newLink(Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+        FramedLink link = usesPlainSockets
+                ? new SocketLink(this, wire, handler, remoteAddress, accepted)
+                : new ChannelLink(this, wire, handler, remoteAddress, accepted);
         links.add(link);
         return link;
     }

@@ -1,6 +1,7 @@
 package meridian.platform.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
@@ -8,6 +9,7 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,9 +46,10 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
         super(network, wire, handler, remoteAddress, accepted);
     }
 
-    void takeOver(Socket connected) {
+    @Override
+    void takeOver(Channel accepted) {
         try {
-            register(connected);
+            register((Socket) ((UnixChannel) accepted).fd());
             watch();
             onConnected();
         } catch (IOException | RuntimeException e) {

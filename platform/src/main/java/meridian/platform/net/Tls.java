@@ -1,6 +1,7 @@
 package meridian.platform.net;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import meridian.platform.ClusterConfig;
@@ -65,9 +67,10 @@ public final class Tls {
     }
 
     /** For a node's admin port, which knows operators by their certificates. */
-    public static SSLContext forAdminServer(Keys keys, String nodeName) {
-        return jdkContext(server(keys.node(nodeName))
-                .trustManager(readable(keys.operatorAuthority().certificate())));
+    public static SslContext forAdminServer(Keys keys, String nodeName) {
+        return build(server(keys.node(nodeName))
+                .trustManager(readable(keys.operatorAuthority().certificate()))
+                .clientAuth(ClientAuth.OPTIONAL)); // Anybody may read the status.
     }
 
     /** An operator without a key on this machine can still read. */
@@ -77,7 +80,7 @@ public final class Tls {
         if (Files.exists(operator.privateKey())) {
             builder.keyManager(readable(operator.certificate()), readable(operator.privateKey()));
         }
-        return jdkContext(builder);
+        return ((JdkSslContext) build(builder)).context();
     }
 
     boolean isOn() {
@@ -90,9 +93,13 @@ public final class Tls {
                 allocator, address.getHostString(), address.getPort(), ForkJoinPool.commonPool()));
     }
 
-    SslHandler accepting(Wire wire, ByteBufAllocator allocator) {
-        SslContext context = wire == Wire.PEER ? acceptingPeers : acceptingClients;
-        return closingPromptly(context.newHandler(allocator, ForkJoinPool.commonPool()));
+    ChannelHandler accepting(Wire wire, Newcomers.Place place, BooleanSupplier paused) {
+        return accepting(wire == Wire.PEER ? acceptingPeers : acceptingClients, place, paused);
+    }
+
+    static ChannelHandler accepting(SslContext context, Newcomers.Place place, BooleanSupplier paused) {
+        return new TlsAcceptor(
+                threads -> closingPromptly(context.newHandler(Buffers.ALLOCATOR, threads)), place, paused);
     }
 
     private static SslHandler closingPromptly(SslHandler handler) {
@@ -106,10 +113,6 @@ public final class Tls {
 
     private static SslContextBuilder server(Keys.Identity identity) {
         return SslContextBuilder.forServer(readable(identity.certificate()), readable(identity.privateKey()));
-    }
-
-    private static SSLContext jdkContext(SslContextBuilder builder) {
-        return ((JdkSslContext) build(builder)).context();
     }
 
     private static SslContext build(SslContextBuilder builder) {

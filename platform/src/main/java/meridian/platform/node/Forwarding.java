@@ -1,9 +1,15 @@
 package meridian.platform.node;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 
@@ -14,9 +20,25 @@ import meridian.platform.NodeConfig;
 final class Forwarding implements UnaryOperator<InetSocketAddress> {
     private final ClusterConfig original;
     private volatile Map<InetSocketAddress, InetSocketAddress> current = Map.of();
+    private volatile Set<InetAddress> machines;
 
     Forwarding(ClusterConfig original) {
         this.original = original;
+        machines = machinesOf(original);
+    }
+
+    /** Whether a connection from this address may be another node's. It proves nothing, and only decides where it waits. */
+    boolean isInCluster(InetAddress address) {
+        return machines.contains(address);
+    }
+
+    private static Set<InetAddress> machinesOf(ClusterConfig cluster) {
+        return cluster.nodes().stream()
+                .flatMap(node -> Stream.of(node.host(), node.adminHost()))
+                .distinct()
+                .map(host -> new InetSocketAddress(host, 0).getAddress())
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
     }
 
     /** Host names are looked up again, so this may block. Nothing changes unless all of it can. */
@@ -28,21 +50,25 @@ final class Forwarding implements UnaryOperator<InetSocketAddress> {
                 throw new IllegalArgumentException(
                         "node " + was.id() + " was " + was.name() + "; its 'name' and 'role' cannot change");
             }
-            if (now.adminAddress().isUnresolved()) {
+            if (now.peerAddress().isUnresolved()) {
                 throw new IllegalArgumentException("the 'host' of " + now.name() + " does not resolve");
             }
+            List<InetSocketAddress> before = was.addresses();
+            List<InetSocketAddress> after = now.addresses();
             for (int offset = 0; offset < NodeConfig.PORTS; offset++) {
-                addresses.put(
-                        InetSocketAddress.createUnresolved(was.host(), was.port() + offset),
-                        new InetSocketAddress(now.host(), now.port() + offset));
+                addresses.put(asWritten(before.get(offset)), after.get(offset));
             }
         }
         current = addresses;
+        machines = machinesOf(newer);
     }
 
     @Override
     public InetSocketAddress apply(InetSocketAddress address) {
-        return current.getOrDefault(
-                InetSocketAddress.createUnresolved(address.getHostString(), address.getPort()), address);
+        return current.getOrDefault(asWritten(address), address);
+    }
+
+    private static InetSocketAddress asWritten(InetSocketAddress address) {
+        return InetSocketAddress.createUnresolved(address.getHostString(), address.getPort());
     }
 }

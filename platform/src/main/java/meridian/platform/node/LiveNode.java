@@ -106,7 +106,7 @@ public final class LiveNode implements Node, AutoCloseable {
         admin = new AdminRegistry(config, clock(), faultInjection);
         describeItself();
         // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
-        adminServer = new AdminServer(cluster, config, admin);
+        adminServer = new AdminServer(cluster, config, admin, forwarding::isInCluster);
     }
 
     private void describeItself() {
@@ -137,7 +137,7 @@ public final class LiveNode implements Node, AutoCloseable {
     /** From now on, connects to other nodes at the hosts and ports that a newer cluster file gives them. */
     public void readdress(ClusterConfig newer) {
         NodeConfig own = newer.node(config.id()).orElse(config);
-        if (!own.host().equals(config.host()) || own.port() != config.port()) {
+        if (!own.addresses().equals(config.addresses())) {
             throw new IllegalArgumentException("the file moves this node itself; stop it, and start it there");
         }
         forwarding.follow(newer);
@@ -180,7 +180,7 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public Network newNetwork() {
-        return new NettyNetwork(tls, this::isolated, forwarding);
+        return new NettyNetwork(tls, this::isolated, forwarding, forwarding::isInCluster);
     }
 
     @Override

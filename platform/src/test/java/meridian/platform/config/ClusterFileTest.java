@@ -37,6 +37,18 @@ class ClusterFileTest {
         assertThat(ClusterFile.read(file)).isEqualTo(cluster);
     }
 
+    @Test
+    void adminAndClientPortsCanHaveAddressesOfTheirOwn() throws IOException {
+        Files.writeString(file, Files.readString(file) + "admin_host = \"10.0.1.1\"\nclient_host = \"192.0.2.1\"\n");
+        ClusterConfig apart = ClusterFile.read(file);
+
+        assertThat(apart.node("gateway-1").orElseThrow().addresses())
+                .extracting(address -> address.getHostString() + ":" + address.getPort())
+                .containsExactly("10.0.1.1:9012", "127.0.0.1:9013", "192.0.2.1:9014", "127.0.0.1:9015");
+        ClusterFile.write(apart, file);
+        assertThat(ClusterFile.read(file)).isEqualTo(apart);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             segment_mb = 8   | segment_mb = 0    | 'segment_mb' cannot be 0; give a whole number from 1 to 1024
@@ -46,6 +58,7 @@ class ClusterFileTest {
             id = 4           | id = 1            | 'id' is also that of sequencer-1
             role = "gateway" | role = "gate"     | 'role' cannot be "gate"; use one of sequencer, relay
             role = "gateway" | # no role         | number 4: 'role' is missing
+            port = 9004      | client_host = "a" | 'client_host' is of no use to a sequencer
             "00ff"           | "secret"          | 'operator_credential' is not hex
             name = "local"   | name = local      | line 1 is not valid TOML
             """)

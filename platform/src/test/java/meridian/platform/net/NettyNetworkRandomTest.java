@@ -78,7 +78,7 @@ class NettyNetworkRandomTest {
 
     private void connectEverybody(Transport transport) {
         for (int count = 0; count < 3; count++) {
-            networks.add(new NettyNetwork(transport, Tls.NONE, () -> false, same -> same));
+            networks.add(new NettyNetwork(transport, Tls.NONE, () -> false, same -> same, any -> false));
         }
         List<NettyNetwork> listening = networks.subList(0, 2);
         listening.forEach(network -> network.listenWithOthers(address, Wire.PEER, new Handler(network, Wire.PEER)));
@@ -133,6 +133,10 @@ class NettyNetworkRandomTest {
         public void onOpen(Link link) {
             ends.add(new End(network, wire, link));
             link.attach(ends.get(ends.size() - 1));
+            if (wire == Wire.RAW) { // It poses as a node, so it must greet like one.
+                link.send(new UnsafeBuffer(prefix(0)), 0, Integer.BYTES);
+                link.flush();
+            }
         }
 
         @Override

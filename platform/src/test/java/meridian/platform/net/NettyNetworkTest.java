@@ -41,8 +41,8 @@ class NettyNetworkTest {
 
     @BeforeEach
     void createNetworks() {
-        serverSide = new NettyNetwork(transport, Tls.NONE, () -> false, address -> address);
-        clientSide = new NettyNetwork(transport, Tls.NONE, () -> clientIsolated, address -> address);
+        serverSide = new NettyNetwork(transport, Tls.NONE, () -> false, address -> address, any -> false);
+        clientSide = new NettyNetwork(transport, Tls.NONE, () -> clientIsolated, address -> address, any -> false);
     }
 
     @AfterEach
@@ -84,8 +84,10 @@ class NettyNetworkTest {
 
     @Test
     void anOversizedFrameClosesTheLink() {
-        connect(Wire.PEER, Wire.RAW);
-        client.say("GET / HTTP/1.1");
+        serverSide.listen(address, Wire.PEER, server);
+        clientSide.connect(address, Wire.RAW, client);
+        pollUntil(() -> client.link != null);
+        client.say("\0\0\0\0", "GET / HTTP/1.1");
         pollUntil(() -> client.heard.contains("close"));
         assertThat(server.heard).containsExactly("open", "close");
     }

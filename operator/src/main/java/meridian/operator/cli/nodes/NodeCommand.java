@@ -2,6 +2,7 @@ package meridian.operator.cli.nodes;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.Map;
 import meridian.operator.OperatorException;
@@ -85,14 +86,18 @@ public final class NodeCommand extends ClusterCommand {
             throw new ConfigException(
                     target.file() + ": 'operator_credential' is empty; 'meridian credential' makes one");
         }
-        InetAddress address = config.adminAddress().getAddress();
+        config.hosts().forEach(host -> refuseUnsafeHost(cluster, host));
+    }
+
+    private void refuseUnsafeHost(ClusterConfig cluster, String host) {
+        InetAddress address = new InetSocketAddress(host, 0).getAddress();
         if (address == null) {
             // Not put down to the configuration, since a name server may only be late.
-            throw new OperatorException(target.file() + ": the 'host' of " + name + ", " + config.host()
+            throw new OperatorException(target.file() + ": a host of " + name + ", " + host
                     + ", does not resolve; give an address of this machine");
         }
         if (!address.isLoopbackAddress() && cluster.keys().isEmpty() && !insecure) {
-            throw new ConfigException(name + " would listen on " + config.host()
+            throw new ConfigException(name + " would listen on " + host
                     + " without TLS, where anybody could write to the sequence." + " Add keys = \"keys\" to "
                     + target.file() + " and run 'meridian keys', or pass --insecure");
         }

@@ -44,6 +44,6 @@ public final class ReaddressCommand extends ClusterCommand {
     }
 
     private static String address(NodeConfig node) {
-        return node.id() + "@" + node.host() + ":" + node.port();
+        return node.id() + "@" + String.join("/", node.host(), node.adminHost(), node.clientHost()) + ":" + node.port();
     }
 }

@@ -57,7 +57,7 @@ public final class StatusCommand extends ClusterCommand {
                         "",
                         "",
                         "",
-                        "no answer from " + status.node().host() + ":"
+                        "no answer from " + status.node().adminHost() + ":"
                                 + status.node().port());
             }
         }
@@ -76,7 +76,7 @@ public final class StatusCommand extends ClusterCommand {
         }
         if (status.node().role() == NodeRole.GATEWAY) {
             notes.add(
-                    status.number("sessions") + " sessions at " + status.node().host() + ":"
+                    status.number("sessions") + " sessions at " + status.node().clientHost() + ":"
                             + status.node().serviceAddress().getPort());
         }
         if (status.node().role().isReplica()) {

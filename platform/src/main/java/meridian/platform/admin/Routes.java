@@ -1,0 +1,151 @@
+package meridian.platform.admin;
+
+import java.io.IOException;
+import java.net.URL;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import meridian.platform.Admin;
+import meridian.platform.Keys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What is at each path of an admin port, and who may have it. */
+final class Routes {
+    private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+    private static final String FOREIGN_HOST =
+            "the Host header must give this node's admin address as the cluster file does, or localhost";
+
+    /** Each has its own threads, so that a crowd in one does not hold up the others. */
+    enum Lane {
+        PAGES(2),
+        /** These may wait for other nodes. */
+        PUBLIC_VIEWS(2),
+        OPERATORS(8);
+
+        final int threads;
+
+        Lane(int threads) {
+            this.threads = threads;
+        }
+    }
+
+    record Work(Lane lane, Callable<Reply> task) {
+        Reply perform(Request request) {
+            try {
+                return task.call();
+            } catch (Exception e) {
+                if (lane == Lane.OPERATORS) { // Otherwise anybody could fill the disk.
+                    LOG.warn("{} {} failed: {}", request.path(), request.parameters(), e.toString());
+                }
+                return Reply.error(409, e.getMessage() == null ? e.toString() : e.getMessage());
+            }
+        }
+    }
+
+    private final AdminRegistry registry;
+    private final Optional<Keys> keys;
+    private final Sites sites;
+
+    Routes(AdminRegistry registry, Optional<Keys> keys, Sites sites) {
+        this.registry = registry;
+        this.keys = keys;
+        this.sites = sites;
+    }
+
+    Work workFor(Request request) {
+        // With keys, a browser has already checked the name against the node's certificate.
+        if (keys.isEmpty() && !sites.namesThisNode(request.host())) {
+            return refusal(403, FOREIGN_HOST);
+        }
+        return switch (request.path()) {
+            case "/status" -> page(() -> Reply.json(200, registry.status()));
+            case "/metrics" -> page(() -> new Reply(200, PrometheusPage.CONTENT_TYPE, PrometheusPage.render(registry)));
+            case "/health" -> page(() -> Reply.json(200, Map.of("alive", true)));
+            case "/ready" -> page(this::readiness);
+            default -> registered(request, request.path());
+        };
+    }
+
+    private Reply readiness() throws IOException {
+        List<String> reasons = registry.reasonsNotReady();
+        return Reply.json(reasons.isEmpty() ? 200 : 503, Map.of("not_ready", reasons));
+    }
+
+    private Work registered(Request request, String path) {
+        URL file = registry.fileAt(path);
+        if (file != null) {
+            return page(() -> Reply.file(file));
+        }
+        Admin.Action view = registry.viewAt(path);
+        if (view != null) {
+            return keys.isEmpty() || certifiedOperator(request).isPresent()
+                    ? new Work(Lane.OPERATORS, () -> show(view, request))
+                    : refusal(403, path + " needs an operator's certificate");
+        }
+        Admin.Action publicView = registry.publicViewAt(path);
+        if (publicView != null) {
+            return new Work(Lane.PUBLIC_VIEWS, () -> show(publicView, request));
+        }
+        return action(request, path);
+    }
+
+    private static Reply show(Admin.Action view, Request request) throws Exception {
+        try {
+            return Reply.json(200, view.perform(request.parameters()));
+        } catch (IllegalArgumentException | TimeoutException e) {
+            return Reply.error(e instanceof TimeoutException ? 503 : 400, e.toString());
+        }
+    }
+
+    private Work action(Request request, String path) {
+        Admin.Action action = registry.actionAt(path);
+        if (action == null) {
+            return refusal(404, "this node has nothing at " + path);
+        }
+        if (!request.method().equals("POST")) {
+            return refusal(405, path + " needs POST");
+        }
+        if (!sites.mayPost(request)) {
+            return refusal(403, FOREIGN_HOST + ", and an Origin header must name one of the cluster's admin ports");
+        }
+        // The header is required even with a certificate, because another site's page cannot make a browser add it.
+        Optional<String> operator = request.claimedOperator() != null && keys.isPresent()
+                ? certifiedOperator(request)
+                : Optional.ofNullable(request.claimedOperator());
+        if (operator.isEmpty()) {
+            return refusal(
+                    403,
+                    path + " needs the " + AdminServer.OPERATOR_HEADER
+                            + " header and, with TLS, an operator's certificate");
+        }
+        return new Work(Lane.OPERATORS, () -> {
+            registry.audit(operator.get(), path, request.parameters());
+            return Reply.json(200, action.perform(request.parameters()));
+        });
+    }
+
+    /** The list is read each time, so that a revocation needs no restart. One that cannot be read lets nobody in. */
+    private Optional<String> certifiedOperator(Request request) {
+        X509Certificate certificate = request.certificate();
+        try {
+            return certificate == null || keys.orElseThrow().isRevoked(certificate.getSerialNumber())
+                    ? Optional.empty()
+                    : Optional.of(certificate.getSubjectX500Principal().getName());
+        } catch (IOException e) {
+            LOG.warn("cannot read the list of revoked operators: {}", e.toString());
+            return Optional.empty();
+        }
+    }
+
+    private static Work page(Callable<Reply> task) {
+        return new Work(Lane.PAGES, task);
+    }
+
+    private static Work refusal(int status, String reason) {
+        return page(() -> Reply.error(status, reason));
+    }
+}

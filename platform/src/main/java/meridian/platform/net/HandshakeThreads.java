@@ -1,0 +1,44 @@
+package meridian.platform.net;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import meridian.platform.Daemons;
+
+/** A few threads for the arithmetic of TLS handshakes, at which callers take turns. Any thread may use it. */
+final class HandshakeThreads {
+    private static final Executor THREADS = Executors.newCachedThreadPool(new Daemons("handshake"));
+
+    private final int maxThreads;
+    private final Groups<Object, Runnable> waiting = new Groups<>();
+    private int threads;
+
+    HandshakeThreads(int maxThreads) {
+        this.maxThreads = maxThreads;
+    }
+
+    synchronized void submit(Object caller, Runnable task) {
+        waiting.add(caller, task);
+        if (threads < maxThreads) {
+            threads++;
+            THREADS.execute(this::work);
+        }
+    }
+
+    synchronized void cancel(Object caller, Runnable task) {
+        waiting.remove(caller, task);
+    }
+
+    private void work() {
+        for (Runnable task = next(); task != null; task = next()) {
+            task.run();
+        }
+    }
+
+    private synchronized Runnable next() {
+        Runnable task = waiting.takeInTurn();
+        if (task == null) {
+            threads--;
+        }
+        return task;
+    }
+}

@@ -1,0 +1,111 @@
+package meridian.platform.net;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A port's connections that have yet to show who they are. Each has a place and a deadline from the moment that it is
+ * accepted. When the places run out, an old connection makes way: refusing the new one would let idle sockets lock
+ * everybody out. It is taken from the address and stage that has the most, so a flood displaces only itself
+ * (journal/130). Only the port's own thread may use this.
+ */
+public final class Newcomers {
+    private static final long DEADLINE_SECONDS = 5;
+
+    /** How far a connection has come. */
+    public enum Stage {
+        SILENT,
+        /** It has begun a TLS handshake, which waits for a thread. */
+        WAITING,
+        /** Its handshake has been answered. */
+        ANSWERED,
+        /** It has made a request that anybody may make. */
+        SERVED
+    }
+
+    private record Group(Object source, Stage stage) {}
+
+    private final EventExecutor loop;
+    private final int maxPlaces;
+    private final HandshakeThreads handshakes;
+    private final Groups<Group, Place> places = new Groups<>();
+
+    Newcomers(EventExecutor loop, int maxPlaces, HandshakeThreads handshakes) {
+        this.loop = loop;
+        this.maxPlaces = maxPlaces;
+        this.handshakes = handshakes;
+    }
+
+    /** @param close ends the connection if it loses its place or runs out of time */
+    Place add(InetAddress from, Runnable close) {
+        return new Place(source(from), close);
+    }
+
+    /** Whoever has one IPv6 address usually has all those with the same first half. */
+    private static Object source(InetAddress from) {
+        return from instanceof Inet6Address ? ByteBuffer.wrap(from.getAddress()).getLong() : from;
+    }
+
+    public final class Place {
+        private final Runnable close;
+        private Group group;
+        /** Null once it has left. */
+        private Future<?> deadline;
+
+        private Place(Object source, Runnable close) {
+            this.close = close;
+            group = new Group(source, Stage.SILENT);
+            enter();
+        }
+
+        private void enter() {
+            if (places.size() == maxPlaces) {
+                places.oldestOfLargest().expel();
+            }
+            places.add(group, this);
+            deadline = loop.schedule(this::expel, DEADLINE_SECONDS, TimeUnit.SECONDS);
+        }
+
+        /** Stages only go forward, and the deadline stays. */
+        public void reach(Stage stage) {
+            if (stage.compareTo(group.stage()) > 0) {
+                boolean present = places.remove(group, this);
+                group = new Group(group.source(), stage);
+                if (present) {
+                    places.add(group, this);
+                }
+            }
+        }
+
+        /** The connection has closed, or has shown that it belongs here. */
+        public void leave() {
+            if (deadline != null) {
+                deadline.cancel(false);
+                deadline = null;
+                places.remove(group, this);
+            }
+        }
+
+        /** Takes a place again, with a new deadline. */
+        public void comeBack() {
+            leave();
+            enter();
+        }
+
+        private void expel() {
+            leave();
+            close.run();
+        }
+
+        /** Returns what withdraws the task, if it has not begun. */
+        Runnable submit(Runnable handshakeTask) {
+            Group caller = group;
+            handshakes.submit(caller, handshakeTask);
+            return () -> handshakes.cancel(caller, handshakeTask);
+        }
+    }
+}
