@@ -75,6 +75,8 @@
       <validValue name="Deleveraging">10</validValue>
       <validValue name="Delisted">11</validValue>
       <validValue name="RulesChanged">12</validValue>
+      <validValue name="MarkMoved">13</validValue>
+      <validValue name="SessionDisabled">14</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="UnknownRequest">1</validValue>
@@ -109,6 +111,14 @@
       <validValue name="AlreadyExists">30</validValue>
       <validValue name="SupplyLimit">31</validValue>
       <validValue name="ReplicaLacksRules">32</validValue>
+      <validValue name="OpenInterestLimit">33</validValue>
+      <validValue name="SuspectIndex">34</validValue>
+      <validValue name="DuplicateReference">35</validValue>
+      <validValue name="DuplicateSymbol">36</validValue>
+      <validValue name="SessionDisabled">37</validValue>
+      <validValue name="PasswordChanged">38</validValue>
+      <validValue name="VenueFull">39</validValue>
+      <validValue name="VenueShortfall">40</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -186,12 +196,17 @@
     <field name="liquidationFeeBps" id="21" type="int16"/>
     <field name="fundingIntervalSeconds" id="22" type="int32"/>
     <field name="indexTimeoutMillis" id="23" type="int32"/>
+    <field name="indexStepBps" id="24" type="int16"/>
+    <field name="tierQuantity" id="25" type="int64"/>
+    <field name="maxOpenInterest" id="26" type="int64"/>
+    <field name="impactNotional" id="27" type="int64"/>
   </sbe:message>
   <sbe:message name="OpenAccount" id="22">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>
     <field name="clearingSessionId" id="3" type="int32"/>
     <field name="maxOpenOrders" id="4" type="int32"/>
+    <field name="maxIcebergs" id="5" type="int32"/>
   </sbe:message>
   <sbe:message name="OpenSession" id="23">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -213,16 +228,19 @@
     <field name="accountId" id="2" type="int32"/>
     <field name="assetId" id="3" type="int16"/>
     <field name="amount" id="4" type="int64"/>
+    <field name="reference" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="Withdraw" id="26">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>
     <field name="assetId" id="3" type="int16"/>
     <field name="amount" id="4" type="int64"/>
+    <field name="reference" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="FundInsurance" id="27">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="amount" id="2" type="int64"/>
+    <field name="reference" id="3" type="int64"/>
   </sbe:message>
   <sbe:message name="SetInstrumentStatus" id="28">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -243,6 +261,15 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="nodeId" id="2" type="int16"/>
     <field name="witness" id="3" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="DisableSession" id="32">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int32"/>
+    <field name="disabled" id="3" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="SetCapacity" id="33">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="maxOpenOrders" id="2" type="int32"/>
   </sbe:message>
   <sbe:message name="IndexPrice" id="40">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -357,6 +384,7 @@
     <field name="time" id="2" type="int64"/>
     <field name="clientOrderId" id="3" type="int64"/>
     <field name="count" id="4" type="int32"/>
+    <field name="unfinished" id="5" type="Flag"/>
   </sbe:message>
   <sbe:message name="Done" id="108">
     <field name="sequence" id="1" type="int64"/>
@@ -586,6 +614,11 @@
     <field name="markPrice" id="26" type="int64"/>
     <field name="fundingIndex" id="27" type="int64"/>
     <field name="staleIndex" id="28" type="Flag"/>
+    <field name="indexStepBps" id="29" type="int16"/>
+    <field name="tierQuantity" id="30" type="int64"/>
+    <field name="maxOpenInterest" id="31" type="int64"/>
+    <field name="impactNotional" id="32" type="int64"/>
+    <field name="openInterest" id="33" type="int64"/>
   </sbe:message>
   <sbe:message name="VenueReport" id="247">
     <field name="rules" id="1" type="uint8"/>
