@@ -36,6 +36,7 @@ final class Operators {
     private final boolean pennies;
 
     private int lastSessionId = World.CLEARING;
+    private long lastReference;
 
     Operators(Dice dice, World world, Tape tape) {
         this.dice = dice;
@@ -58,7 +59,8 @@ final class Operators {
                 OPERATOR,
                 tape.start(new ListAssetEncoder())
                         .assetId(dice.spoilShort(assetId))
-                        .decimals(dice.spoilShort(decimals)));
+                        .decimals(dice.spoilShort(decimals))
+                        .symbol("A" + assetId));
     }
 
     void listInstrument(boolean perpetual) {
@@ -72,8 +74,9 @@ final class Operators {
         long multiplier = (long) Math.pow(10, ASSET_DECIMALS[1] - priceDecimals - quantityDecimals);
         chooseScale(market, multiplier);
         long lotNotional = market.mid * market.lot * multiplier;
-        int takerFee = dice.oneOf(0, 5, 7, 30, 1_000);
         int initialMargin = dice.oneOf(100, 200, 500, 1_000, 10_000);
+        int maintenanceMargin = Math.min(5_000, dice.oneIn(2) ? initialMargin - 1 : initialMargin / 2);
+        int takerFee = Math.min(dice.oneOf(0, 5, 7, 30, 1_000), perpetual ? maintenanceMargin / 4 : 1_000);
         boolean crossRate = !perpetual && dice.oneIn(4);
 
         boolean listed = tape.request(
@@ -81,6 +84,7 @@ final class Operators {
                 tape.start(new ListInstrumentEncoder())
                         .instrumentId(dice.spoilShort(market.id))
                         .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
+                        .symbol("M-" + market.id)
                         .baseAssetId(dice.spoilShort(crossRate ? 1 : dice.between(2, 3)))
                         .quoteAssetId(dice.spoilShort(crossRate ? 2 : 1))
                         .priceDecimals(dice.spoilShort(priceDecimals + (crossRate ? 2 : 0)))
@@ -96,10 +100,14 @@ final class Operators {
                         .makerFeeBps(dice.spoilShort(dice.between(-takerFee, takerFee)))
                         .takerFeeBps(dice.spoilShort(takerFee))
                         .initialMarginBps(dice.spoilShort(initialMargin))
-                        .maintenanceMarginBps(dice.spoilShort(dice.oneIn(2) ? initialMargin - 1 : initialMargin / 2))
+                        .maintenanceMarginBps(dice.spoilShort(maintenanceMargin))
                         .liquidationFeeBps(dice.spoilShort(dice.oneOf(0, 50, 1_000)))
                         .fundingIntervalSeconds(dice.spoilInt(dice.oneOf(1, 3, 60)))
-                        .indexTimeoutMillis(dice.spoilInt(dice.oneOf(300, 3_000, 60_000))));
+                        .indexTimeoutMillis(dice.spoilInt(dice.oneOf(300, 3_000, 60_000)))
+                        .indexStepBps(dice.spoilShort(dice.oneOf(500, 2_000, 10_000)))
+                        .tierQuantity(dice.spoil(market.lot * Math.max(1, market.usualLots) * dice.oneOf(1, 10, 100)))
+                        .maxOpenInterest(dice.spoil(market.maxQuantity * dice.oneOf(1, 3, 10)))
+                        .impactNotional(dice.spoil(lotNotional * dice.oneOf(1, 10))));
         if (listed) {
             world.add(market);
         }
@@ -154,7 +162,11 @@ final class Operators {
     }
 
     void fundInsurance() {
-        tape.request(OPERATOR, tape.start(new FundInsuranceEncoder()).amount(dice.spoil(dice.scaleUpTo(1L << 34))));
+        tape.request(
+                OPERATOR,
+                tape.start(new FundInsuranceEncoder())
+                        .reference(dice.spoil(++lastReference))
+                        .amount(dice.spoil(dice.scaleUpTo(1L << 34))));
     }
 
     void setStatus(Market market, InstrumentStatus status) {
@@ -203,7 +215,8 @@ final class Operators {
         OpenAccountEncoder request = tape.start(new OpenAccountEncoder())
                 .accountId(dice.spoilInt(accountId))
                 .clearingSessionId(dice.spoilInt(dice.oneIn(3) ? 0 : World.CLEARING))
-                .maxOpenOrders(dice.spoilInt(maxOpenOrders));
+                .maxOpenOrders(dice.spoilInt(maxOpenOrders))
+                .maxIcebergs(dice.spoilInt(Math.min(20_000, maxOpenOrders)));
         if (!tape.request(OPERATOR, request)) {
             return null;
         }
@@ -239,7 +252,8 @@ final class Operators {
                 tape.start(new DepositEncoder())
                         .accountId(dice.spoilInt(accountId))
                         .assetId(dice.spoilShort(assetId))
-                        .amount(dice.spoil(amount)));
+                        .amount(dice.spoil(amount))
+                        .reference(dice.spoil(++lastReference)));
     }
 
     private void withdraw(int accountId, int assetId, long amount) {
@@ -248,6 +262,7 @@ final class Operators {
                 tape.start(new WithdrawEncoder())
                         .accountId(dice.spoilInt(accountId))
                         .assetId(dice.spoilShort(assetId))
-                        .amount(dice.spoil(amount)));
+                        .amount(dice.spoil(amount))
+                        .reference(dice.spoil(++lastReference)));
     }
 }
