@@ -3,7 +3,8 @@
 
     MERIDIAN_PASSWORD=... trade.py SESSION HOST:PORT[,HOST:PORT...]
 
-Each line of input is `buy|sell INSTRUMENT PRICE QUANTITY`, in the instrument's integer units, or `cancel ORDER_REF`.
+Each line of input is `buy|sell INSTRUMENT PRICE QUANTITY`, in the instrument's integer units, `cancel ORDER_REF`, or
+`cancel-all INSTRUMENT`, where 0 means every instrument.
 Responses are printed as they are read. If a gateway fails, the client moves on and its request still executes once.
 If another client has sent requests in the same session meanwhile, this one stops with an error.
 """
@@ -25,6 +26,7 @@ RESPONSES = {  # The fields that follow sequence, time and client order ID.
     103: ("OrderAccepted", "<hBqq", "instrumentId side price quantity"),
     104: ("OrderFilled", "<qqhBBqqqq", "orderRef executionId instrumentId side liquidity price quantity openQuantity fee"),
     105: ("OrderCancelled", "<qqB", "orderRef quantity reason"),
+    107: ("MassCancelled", "<iB", "count unfinished"),
 }
 
 
@@ -49,6 +51,9 @@ class Session:
 
     def cancel(self, order_ref):
         self.request(2, struct.pack("<q", order_ref))
+
+    def mass_cancel(self, instrument):
+        self.request(4, struct.pack("<h", instrument))
 
     def request(self, template, fields):
         request_id = self.next_id
@@ -134,6 +139,8 @@ def main():
         verb, *numbers = line.split()
         if verb == "cancel":
             session.cancel(*map(int, numbers))
+        elif verb == "cancel-all":
+            session.mass_cancel(*map(int, numbers))
         else:
             session.place({"buy": 1, "sell": 2}[verb], *map(int, numbers))
 

@@ -22,6 +22,7 @@ import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetCapacityEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
@@ -56,12 +57,14 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     /** @param clearingSessionId 0 for none */
-    public CompletableFuture<Response.Done> openAccount(int accountId, int clearingSessionId, int maxOpenOrders) {
+    public CompletableFuture<Response.Done> openAccount(
+            int accountId, int clearingSessionId, int maxOpenOrders, int maxIcebergs) {
         return call(buffer -> new OpenAccountEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .clearingSessionId(clearingSessionId)
-                .maxOpenOrders(maxOpenOrders));
+                .maxOpenOrders(maxOpenOrders)
+                .maxIcebergs(maxIcebergs));
     }
 
     /** @param credential from {@link Credential#of}, so that the password itself is never sent */
@@ -91,27 +94,44 @@ public final class OperatorClient implements AutoCloseable {
                 .putCredential(checked(credential), 0, Credential.LENGTH));
     }
 
-    public CompletableFuture<Response.Done> deposit(int accountId, int assetId, long amount) {
+    /**
+     * @param reference positive, and the transfer's own: see {@link References}. A transfer that repeats the reference of one
+     *     that was carried out is rejected with {@code DuplicateReference}, so it is safe to send again when in doubt
+     */
+    public CompletableFuture<Response.Done> deposit(int accountId, int assetId, long amount, long reference) {
         return call(buffer -> new DepositEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .assetId(int16(assetId))
-                .amount(amount));
+                .amount(amount)
+                .reference(reference));
     }
 
-    /** @param accountId 0 for the venue's fees */
-    public CompletableFuture<Response.Done> withdraw(int accountId, int assetId, long amount) {
+    /**
+     * @param accountId 0 for the venue's fees
+     * @param reference as for {@link #deposit}
+     */
+    public CompletableFuture<Response.Done> withdraw(int accountId, int assetId, long amount, long reference) {
         return call(buffer -> new WithdrawEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .assetId(int16(assetId))
-                .amount(amount));
+                .amount(amount)
+                .reference(reference));
     }
 
-    public CompletableFuture<Response.Done> fundInsurance(long amount) {
+    /** @param reference as for {@link #deposit} */
+    public CompletableFuture<Response.Done> fundInsurance(long amount, long reference) {
         return call(buffer -> new FundInsuranceEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
-                .amount(amount));
+                .amount(amount)
+                .reference(reference));
+    }
+
+    /** Sets how many orders may be open on the whole venue. It cancels none. */
+    public CompletableFuture<Response.Done> setCapacity(int maxOpenOrders) {
+        return call(buffer ->
+                new SetCapacityEncoder().wrapAndApplyHeader(buffer, 0, header()).maxOpenOrders(maxOpenOrders));
     }
 
     public CompletableFuture<Response.Done> setInstrumentStatus(int instrumentId, InstrumentStatus status) {
@@ -143,7 +163,10 @@ public final class OperatorClient implements AutoCloseable {
                 .witness(flag(witness)));
     }
 
-    /** The one request that a price feed's session may make. */
+    /**
+     * The one request that a price feed's session may make. A price far from the index is rejected with {@code SuspectIndex}
+     * until a second confirms the jump, so a feed should just carry on.
+     */
     public CompletableFuture<Response.Done> indexPrice(int instrumentId, long price) {
         return call(buffer -> new IndexPriceEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())

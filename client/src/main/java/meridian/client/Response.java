@@ -66,7 +66,8 @@ public sealed interface Response {
     record OrderReplaced(Header header, long orderRef, long price, long quantity, long openQuantity, boolean keptPlace)
             implements Response {}
 
-    record MassCancelled(Header header, int count) implements Response {}
+    /** @param unfinished more orders remain than one record cancels; they can trade until their own cancellations come */
+    record MassCancelled(Header header, int count, boolean unfinished) implements Response {}
 
     record Done(Header header) implements Response {}
 

@@ -74,7 +74,7 @@ public final class Responses {
             }
             case MassCancelledDecoder.TEMPLATE_ID -> {
                 var fields = new MassCancelledDecoder().wrapAndApplyHeader(message, offset, sbe);
-                yield new Response.MassCancelled(header, fields.count());
+                yield new Response.MassCancelled(header, fields.count(), fields.unfinished() == Flag.Yes);
             }
             case LiquidatedDecoder.TEMPLATE_ID -> {
                 var fields = new LiquidatedDecoder().wrapAndApplyHeader(message, offset, sbe);

@@ -16,7 +16,11 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
         }
     }
 
-    /** The reference price is the present centre of the price band, not the listing's. */
+    /**
+     * @param referencePrice the present centre of the price band, not the listing's
+     * @param fundingIndex in millionths of a price unit
+     * @param staleIndex the index is not trusted: it is too old, or a price is suspect
+     */
     public record Instrument(
             int id,
             InstrumentKind kind,
@@ -40,12 +44,17 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
             int liquidationFeeBps,
             int fundingIntervalSeconds,
             int indexTimeoutMillis,
+            int indexStepBps,
+            long tierQuantity,
+            long maxOpenInterest,
+            long impactNotional,
             InstrumentStatus status,
             int rules,
             long indexPrice,
             long markPrice,
             long fundingIndex,
-            boolean staleIndex) {
+            boolean staleIndex,
+            long openInterest) {
         static Instrument of(InstrumentReportDecoder report) {
             return new Instrument(
                     report.instrumentId(),
@@ -70,12 +79,17 @@ public record ReferenceData(long sequence, long timeNanos, List<Asset> assets, L
                     report.liquidationFeeBps(),
                     report.fundingIntervalSeconds(),
                     report.indexTimeoutMillis(),
+                    report.indexStepBps(),
+                    report.tierQuantity(),
+                    report.maxOpenInterest(),
+                    report.impactNotional(),
                     report.status(),
                     report.rules(),
                     report.indexPrice(),
                     report.markPrice(),
                     report.fundingIndex(),
-                    report.staleIndex() == Flag.Yes);
+                    report.staleIndex() == Flag.Yes,
+                    report.openInterest());
         }
     }
 
