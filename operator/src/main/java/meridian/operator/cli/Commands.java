@@ -26,7 +26,10 @@ import meridian.operator.cli.venue.AccountCommands;
 import meridian.operator.cli.venue.IndexFeedCommand;
 import meridian.operator.cli.venue.ListingCommands;
 import meridian.operator.cli.venue.MarketCommands;
+import meridian.operator.cli.venue.MoneyCommands;
 import meridian.operator.cli.venue.RulesCommands;
+import meridian.operator.cli.venue.SetCapacityCommand;
+import meridian.operator.cli.venue.SetIndexCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -50,14 +53,16 @@ public final class Commands {
                             AccountCommands.OpenAccount.class,
                             AccountCommands.OpenSession.class,
                             AccountCommands.ChangePassword.class,
-                            AccountCommands.Deposit.class,
-                            AccountCommands.Withdraw.class,
-                            AccountCommands.FundInsurance.class,
+                            MoneyCommands.Deposit.class,
+                            MoneyCommands.Withdraw.class,
+                            MoneyCommands.FundInsurance.class,
                             AccountCommands.KillSwitch.class,
                             MarketCommands.Halt.class,
                             MarketCommands.CancelOnly.class,
                             MarketCommands.Resume.class,
                             MarketCommands.Delist.class,
+                            SetCapacityCommand.class,
+                            SetIndexCommand.class,
                             IndexFeedCommand.class)),
             new Group(
                     "Upgrade",

@@ -1,11 +1,15 @@
 package meridian.operator.cli;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import meridian.client.OperatorClient;
+import meridian.client.RejectedException;
 import meridian.client.Response;
+import meridian.operator.OperatorException;
 import meridian.operator.venue.Passwords;
 import meridian.operator.venue.Venue;
+import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Option;
 
 /** A command that goes through an operator's session, so that the sequence records who gave it. */
@@ -31,5 +35,20 @@ public abstract class OperatorCommand extends ClusterCommand {
         long sequence = venue().request(request);
         out().printf("%s (sequence %d).%n", achievement, sequence);
         return 0;
+    }
+
+    /** The same, for a request with rejections whose names alone would not tell an operator what to do. */
+    protected int request(
+            String achievement,
+            Function<OperatorClient, CompletableFuture<Response.Done>> request,
+            Map<RejectReason, String> explanations) {
+        try {
+            return request(achievement, request);
+        } catch (RejectedException e) {
+            RejectReason reason = e.rejection().reason();
+            throw explanations.containsKey(reason)
+                    ? new OperatorException(explanations.get(reason) + " [" + reason + "]")
+                    : e;
+        }
     }
 }

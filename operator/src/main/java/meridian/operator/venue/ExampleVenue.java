@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.Decimals;
 import meridian.client.OperatorClient;
 import meridian.client.Order;
+import meridian.client.References;
 import meridian.client.TraderClient;
 import meridian.client.query.ReferenceData;
 import meridian.client.query.ReferenceData.Asset;
@@ -28,12 +29,17 @@ public final class ExampleVenue {
     private static final Asset BTC = new Asset(2, "BTC", 8);
     private static final Asset ETH = new Asset(3, "ETH", 8);
     private static final int MAX_OPEN_ORDERS = 100_000;
+    private static final int MAX_ICEBERGS = 100;
+    /** The simulated traders send at most 100 a second for each market, and the market maker 80 in all. */
+    private static final int ORDERS_PER_SECOND = 10_000;
+
     private static final int QUOTED_LEVELS = 10;
     private static final int LEVEL_SPACING_BPS = 5;
 
     private final Venue venue;
     private final OperatorClient operator;
     private final List<CompletableFuture<?>> requests = new ArrayList<>();
+    private int transfers;
 
     private ExampleVenue(Venue venue, OperatorClient operator) {
         this.venue = venue;
@@ -53,17 +59,19 @@ public final class ExampleVenue {
         }
         ListingTerms bitcoin = ListingTerms.of("60000", "0.01", "0.0001");
         ListingTerms ether = ListingTerms.of("3000", "0.01", "0.001");
-        list(1, "BTC-USD", BTC.id(), bitcoin);
-        list(2, "ETH-USD", ETH.id(), ether);
-        list(3, "BTC-PERP", 0, bitcoin);
-        list(4, "ETH-PERP", 0, ether);
+        bitcoin.maxQuantity = "500";
+        ether.maxQuantity = "10000";
+        list(1, "BTC-USD", BTC, bitcoin);
+        list(2, "ETH-USD", ETH, ether);
+        list(3, "BTC-PERP", null, bitcoin);
+        list(4, "ETH-PERP", null, ether);
         openSession(PRICE_FEED, SessionKind.PriceFeed, 0);
         openSession(CLEARING, SessionKind.Clearing, 0);
         openTrader(MARKET_MAKER, "100000000", "1000", "10000");
         SIMULATED_TRADERS.forEach(id -> openTrader(id, "100000000", "1000", "10000"));
         openTrader(ALICE, "1000000", "10", "100");
         openTrader(BOB, "1000000", "10", "100");
-        long listed = Venue.outcome(operator.fundInsurance(Decimals.parse("1000000", USD.decimals())))
+        long listed = Venue.outcome(operator.fundInsurance(Decimals.parse("1000000", USD.decimals()), nextReference()))
                 .sequence();
         requests.forEach(Venue::outcome);
         quote(venue.query(client -> {
@@ -72,22 +80,28 @@ public final class ExampleVenue {
         }));
     }
 
-    private void list(int instrumentId, String symbol, int baseAssetId, ListingTerms terms) {
-        requests.add(operator.listInstrument(listing -> terms.encode(listing, instrumentId, symbol, baseAssetId, USD)));
+    private void list(int instrumentId, String symbol, Asset base, ListingTerms terms) {
+        requests.add(operator.listInstrument(listing -> terms.encode(listing, instrumentId, symbol, base, USD)));
     }
 
     private void openTrader(int id, String dollars, String bitcoins, String ethers) {
-        requests.add(operator.openAccount(id, CLEARING, MAX_OPEN_ORDERS));
+        requests.add(operator.openAccount(id, CLEARING, MAX_OPEN_ORDERS, MAX_ICEBERGS));
         openSession(id, SessionKind.Trader, id);
-        requests.add(operator.deposit(id, USD.id(), Decimals.parse(dollars, USD.decimals())));
-        requests.add(operator.deposit(id, BTC.id(), Decimals.parse(bitcoins, BTC.decimals())));
-        requests.add(operator.deposit(id, ETH.id(), Decimals.parse(ethers, ETH.decimals())));
+        requests.add(operator.deposit(id, USD.id(), Decimals.parse(dollars, USD.decimals()), nextReference()));
+        requests.add(operator.deposit(id, BTC.id(), Decimals.parse(bitcoins, BTC.decimals()), nextReference()));
+        requests.add(operator.deposit(id, ETH.id(), Decimals.parse(ethers, ETH.decimals()), nextReference()));
+    }
+
+    /** Text, so that the small numbers are left for whoever tries a deposit by hand. */
+    private long nextReference() {
+        return References.of("example " + ++transfers);
     }
 
     private void openSession(int sessionId, SessionKind kind, int accountId) {
         String password = Credential.newPassword();
         venue.passwords().put(sessionId, password);
-        requests.add(operator.openSession(sessionId, kind, accountId, false, 0, 1, Credential.of(password)));
+        requests.add(operator.openSession(
+                sessionId, kind, accountId, false, ORDERS_PER_SECOND, ORDERS_PER_SECOND, Credential.of(password)));
     }
 
     /** One coin at the best price, two at the next, and so on. */

@@ -1,5 +1,7 @@
 package meridian.operator.venue;
 
+import static meridian.operator.venue.ListingLimits.MAX_UNITS;
+
 import java.math.BigDecimal;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
@@ -8,12 +10,12 @@ import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import picocli.CommandLine.Option;
 
-/** An instrument's terms in decimals, with the widest limits that the rules allow unless they are given. */
+/** An instrument's terms in decimals, with defaults that suit its price and a margin asset worth about a dollar. */
 public final class ListingTerms {
-    /** The rules' bounds, which keep every product inside 64 bits. */
-    private static final long MAX_NOTIONAL_ATOMS = 900_000_000_000_000L;
-
-    private static final long MAX_UNITS = 1_000_000_000_000L;
+    private static final int PERPETUALS_IN_BUDGET = 400;
+    private static final long BUDGET_SHARE = ListingLimits.BUDGET / PERPETUALS_IN_BUDGET;
+    private static final String DEFAULT_MIN_NOTIONAL = "10";
+    private static final String DEFAULT_TIER_NOTIONAL = "5000000";
     private static final int DEFAULT_PRICE_HEADROOM = 20;
 
     @Option(names = "--price", required = true, description = "The reference price, around which the first band lies.")
@@ -30,16 +32,24 @@ public final class ListingTerms {
 
     @Option(
             names = "--max-quantity",
-            description = "Of an order or a position. Default: the most that the rules allow.")
+            description = "Of an order or a position. Default: the most that the other terms allow.")
     String maxQuantity;
 
-    @Option(names = "--min-notional", description = "In the quote asset. Default: ${DEFAULT-VALUE}.")
-    String minNotional = "0";
+    @Option(
+            names = "--min-notional",
+            description = "In the quote asset. Default: " + DEFAULT_MIN_NOTIONAL + ", if that is the margin asset.")
+    String minNotional;
 
     @Option(
             names = "--band-bps",
             description = "How far from the reference an order may be. Default: ${DEFAULT-VALUE}.")
     short bandBps = 1_000;
+
+    @Option(
+            names = "--index-step-bps",
+            description =
+                    "How far one price can move the index. Default: half the maintenance margin, or for spot the band.")
+    Short indexStepBps;
 
     @Option(names = "--maker-fee-bps", description = "Negative for a rebate. Default: ${DEFAULT-VALUE}.")
     short makerFeeBps = 1;
@@ -64,6 +74,24 @@ public final class ListingTerms {
             description = "Perpetuals: when the index is stale. Default: ${DEFAULT-VALUE}.")
     int indexTimeoutMillis = 30_000;
 
+    @Option(
+            names = "--tier-quantity",
+            description =
+                    "Perpetuals: each further such quantity adds half to the margin rates. Default: what is worth "
+                            + DEFAULT_TIER_NOTIONAL + " at --price.")
+    String tierQuantity;
+
+    @Option(
+            names = "--max-open-interest",
+            description = "Perpetuals: the most that all longs may add up to. Default: what leaves room for "
+                    + PERPETUALS_IN_BUDGET + " perpetuals at their highest prices.")
+    String maxOpenInterest;
+
+    @Option(
+            names = "--impact-notional",
+            description = "Perpetuals: how much must be bid or offered to move the mark. Default: ${DEFAULT-VALUE}.")
+    String impactNotional = "10000";
+
     static ListingTerms of(String referencePrice, String tick, String lot) {
         ListingTerms terms = new ListingTerms();
         terms.referencePrice = referencePrice;
@@ -72,46 +100,107 @@ public final class ListingTerms {
         return terms;
     }
 
-    /** @param baseAssetId 0 for a perpetual */
-    public void encode(ListInstrumentEncoder listing, int instrumentId, String symbol, int baseAssetId, Asset quote) {
-        int priceDecimals = decimalsOf(tick);
-        int quantityDecimals = decimalsOf(lot);
-        if (priceDecimals + quantityDecimals > quote.decimals()) {
-            throw new OperatorException("a tick times a lot must be a whole number of atoms, and " + quote.symbol()
-                    + " has only " + quote.decimals() + " decimals");
-        }
-        long multiplier = Decimals.parse("1", quote.decimals() - priceDecimals - quantityDecimals);
-        long reference = Decimals.parse(referencePrice, priceDecimals);
-        long highestPrice =
-                maxPrice == null ? reference * DEFAULT_PRICE_HEADROOM : Decimals.parse(maxPrice, priceDecimals);
-        long mostAllowed = Math.min(MAX_UNITS, MAX_NOTIONAL_ATOMS / multiplier / Math.max(1, highestPrice));
+    /**
+     * @param base null for a perpetual
+     * @throws OperatorException naming the term, if the rules would refuse the listing
+     */
+    public void encode(ListInstrumentEncoder listing, int instrumentId, String symbol, Asset base, Asset quote) {
+        // A coarse lot is written with more decimals than it needs, if the rules ask for that.
+        int fewestDecimals = base == null ? 0 : base.decimals() - ListingLimits.MAX_UNTRADED_DECIMALS;
+        Units units = new Units(
+                decimalsOf("--tick", tick), Math.max(fewestDecimals, decimalsOf("--lot", lot)), quote.decimals());
+        ListingLimits.checkSymbol(symbol);
+        ListingLimits.checkUnits(units, base, quote);
+        long tickSize = positive("--tick", tick, units.priceDecimals());
+        long lotSize = positive("--lot", lot, units.quantityDecimals());
+        long reference = positive("--price", referencePrice, units.priceDecimals());
+        long highestPrice = maxPrice == null
+                ? roundDown(Math.min(MAX_UNITS, Math.min(MAX_UNITS, reference) * DEFAULT_PRICE_HEADROOM), tickSize)
+                : positive("--max-price", maxPrice, units.priceDecimals());
+        long openInterest = maxOpenInterest == null
+                ? roundDown(units.quantityWorth(BUDGET_SHARE, highestPrice, ListingLimits.MAX_OPEN_INTEREST), lotSize)
+                : positive("--max-open-interest", maxOpenInterest, units.quantityDecimals());
+        long mostAllowed = units.quantityWorth(ListingLimits.MAX_NOTIONAL, highestPrice, MAX_UNITS);
+        long largest = maxQuantity == null
+                ? roundDown(base == null ? Math.min(openInterest, mostAllowed) : mostAllowed, lotSize)
+                : positive("--max-quantity", maxQuantity, units.quantityDecimals());
         listing.instrumentId((short) instrumentId)
-                .kind(baseAssetId == 0 ? InstrumentKind.Perpetual : InstrumentKind.Spot)
+                .kind(base == null ? InstrumentKind.Perpetual : InstrumentKind.Spot)
                 .symbol(symbol)
-                .baseAssetId((short) baseAssetId)
+                .baseAssetId((short) (base == null ? 0 : base.id()))
                 .quoteAssetId((short) quote.id())
-                .priceDecimals((short) priceDecimals)
-                .quantityDecimals((short) quantityDecimals)
-                .tickSize(Decimals.parse(tick, priceDecimals))
-                .lotSize(Decimals.parse(lot, quantityDecimals))
+                .priceDecimals((short) units.priceDecimals())
+                .quantityDecimals((short) units.quantityDecimals())
+                .tickSize(tickSize)
+                .lotSize(lotSize)
                 .maxPrice(highestPrice)
-                .maxQuantity(maxQuantity == null ? mostAllowed : Decimals.parse(maxQuantity, quantityDecimals))
-                .minNotional(Decimals.parse(minNotional, quote.decimals()))
-                .maxNotional(MAX_NOTIONAL_ATOMS)
+                .maxQuantity(largest)
+                .minNotional(minNotional(quote))
+                .maxNotional(ListingLimits.MAX_NOTIONAL)
                 .referencePrice(reference)
                 .bandBps(bandBps)
                 .makerFeeBps(makerFeeBps)
-                .takerFeeBps(takerFeeBps);
-        if (baseAssetId == 0) {
+                .takerFeeBps(takerFeeBps)
+                .indexStepBps(
+                        indexStepBps != null
+                                ? indexStepBps
+                                : base == null ? (short) (maintenanceMarginBps / 2) : bandBps);
+        if (base == null) {
             listing.initialMarginBps(initialMarginBps)
                     .maintenanceMarginBps(maintenanceMarginBps)
                     .liquidationFeeBps(liquidationFeeBps)
                     .fundingIntervalSeconds(fundingIntervalSeconds)
-                    .indexTimeoutMillis(indexTimeoutMillis);
+                    .indexTimeoutMillis(indexTimeoutMillis)
+                    .tierQuantity(tierQuantity(units, reference, lotSize))
+                    .maxOpenInterest(maxOpenInterest == null ? Math.max(openInterest, largest) : openInterest)
+                    .impactNotional(positive("--impact-notional", impactNotional, quote.decimals()));
+        }
+        ListingLimits.checkTerms(listing, units);
+    }
+
+    private long minNotional(Asset quote) {
+        // Ten of another asset could be ten cents or ten bitcoins.
+        if (minNotional == null && quote.id() != Catalogue.MARGIN_ASSET) {
+            throw new OperatorException(
+                    "--min-notional has no default in " + quote.symbol() + ": give about ten dollars' worth");
+        }
+        return parse("--min-notional", minNotional == null ? DEFAULT_MIN_NOTIONAL : minNotional, quote.decimals());
+    }
+
+    private long tierQuantity(Units units, long reference, long lotSize) {
+        if (tierQuantity != null) {
+            return positive("--tier-quantity", tierQuantity, units.quantityDecimals());
+        }
+        long notional = Decimals.parse(DEFAULT_TIER_NOTIONAL, units.quoteDecimals());
+        return roundDown(units.quantityWorth(notional, reference, MAX_UNITS), lotSize);
+    }
+
+    /** Never to less than one step. */
+    private static long roundDown(long amount, long step) {
+        return Math.max(step, amount - amount % step);
+    }
+
+    private static long positive(String term, String text, int decimals) {
+        long amount = parse(term, text, decimals);
+        if (amount <= 0) {
+            throw new OperatorException(term + " must be positive");
+        }
+        return amount;
+    }
+
+    private static long parse(String term, String text, int decimals) {
+        try {
+            return Decimals.parse(text, decimals);
+        } catch (IllegalArgumentException e) {
+            throw new OperatorException(term + ": " + e.getMessage());
         }
     }
 
-    private static int decimalsOf(String step) {
-        return Math.max(0, new BigDecimal(step).scale());
+    private static int decimalsOf(String term, String step) {
+        try {
+            return Math.max(0, new BigDecimal(step).scale());
+        } catch (NumberFormatException e) {
+            throw new OperatorException(term + ": '" + step + "' is not a decimal number");
+        }
     }
 }

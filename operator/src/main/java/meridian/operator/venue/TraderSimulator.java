@@ -33,7 +33,10 @@ public final class TraderSimulator {
     private static final int MAX_WANDER_STEPS = 20;
     private static final int QUOTED_STEPS = 14;
     private static final int QUOTES_KEPT = 60;
-    private static final int MAX_LOTS = 2_000;
+    /** Orders are worth between these amounts of the quote asset. */
+    private static final int SMALLEST_ORDER = 50;
+
+    private static final int LARGEST_ORDER = 10_000;
 
     private final Venue venue;
     private final Random random = new Random();
@@ -95,7 +98,10 @@ public final class TraderSimulator {
             long steps = Math.round(midSteps) + (side == Side.Buy ? -distanceSteps : distanceSteps);
             long referenceTicks = instrument.referencePrice() / instrument.tickSize();
             long ticks = referenceTicks + steps * Math.max(1, referenceTicks / STEPS_IN_PRICE);
-            long lots = 10 + random.nextInt(MAX_LOTS);
+            double lotValue = (double) instrument.referencePrice()
+                    * instrument.lotSize()
+                    / Math.pow(10, instrument.priceDecimals() + instrument.quantityDecimals());
+            long lots = (long) Math.ceil(random.nextInt(SMALLEST_ORDER, LARGEST_ORDER) / lotValue);
             return Order.limit(instrument.id(), side, ticks * instrument.tickSize(), lots * instrument.lotSize());
         }
     }

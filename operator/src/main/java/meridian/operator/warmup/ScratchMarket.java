@@ -103,7 +103,11 @@ final class ScratchMarket {
                 .maintenanceMarginBps((short) 250)
                 .liquidationFeeBps((short) 50)
                 .fundingIntervalSeconds(1)
-                .indexTimeoutMillis(15_000);
+                .indexTimeoutMillis(15_000)
+                .indexStepBps((short) 1_000)
+                .tierQuantity(200 * LOT)
+                .maxOpenInterest(1_000_000_000)
+                .impactNotional(30 * LOT * MID);
         operate(sequence);
     }
 
@@ -112,14 +116,16 @@ final class ScratchMarket {
         message.begin(new OpenAccountEncoder())
                 .accountId(id)
                 .clearingSessionId(CLEARING_FIRM)
-                .maxOpenOrders(100_000);
+                .maxOpenOrders(100_000)
+                .maxIcebergs(1_000);
         operate(sequence);
         for (int asset = 1; asset <= ASSETS; asset++) {
             long amount = id % 50 == 0 ? 50 * LOT * MID : 1L << 45;
             message.begin(new DepositEncoder())
                     .accountId(id)
                     .assetId((short) asset)
-                    .amount(amount);
+                    .amount(amount)
+                    .reference(operatorRequests);
             operate(sequence);
         }
     }

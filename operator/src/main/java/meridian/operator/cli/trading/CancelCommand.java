@@ -19,6 +19,9 @@ public final class CancelCommand extends TraderCommand {
             if (which.all) {
                 Response.MassCancelled outcome = Venue.outcome(trader.massCancel(0));
                 out().printf("Cancelled %d orders (sequence %d).%n", outcome.count(), outcome.sequence());
+                if (outcome.unfinished()) {
+                    out().println("The rest are being cancelled now, and each can trade until it has been.");
+                }
             } else {
                 Response.OrderCancelled outcome = Venue.outcome(trader.cancel(which.orderRef));
                 out().printf("Cancelled order %d (sequence %d).%n", outcome.orderRef(), outcome.sequence());

@@ -1,16 +1,13 @@
 package meridian.operator.cli.venue;
 
-import meridian.client.Decimals;
-import meridian.client.query.ReferenceData.Asset;
 import meridian.operator.cli.OperatorCommand;
-import meridian.operator.venue.Catalogue;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Accounts, their sessions and their money. */
+/** Accounts and their sessions. */
 public final class AccountCommands {
     private AccountCommands() {}
 
@@ -25,11 +22,14 @@ public final class AccountCommands {
         @Option(names = "--max-open-orders", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
         private int maxOpenOrders = 1_000;
 
+        @Option(names = "--max-icebergs", paramLabel = "N", description = "Resting at once. Default: ${DEFAULT-VALUE}.")
+        private int maxIcebergs = 100;
+
         @Override
         public Integer call() {
             return request(
                     "Opened account " + accountId,
-                    operator -> operator.openAccount(accountId, clearingSessionId, maxOpenOrders));
+                    operator -> operator.openAccount(accountId, clearingSessionId, maxOpenOrders, maxIcebergs));
         }
     }
 
@@ -91,59 +91,6 @@ public final class AccountCommands {
                     operator -> operator.changeCredential(changedSessionId, Credential.of(password)));
             venue().passwords().put(changedSessionId, password);
             return 0;
-        }
-    }
-
-    abstract static class MoneyCommand extends OperatorCommand {
-        @Parameters(index = "0", paramLabel = "ACCOUNT", description = "The account's number.")
-        int accountId;
-
-        @Parameters(index = "1", paramLabel = "AMOUNT", description = "In decimals.")
-        String amount;
-
-        @Parameters(index = "2", paramLabel = "ASSET", description = "A symbol or an ID.")
-        String symbol;
-
-        @Override
-        public Integer call() {
-            Asset asset = Catalogue.of(venue()).asset(symbol);
-            return move(asset, Decimals.parse(amount, asset.decimals()));
-        }
-
-        abstract int move(Asset asset, long atoms);
-    }
-
-    @Command(name = "deposit", description = "Credit an account.")
-    public static final class Deposit extends MoneyCommand {
-        @Override
-        int move(Asset asset, long atoms) {
-            return request(
-                    "Deposited " + amount + " " + asset.symbol() + " to account " + accountId,
-                    operator -> operator.deposit(accountId, asset.id(), atoms));
-        }
-    }
-
-    @Command(name = "withdraw", description = "Debit an account. Account 0 holds the venue's fees.")
-    public static final class Withdraw extends MoneyCommand {
-        @Override
-        int move(Asset asset, long atoms) {
-            return request(
-                    "Withdrew " + amount + " " + asset.symbol() + " from account " + accountId,
-                    operator -> operator.withdraw(accountId, asset.id(), atoms));
-        }
-    }
-
-    @Command(name = "fund-insurance", description = "Add to the insurance fund.")
-    public static final class FundInsurance extends OperatorCommand {
-        @Parameters(paramLabel = "AMOUNT", description = "Of the margin asset, in decimals.")
-        private String amount;
-
-        @Override
-        public Integer call() {
-            Asset asset = Catalogue.of(venue()).asset(Integer.toString(Catalogue.MARGIN_ASSET));
-            return request(
-                    "Added " + amount + " " + asset.symbol() + " to the insurance fund",
-                    operator -> operator.fundInsurance(Decimals.parse(amount, asset.decimals())));
         }
     }
 

@@ -1,8 +1,13 @@
 package meridian.operator.cli.venue;
 
+import java.util.Map;
+import meridian.client.query.ReferenceData.Asset;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
+import meridian.operator.venue.ListingLimits;
 import meridian.operator.venue.ListingTerms;
+import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,17 +19,31 @@ public final class ListingCommands {
 
     @Command(name = "list-asset", description = "List an asset. The first one is the margin asset.")
     public static final class ListAsset extends OperatorCommand {
-        @Parameters(index = "0", paramLabel = "SYMBOL", description = "At most 16 characters.")
+        private static final int MAX_DECIMALS = 12;
+
+        @Parameters(
+                index = "0",
+                paramLabel = "SYMBOL",
+                description = "At most 16 capitals, digits, hyphens or full stops.")
         private String symbol;
 
-        @Parameters(index = "1", paramLabel = "DECIMALS", description = "Of its smallest unit; at most 12.")
+        @Parameters(
+                index = "1",
+                paramLabel = "DECIMALS",
+                description = "Of its smallest unit; at most " + MAX_DECIMALS + ".")
         private int decimals;
 
         @Override
         public Integer call() {
+            ListingLimits.checkSymbol(symbol);
+            if (decimals < 0 || decimals > MAX_DECIMALS) {
+                throw new OperatorException("DECIMALS must be from 0 to " + MAX_DECIMALS);
+            }
             int id = Catalogue.of(venue()).nextAssetId();
             return request(
-                    "Listed " + symbol + " as asset " + id, operator -> operator.listAsset(id, symbol, decimals));
+                    "Listed " + symbol + " as asset " + id,
+                    operator -> operator.listAsset(id, symbol, decimals),
+                    Map.of(RejectReason.DuplicateSymbol, "an asset already has the symbol " + symbol));
         }
     }
 
@@ -34,7 +53,7 @@ public final class ListingCommands {
             sortOptions = false,
             footer = {"", "  ./meridian list-instrument SOL-USD --base SOL --price 150 --tick 0.01 --lot 0.01"})
     public static final class ListInstrument extends OperatorCommand {
-        @Parameters(paramLabel = "SYMBOL", description = "At most 16 characters.")
+        @Parameters(paramLabel = "SYMBOL", description = "At most 16 capitals, digits, hyphens or full stops.")
         private String symbol;
 
         @Option(
@@ -53,11 +72,16 @@ public final class ListingCommands {
         public Integer call() {
             Catalogue catalogue = Catalogue.of(venue());
             int id = catalogue.nextInstrumentId();
-            int baseId = base == null ? 0 : catalogue.asset(base).id();
+            Asset baseAsset = base == null ? null : catalogue.asset(base);
             return request(
                     "Listed " + symbol + " as instrument " + id,
                     operator -> operator.listInstrument(
-                            listing -> terms.encode(listing, id, symbol, baseId, catalogue.asset(quote))));
+                            listing -> terms.encode(listing, id, symbol, baseAsset, catalogue.asset(quote))),
+                    Map.of(
+                            RejectReason.DuplicateSymbol,
+                            "an instrument, perhaps a delisted one, already has the symbol " + symbol,
+                            RejectReason.VenueFull,
+                            "--max-open-interest at --max-price is worth more than is left of the venue's budget for perpetuals"));
         }
     }
 }

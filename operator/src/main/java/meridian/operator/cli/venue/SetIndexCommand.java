@@ -1,0 +1,38 @@
+package meridian.operator.cli.venue;
+
+import java.util.Map;
+import meridian.client.Decimals;
+import meridian.client.query.ReferenceData.Instrument;
+import meridian.operator.cli.OperatorCommand;
+import meridian.operator.venue.Catalogue;
+import meridian.protocol.sbe.RejectReason;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** It never confirms a jump by itself: a mistyped price is just what the second message is there to catch. */
+@Command(name = "set-index", description = "Send one index price by hand.")
+public final class SetIndexCommand extends OperatorCommand {
+    @Parameters(index = "0", paramLabel = "INSTRUMENT", description = "A symbol or an ID.")
+    private String symbol;
+
+    @Parameters(
+            index = "1",
+            paramLabel = "PRICE",
+            description = "One far from the index counts only when a second confirms it.")
+    private String price;
+
+    @Override
+    public Integer call() {
+        Instrument instrument = Catalogue.of(venue()).instrument(symbol);
+        long units = Decimals.parse(price, instrument.priceDecimals());
+        String index = Catalogue.price(instrument, instrument.indexPrice());
+        String suspect =
+                ("%s is more than %d bps from the index, which stays at %s. Until the next price it is suspect,"
+                                + " and a perpetual takes only closing orders. If it is right, send it again; if not, send %3$s")
+                        .formatted(price, instrument.indexStepBps(), index);
+        return request(
+                "The venue has taken " + price + " for the index of " + instrument.symbol(),
+                operator -> operator.indexPrice(instrument.id(), units),
+                Map.of(RejectReason.SuspectIndex, suspect));
+    }
+}
