@@ -19,9 +19,10 @@ REJECT = enumeration("""UnknownRequest Malformed NotPermitted FeatureNotActive I
     AccountBlocked UnknownInstrument InstrumentNotOpen InvalidPrice InvalidQuantity NotionalTooSmall NotionalTooLarge
     OutsidePriceBand TooManyOpenOrders InsufficientFunds InsufficientMargin PositionLimit WouldNotReduce StaleIndex
     WouldTake WouldNotFill UnknownOrder InvalidDisplayQuantity TooManyIcebergs UnknownAsset UnknownAccount
-    UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules""")
+    UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules OpenInterestLimit SuspectIndex DuplicateReference
+    DuplicateSymbol SessionDisabled PasswordChanged VenueFull VenueShortfall""")
 CANCEL = enumeration("""Requested MassCancel Disconnected Unfilled SelfTrade MatchLimit ReduceOnly AccountBlocked
-    Liquidation Deleveraging Delisted RulesChanged""")
+    Liquidation Deleveraging Delisted RulesChanged MarkMoved SessionDisabled""")
 ENUMERATIONS = {
     "side": enumeration("Buy Sell"),
     "orderType": enumeration("Limit Market"),
@@ -53,11 +54,11 @@ ListAsset = message(20, "ListAsset", "clientOrderId assetId:h decimals:B symbol:
 ListInstrument = message(21, "ListInstrument", """clientOrderId instrumentId:h kind:B symbol:16s baseAssetId:h
     quoteAssetId:h priceDecimals:B quantityDecimals:B tickSize lotSize maxPrice maxQuantity minNotional maxNotional
     referencePrice bandBps:h makerFeeBps:h takerFeeBps:h initialMarginBps:h maintenanceMarginBps:h liquidationFeeBps:h
-    fundingIntervalSeconds:i indexTimeoutMillis:i""")
-OpenAccount = message(22, "OpenAccount", "clientOrderId accountId:i clearingSessionId:i maxOpenOrders:i")
+    fundingIntervalSeconds:i indexTimeoutMillis:i indexStepBps:h tierQuantity maxOpenInterest impactNotional""")
+OpenAccount = message(22, "OpenAccount", "clientOrderId accountId:i clearingSessionId:i maxOpenOrders:i maxIcebergs:i")
 OpenSession = message(23, "OpenSession", """clientOrderId sessionId:i kind:B accountId:i cancelOnDisconnect:B
     ordersPerSecond:i burst:i credential:48s""")
-Deposit = message(25, "Deposit", "clientOrderId accountId:i assetId:h amount")
+Deposit = message(25, "Deposit", "clientOrderId accountId:i assetId:h amount reference")
 Activate = message(30, "Activate", "clientOrderId rules:B books:128s")
 TRADING = (NewOrder, CancelOrder, ReplaceOrder)
 

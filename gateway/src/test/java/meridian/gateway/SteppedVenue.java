@@ -169,6 +169,7 @@ final class SteppedVenue implements Clock {
                 new ListInstrumentEncoder(),
                 listing -> listing.instrumentId(Messages.BOOK)
                         .kind(InstrumentKind.Spot)
+                        .symbol("GOLD-USD")
                         .baseAssetId((short) 2)
                         .quoteAssetId((short) 1)
                         .tickSize(1)
@@ -177,12 +178,14 @@ final class SteppedVenue implements Clock {
                         .maxQuantity(1_000)
                         .maxNotional(1_000_000)
                         .referencePrice(100)
-                        .bandBps((short) 1_000)));
+                        .bandBps((short) 1_000)
+                        .indexStepBps((short) 1_000)));
         operate(Messages.of(
                 new OpenAccountEncoder(), account -> account.accountId(1).maxOpenOrders(1_000_000)));
         operate(Messages.of(
                 new DepositEncoder(),
-                deposit -> deposit.accountId(1).assetId((short) 1).amount(1L << 40)));
+                deposit ->
+                        deposit.accountId(1).assetId((short) 1).amount(1L << 40).reference(1)));
         for (int id = ALICE; id <= LAST_OF_CROWD; id++) {
             openSession(id);
         }

@@ -56,6 +56,7 @@ record Listings(Scheduler scheduler, Consumer<DirectBuffer> operator) {
                         .maxNotional(1_000_000)
                         .referencePrice(FAIR_PRICE)
                         .bandBps((short) 1_000)
+                        .indexStepBps((short) 1_000)
                         .takerFeeBps((short) 20)));
     }
 
@@ -63,11 +64,17 @@ record Listings(Scheduler scheduler, Consumer<DirectBuffer> operator) {
     private void admit(int id) {
         operator.accept(Messages.of(
                 new OpenAccountEncoder(),
-                account -> account.accountId(id).clearingSessionId(CLEARING).maxOpenOrders(100)));
+                account -> account.accountId(id)
+                        .clearingSessionId(CLEARING)
+                        .maxOpenOrders(100)
+                        .maxIcebergs(100)));
         for (short asset : new short[] {CASH, GOLD}) {
             operator.accept(Messages.of(
                     new DepositEncoder(),
-                    deposit -> deposit.accountId(id).assetId(asset).amount(1_000_000)));
+                    deposit -> deposit.accountId(id)
+                            .assetId(asset)
+                            .amount(1_000_000)
+                            .reference(10L * id + asset)));
         }
         operator.accept(Messages.of(
                 new OpenSessionEncoder(),

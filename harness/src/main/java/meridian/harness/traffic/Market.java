@@ -59,6 +59,10 @@ public final class Market {
         return Math.round(instrumentId * share) > Math.round((instrumentId - 1) * share);
     }
 
+    int perpetuals() {
+        return perpetualIds.length;
+    }
+
     int baseAssets() {
         return Math.min(MAX_BASE_ASSETS, workload.instruments() - perpetualIds.length);
     }

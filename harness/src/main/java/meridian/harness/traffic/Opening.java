@@ -16,6 +16,9 @@ public final class Opening {
     private static final int QUOTE_DECIMALS = 6;
     private static final int BASE_DECIMALS = 8;
     private static final int MAX_OPEN_ORDERS = 1_000_000;
+    private static final int MAX_ICEBERGS = 20_000;
+    private static final int DEFAULT_CAPACITY = 2_000_000;
+    private static final int MAX_CAPACITY = 8_000_000;
     /** The limiter does its work on every order, but no schedule reaches it. */
     private static final int ORDERS_PER_SECOND = 2_000_000;
 
@@ -23,12 +26,19 @@ public final class Opening {
     private static final long INSURANCE_FUND = 1_000_000_000L;
     private static final long MAX_NOTIONAL = 900_000_000_000_000L;
     private static final int PRICE_HEADROOM = 20;
+    /** What the rules allow all perpetuals' open interest to be worth at their highest prices. */
+    private static final long OPEN_INTEREST_BUDGET = 500_000_000_000_000_000L;
+    /** The busiest accounts climb the tiers, and can afford to. Leveraged ones run out of margin before the second. */
+    private static final long TIER_LOTS = 10 * Market.LEVERAGED_POSITION_LOTS;
+
+    private static final long IMPACT_LOTS = 3 * Market.MEAN_ORDER_LOTS;
 
     private final Workload workload;
     private final Market market;
     private final Passwords passwords;
     private final OperatorClient operator;
     private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
+    private long transfers;
 
     public Opening(Workload workload, Passwords passwords, OperatorClient operator) {
         this.workload = workload;
@@ -44,7 +54,10 @@ public final class Opening {
         for (int assetId = Market.SPOT_QUOTE_ASSET + 1; assetId <= assets; assetId++) {
             expect(operator.listAsset(assetId, "COIN" + assetId, BASE_DECIMALS));
         }
-        expect(operator.fundInsurance(INSURANCE_FUND));
+        expect(operator.fundInsurance(INSURANCE_FUND, ++transfers));
+        // Accounts with many orders can use only three quarters of it.
+        expect(operator.setCapacity(
+                (int) Math.min(MAX_CAPACITY, Math.max(DEFAULT_CAPACITY, 2L * workload.restingOrders()))));
         openSession(Market.PRICE_FEED_SESSION, SessionKind.PriceFeed, 0, false);
         for (int index = 0; index < Market.CLEARING_SESSIONS; index++) {
             openSession(Market.clearingSessionId(index), SessionKind.Clearing, 0, false);
@@ -71,9 +84,9 @@ public final class Opening {
     private void openAccount(int accountId, int assets) {
         long plenty = MONEY_SUPPLY / workload.accounts();
         long margin = market.isLeveraged(accountId) ? market.leveragedDeposit(accountId) : plenty;
-        expect(operator.openAccount(accountId, Market.clearingSessionId(accountId), MAX_OPEN_ORDERS));
+        expect(operator.openAccount(accountId, Market.clearingSessionId(accountId), MAX_OPEN_ORDERS, MAX_ICEBERGS));
         for (int assetId = 1; assetId <= assets; assetId++) {
-            expect(operator.deposit(accountId, assetId, assetId == Market.MARGIN_ASSET ? margin : plenty));
+            expect(operator.deposit(accountId, assetId, assetId == Market.MARGIN_ASSET ? margin : plenty, ++transfers));
         }
     }
 
@@ -86,6 +99,7 @@ public final class Opening {
     private void describe(ListInstrumentEncoder listing, int instrumentId, double highestPriceFactor) {
         boolean perpetual = market.isPerpetual(instrumentId);
         long maxPrice = market.mid(instrumentId, highestPriceFactor) * PRICE_HEADROOM;
+        long maxOpenInterest = OPEN_INTEREST_BUDGET / Math.max(1, market.perpetuals()) / maxPrice;
         listing.instrumentId((short) instrumentId)
                 .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
                 .symbol("B" + instrumentId + (perpetual ? "-PERP" : "-EUR"))
@@ -96,7 +110,7 @@ public final class Opening {
                 .tickSize(Market.TICK)
                 .lotSize(Market.LOT)
                 .maxPrice(maxPrice)
-                .maxQuantity(MAX_NOTIONAL / maxPrice)
+                .maxQuantity(Math.min(maxOpenInterest, MAX_NOTIONAL / maxPrice))
                 .minNotional(1)
                 .maxNotional(MAX_NOTIONAL)
                 .referencePrice(market.mid(instrumentId, 1))
@@ -107,7 +121,11 @@ public final class Opening {
                 .maintenanceMarginBps((short) (Market.INITIAL_MARGIN_BPS / 2))
                 .liquidationFeeBps((short) 50)
                 .fundingIntervalSeconds(30)
-                .indexTimeoutMillis(15_000);
+                .indexTimeoutMillis(15_000)
+                .indexStepBps((short) 1_000)
+                .tierQuantity(TIER_LOTS * Market.LOT)
+                .maxOpenInterest(maxOpenInterest)
+                .impactNotional(market.mid(instrumentId, 1) * IMPACT_LOTS * Market.LOT);
     }
 
     private void expect(CompletableFuture<?> outcome) {

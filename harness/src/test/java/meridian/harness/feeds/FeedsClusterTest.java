@@ -184,9 +184,9 @@ class FeedsClusterTest {
     }
 
     private TraderClient trader(int id, int clearingSessionId, long cents, Queue<String> execIds) {
-        operator.openAccount(id, clearingSessionId, 1_000_000);
+        operator.openAccount(id, clearingSessionId, 1_000_000, 0);
         operator.openSession(id, SessionKind.Trader, id, false, 0, 1, Credential.of(PASSWORD));
-        operator.deposit(id, USD, cents).join();
+        operator.deposit(id, USD, cents, id).join();
         return TraderClient.connect(session(id, PASSWORD), PATIENCE, response -> {
             if (response instanceof Response.OrderFilled fill) {
                 execIds.add(fill.executionId() + "-" + fill.side().value());

@@ -31,7 +31,11 @@ final class Listings {
                 .initialMarginBps((short) 1000)
                 .maintenanceMarginBps((short) 500)
                 .liquidationFeeBps((short) 50)
-                .fundingIntervalSeconds(Integer.MAX_VALUE)
-                .indexTimeoutMillis(Integer.MAX_VALUE);
+                .fundingIntervalSeconds(28_800)
+                .indexTimeoutMillis(Integer.MAX_VALUE)
+                .indexStepBps((short) 250)
+                .tierQuantity(100_000_000)
+                .maxOpenInterest(1_000_000_000)
+                .impactNotional(100 * MID);
     }
 }

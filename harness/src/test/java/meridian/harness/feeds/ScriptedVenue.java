@@ -145,7 +145,11 @@ final class ScriptedVenue implements Clock, Network {
         openSession(id, SessionKind.Trader);
         request(
                 OPERATOR,
-                blank(new DepositEncoder()).accountId(id).assetId((short) USD).amount(cents));
+                blank(new DepositEncoder())
+                        .accountId(id)
+                        .assetId((short) USD)
+                        .amount(cents)
+                        .reference(id));
     }
 
     void place(int trader, int instrumentId, Side side, long price, long quantity) {
