@@ -5,8 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Following docs/deploying.md with a step left out. */
 class NodeCommandTest {
@@ -37,9 +45,42 @@ class NodeCommandTest {
         assertThat(refusal(file)).contains("election_timeout");
     }
 
-    /** Systemd must not start it again and again. */
+    /** Each gets a name that release 0.1.0 left in such a node's directory. */
+    @ParameterizedTest
+    @CsvSource({
+        "SEQUENCER, raft",
+        "RELAY, stream",
+        "MATCHING, snapshots",
+        "GATEWAY, snapshots",
+        "RISK, snapshots",
+        "MARKETDATA, snapshots",
+        "DROPCOPY, snapshots",
+        "SNAPSHOTTER, output"
+    })
+    @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void everyKindOfNodeRefusesAnotherReleasesData(NodeRole role, String written) throws IOException {
+        try (LocalCluster cluster =
+                LocalCluster.create(LocalCluster.standardLayout(directory), node -> Launch.supervised())) {
+            NodeConfig node = cluster.config().nodes(role).get(0);
+            Path file = directory.resolve("cluster.toml");
+            Files.createDirectories(node.directory().resolve(written));
+
+            assertThat(refusal(file, node.name()))
+                    .contains(node.directory() + " holds '" + written + "'", "release 0.1.0");
+            assertThat(node.directory().toFile().list()).containsExactly(written);
+
+            Files.writeString(node.directory().resolve("format"), "3\n");
+            assertThat(refusal(file, node.name())).contains("data format '3'");
+        }
+    }
+
     private static String refusal(Path file) throws IOException {
-        Shell.Result result = Shell.run("node", "gateway-a", "--cluster", file.toString());
+        return refusal(file, "gateway-a");
+    }
+
+    /** Systemd must not start it again and again. */
+    private static String refusal(Path file, String node) throws IOException {
+        Shell.Result result = Shell.run("node", node, "--cluster", file.toString());
         assertThat(Files.readAllLines(Path.of("../deploy/systemd/meridian@.service")))
                 .contains("RestartPreventExitStatus=" + result.status());
         return result.output();

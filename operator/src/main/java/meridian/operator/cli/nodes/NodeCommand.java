@@ -15,6 +15,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ConfigException;
+import meridian.platform.disk.DataFormat;
 import meridian.platform.node.LiveNode;
 import meridian.stream.ingress.ActionRecorder;
 import org.slf4j.Logger;
@@ -52,19 +53,22 @@ public final class NodeCommand extends ClusterCommand {
         NodeConfig config =
                 cluster.node(name).orElseThrow(() -> new ConfigException(Cluster.noSuchNode(cluster, name)));
         refuseUnsafeSetup(cluster, config);
+        DataFormat.check(config.directory());
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
+        Logger log = LoggerFactory.getLogger(NodeCommand.class);
+        log.info("{} starts: build {} on Java {}", name, build, Runtime.version());
+        if (Files.isWritable(config.directory())) {
+            DataFormat.mark(config.directory());
+        } else {
+            // Only a warning, since most replicas can serve without a disk.
+            log.warn("{} cannot write to {}; under systemd, name it in ReadWritePaths", name, config.directory());
+        }
         node.admin().fact("build", () -> build);
         node.admin().recordActionsWith(ActionRecorder.start(node)::record);
         Console.serve(cluster, node.admin());
         node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-        Logger log = LoggerFactory.getLogger(NodeCommand.class);
-        log.info("{} starts: build {} on Java {}", name, build, Runtime.version());
-        if (!Files.isWritable(config.directory())) {
-            // Only a warning, since most replicas can serve without a disk.
-            log.warn("{} cannot write to {}; under systemd, name it in ReadWritePaths", name, config.directory());
-        }
         Roles.start(node, newCluster);
         node.markStarted();
         node.haltReason().join(); // A halt or a signal ends the process first.

@@ -1,0 +1,70 @@
+package meridian.platform.disk;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import meridian.platform.config.ConfigException;
+
+/**
+ * Keeps a node away from files that another release wrote with another meaning. Checksums would not: the log of 0.1.0 reads
+ * perfectly well, but replaying it under today's rules would give other answers than its clients were given.
+ */
+public final class DataFormat {
+    /** Release 0.1.0, which wrote no marker, counts as 1. */
+    private static final String CURRENT = "2";
+
+    private static final String MARKER = "format";
+    /** What a fresh file system holds, and what a crash while marking leaves. */
+    private static final Set<String> NOT_DATA = Set.of("lost+found", MARKER + ".new");
+
+    private DataFormat() {}
+
+    /**
+     * Changes nothing.
+     *
+     * @throws ConfigException unless the directory is missing, empty or in the current format
+     */
+    public static void check(Path directory) throws IOException {
+        Path marker = directory.resolve(MARKER);
+        if (Files.exists(marker)) {
+            String format = new String(Files.readAllBytes(marker), StandardCharsets.UTF_8).strip();
+            if (!format.equals(CURRENT)) {
+                throw refusal(directory, "is in data format '" + format + "', and this release reads only " + CURRENT);
+            }
+        } else if (Files.isDirectory(directory)) {
+            Optional<String> data = anyData(directory);
+            if (data.isPresent()) {
+                throw refusal(
+                        directory,
+                        "holds '" + data.get() + "' but no '" + MARKER
+                                + "' file, so it was written by release 0.1.0, whose history would replay differently under this release's rules");
+            }
+        }
+    }
+
+    /** Call after {@link #check}, and before anything else is written there. */
+    public static void mark(Path directory) throws IOException {
+        if (!Files.exists(directory.resolve(MARKER))) {
+            SharedDisk.replace(directory.resolve(MARKER), (CURRENT + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    /** Hidden files are a home directory's or a backup tool's: no node writes one. */
+    private static Optional<String> anyData(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.startsWith(".") && !NOT_DATA.contains(name))
+                    .sorted()
+                    .findFirst();
+        }
+    }
+
+    private static ConfigException refusal(Path directory, String why) {
+        return new ConfigException(
+                directory + " " + why + ". Run the release that wrote it, or start a new cluster in empty directories");
+    }
+}
