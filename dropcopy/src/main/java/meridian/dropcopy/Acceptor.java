@@ -77,7 +77,7 @@ final class Acceptor implements Role {
         if (notation == null) {
             Listing listing = replica.core().instrument(instrumentId).listing();
             notation = new Notation(
-                    listing.symbol().isEmpty() ? "[N/A]" : listing.symbol(),
+                    listing.symbol(),
                     listing.priceDecimals(),
                     listing.quantityDecimals(),
                     replica.core().asset(listing.quoteAssetId()).decimals());

@@ -15,10 +15,9 @@ public final class ExecutionReport {
     private static final int ADDED_LIQUIDITY = 1;
     private static final int REMOVED_LIQUIDITY = 2;
     private static final int EXTRA_AVERAGE_DECIMALS = 4;
-    private static final long EXTRA_AVERAGE_SCALE = 10_000;
 
     /** How an instrument's integers are written as decimals. */
-    public record Notation(String symbol, int priceDecimals, int quantityDecimals, int feeDecimals) {}
+    public record Notation(String symbol, int priceDecimals, int quantityDecimals, int quoteDecimals) {}
 
     private ExecutionReport() {}
 
@@ -42,9 +41,9 @@ public final class ExecutionReport {
                 .decimal(Tag.LAST_QTY, fill.quantity(), quantityDecimals)
                 .decimal(Tag.LEAVES_QTY, fill.openQuantity(), quantityDecimals)
                 .decimal(Tag.CUM_QTY, fill.filledQuantity(), quantityDecimals)
-                .decimal(Tag.AVG_PX, averagePrice(fill), priceDecimals + EXTRA_AVERAGE_DECIMALS)
-                .decimal(Tag.GROSS_TRADE_AMT, fill.filledValue(), priceDecimals + quantityDecimals)
-                .decimal(Tag.COMMISSION, fill.fee(), notation.feeDecimals())
+                .decimal(Tag.AVG_PX, averagePrice(fill, notation), priceDecimals + EXTRA_AVERAGE_DECIMALS)
+                .decimal(Tag.GROSS_TRADE_AMT, fill.filledValue(), notation.quoteDecimals())
+                .decimal(Tag.COMMISSION, fill.fee(), notation.quoteDecimals())
                 .character(Tag.COMM_TYPE, ABSOLUTE)
                 .time(Tag.TRANSACT_TIME, fill.time());
         switch (fill.liquidity()) {
@@ -74,11 +73,21 @@ public final class ExecutionReport {
                 .fee(report.units(Tag.COMMISSION));
     }
 
-    /** In two steps, because the value times the scale may not fit in 64 bits. */
-    private static long averagePrice(ClearingFillDecoder fill) {
-        long value = fill.filledValue();
+    /** By long division, because the value with all the average's decimals may not fit in 64 bits. */
+    private static long averagePrice(ClearingFillDecoder fill, Notation notation) {
         long quantity = fill.filledQuantity();
-        return value / quantity * EXTRA_AVERAGE_SCALE + value % quantity * EXTRA_AVERAGE_SCALE / quantity;
+        long average = fill.filledValue() / quantity;
+        long remainder = fill.filledValue() % quantity;
+        int decimals = notation.quoteDecimals() - notation.quantityDecimals();
+        int wanted = notation.priceDecimals() + EXTRA_AVERAGE_DECIMALS;
+        for (; decimals < wanted; decimals++) {
+            average = average * 10 + remainder * 10 / quantity;
+            remainder = remainder * 10 % quantity;
+        }
+        for (; decimals > wanted; decimals--) {
+            average /= 10;
+        }
+        return average;
     }
 
     private static Liquidity liquidity(FixMessage report) {
