@@ -105,15 +105,6 @@ tests:
       - {eval_time: 30m, expr: *firing, exp_samples: []}
       - {eval_time: 36m, expr: *firing, exp_samples: [{labels: '{alertname="StorageTrouble",node="a"}', value: 1}]}
 
-  - name: funding piles up
-    interval: 1m
-    input_series:
-      - *leader
-      - {series: 'meridian_largest_total_percent{node="a"}', values: 11+1x20}
-    promql_expr_test:
-      - {eval_time: 13m, expr: *firing, exp_samples: []}
-      - {eval_time: 15m, expr: *firing, exp_samples: [{labels: '{alertname="TotalNearsOverflow",node="a"}', value: 1}]}
-
   - name: one machine is neglected
     interval: 1m
     input_series:

@@ -113,12 +113,6 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has written no snapshot for two hours, so history piles up"
           runbook: monitoring.md
-      - alert: TotalNearsOverflow
-        expr: meridian_largest_total_percent >= 25
-        labels: {severity: page}
-        annotations:
-          summary: "A running total is {{ $value }}% of the way to overflow, where every replica stops"
-          runbook: runbooks/a-total-nears-overflow.md
       - alert: DiskNearlyFull
         expr: meridian_disk_free_bytes / meridian_disk_size_bytes < 0.1
         for: 2m

@@ -22,15 +22,12 @@ public final class Risk implements RoleFactory {
     @Override
     public Role open(ReplicaContext replica) {
         return new RiskRole(
-                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, QueryConnection::new),
-                new Liquidator(replica),
-                new LargestTotal(replica));
+                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, QueryConnection::new), new Liquidator(replica));
     }
 
-    private record RiskRole(ClientServer queries, Liquidator liquidator, LargestTotal largestTotal) implements Role {
+    private record RiskRole(ClientServer queries, Liquidator liquidator) implements Role {
         @Override
         public int poll(long nowNanos) {
-            largestTotal.poll(nowNanos);
             return liquidator.poll(nowNanos) + queries.poll(nowNanos);
         }
 

@@ -107,19 +107,6 @@ class RiskTest {
     }
 
     @Test
-    void operatorsAreShownTheTotalThatIsNearestToOverflow() {
-        venue.run(2_000);
-        assertThat(venue.replicas.get(0).admin.status()).containsEntry("largest_total_percent", 0L);
-
-        venue.openTrader(2_000, 0, Long.MAX_VALUE / 10);
-        venue.run(6_000);
-
-        assertThat(venue.replicas.get(0).admin.status())
-                .containsEntry("largest_total_percent", 10L)
-                .containsEntry("largest_total", "the balance of account 2000 in asset 1");
-    }
-
-    @Test
     void twoReplicasLiquidateOnce() {
         venue.place(WHALE, 1, Side.Buy, 9_290, 1_000);
         venue.indexPrice(1, 9_300);
