@@ -67,7 +67,7 @@ final class BookCopy {
         int templateId = header.wrap(message, offset).templateId();
         change.wrap(message, offset + Envelope.HEADER_BYTES, header.blockLength(), header.version());
         boolean isUpdate = templateId == InstrumentUpdateDecoder.TEMPLATE_ID;
-        // Deleveraging, which has no order ID, trades outside the book.
+        // A trade with no order ID took nothing that was shown: it is deleveraging, or an iceberg's hidden part.
         if (!isUpdate && change.orderId() != 0) {
             (change.side() == Side.Buy ? bids : asks).apply(change, templateId == BookOrderAddedDecoder.TEMPLATE_ID);
         }

@@ -1,0 +1,28 @@
+package meridian.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.api.Test;
+
+class ReferencesTest {
+    @Test
+    void aPlainNumberStandsForItself() {
+        assertThat(References.of("77")).isEqualTo(77);
+        assertThat(References.of("077")).isNotEqualTo(77);
+    }
+
+    /** The published SHA-256 of "abc" begins ba7816bf8f01cfea. If this mapping changed, a repeat could be paid twice. */
+    @Test
+    void otherTextIsHashedAsTheProtocolSays() {
+        assertThat(References.of("abc")).isEqualTo(0x3a7816bf8f01cfeaL);
+        assertThat(References.of("9".repeat(19))).isPositive();
+        assertThat(References.of("-1")).isPositive();
+    }
+
+    /** As from a script's unset variable. */
+    @Test
+    void blankTextIsRefused() {
+        assertThatIllegalArgumentException().isThrownBy(() -> References.of(""));
+    }
+}
