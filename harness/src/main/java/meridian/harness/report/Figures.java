@@ -115,6 +115,7 @@ public final class Figures {
                 rounded((double) measurements.count("levels_crossed") / measurements.count("sweeps")),
                 measurements.count(Measurements.RESTING_ORDERS),
                 measurements.count("resent"),
+                measurements.count("accounts_liquidated"),
                 measurements.countsUnder("rejected."),
                 measurements.countsUnder("disconnected."),
                 measurements.countsUnder("notice."));

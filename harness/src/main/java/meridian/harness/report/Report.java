@@ -64,6 +64,7 @@ public record Report(
             double sweepLevels,
             long restingOrders,
             long resent,
+            long accountsLiquidated,
             Map<String, Long> rejections,
             Map<String, Long> disconnections,
             Map<String, Long> notices) {}

@@ -69,13 +69,14 @@ public final class Summary {
 
     private static void describeTotals(Report report, Formatter out) {
         out.format(
-                "Counts        %,d sent, %,d unanswered, %,d shed, %,d rejected, %,d fills, %,d liquidations%n",
+                "Counts        %,d sent, %,d unanswered, %,d shed, %,d rejected, %,d fills, %,d liquidations of %,d accounts%n",
                 report.sent(),
                 report.unanswered(),
                 report.shed(),
                 report.rejected(),
                 report.fills(),
-                report.liquidations());
+                report.liquidations(),
+                report.traffic().accountsLiquidated());
         out.format(
                 "Cluster       %,d sessions, %d replicas, %d elections%n",
                 report.sessionsConnected(), report.replicas(), report.elections());

@@ -2,6 +2,7 @@ package meridian.harness.traffic;
 
 import java.util.Map;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
@@ -16,6 +17,7 @@ final class Beliefs {
     private long openOrders;
     private long sweeps;
     private long levelsCrossed;
+    private long accountsLiquidated;
 
     Beliefs(SweepSize sweepSize) {
         this.sweepSize = sweepSize;
@@ -52,6 +54,11 @@ final class Beliefs {
                 forget(trader, cancellation.orderRef());
             }
             case RejectedDecoder.TEMPLATE_ID -> forget(trader, outcomeId);
+            case LiquidatedDecoder.TEMPLATE_ID -> {
+                // Only an account's first session hears of it.
+                accountsLiquidated += trader.liquidated ? 0 : 1;
+                trader.liquidated = true;
+            }
             default -> {}
         }
     }
@@ -83,5 +90,6 @@ final class Beliefs {
     void addCountsTo(Map<String, Long> counts) {
         counts.put("sweeps", sweeps);
         counts.put("levels_crossed", levelsCrossed);
+        counts.put("accounts_liquidated", accountsLiquidated);
     }
 }

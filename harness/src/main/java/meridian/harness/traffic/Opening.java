@@ -6,15 +6,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import meridian.client.OperatorClient;
 import meridian.harness.workload.Workload;
 import meridian.protocol.Credential;
-import meridian.protocol.sbe.InstrumentKind;
-import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.SessionKind;
 
 /** Opens a {@link Market} on an empty venue, with the requests that any operator would send. */
 public final class Opening {
+    static final int QUOTE_DECIMALS = 6;
+    static final int BASE_DECIMALS = 8;
+
     private static final Duration PATIENCE = Duration.ofMinutes(5);
-    private static final int QUOTE_DECIMALS = 6;
-    private static final int BASE_DECIMALS = 8;
     private static final int MAX_OPEN_ORDERS = 1_000_000;
     private static final int MAX_ICEBERGS = 20_000;
     private static final int DEFAULT_CAPACITY = 2_000_000;
@@ -24,14 +23,6 @@ public final class Opening {
 
     private static final long MONEY_SUPPLY = 800_000_000_000_000_000L;
     private static final long INSURANCE_FUND = 1_000_000_000L;
-    private static final long MAX_NOTIONAL = 900_000_000_000_000L;
-    private static final int PRICE_HEADROOM = 20;
-    /** What the rules allow all perpetuals' open interest to be worth at their highest prices. */
-    private static final long OPEN_INTEREST_BUDGET = 500_000_000_000_000_000L;
-    /** The busiest accounts climb the tiers, and can afford to. Leveraged ones run out of margin before the second. */
-    private static final long TIER_LOTS = 10 * Market.LEVERAGED_POSITION_LOTS;
-
-    private static final long IMPACT_LOTS = 3 * Market.MEAN_ORDER_LOTS;
 
     private final Workload workload;
     private final Market market;
@@ -70,10 +61,10 @@ public final class Opening {
             openSession(sessionId, SessionKind.Trader, market.accountId(trader), market.cancelsOnDisconnect(trader));
         }
         // Last, so that no index grows stale before its feed starts.
-        double highestPriceFactor = new Timeline(workload.phases()).highestPriceFactor();
+        Listings listings = new Listings(workload);
         for (int id = 1; id <= workload.instruments(); id++) {
             int instrumentId = id;
-            expect(operator.listInstrument(listing -> describe(listing, instrumentId, highestPriceFactor)));
+            expect(operator.listInstrument(listing -> listings.describe(listing, instrumentId)));
         }
         operator.awaitOutcomes(PATIENCE);
         if (firstFailure.get() != null) {
@@ -94,38 +85,6 @@ public final class Opening {
         byte[] credential = Credential.of(passwords.of(sessionId));
         expect(operator.openSession(
                 sessionId, kind, accountId, cancelOnDisconnect, ORDERS_PER_SECOND, ORDERS_PER_SECOND, credential));
-    }
-
-    private void describe(ListInstrumentEncoder listing, int instrumentId, double highestPriceFactor) {
-        boolean perpetual = market.isPerpetual(instrumentId);
-        long maxPrice = market.mid(instrumentId, highestPriceFactor) * PRICE_HEADROOM;
-        long maxOpenInterest = OPEN_INTEREST_BUDGET / Math.max(1, market.perpetuals()) / maxPrice;
-        listing.instrumentId((short) instrumentId)
-                .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
-                .symbol("B" + instrumentId + (perpetual ? "-PERP" : "-EUR"))
-                .baseAssetId((short) market.baseAssetId(instrumentId))
-                .quoteAssetId((short) (perpetual ? Market.MARGIN_ASSET : Market.SPOT_QUOTE_ASSET))
-                .priceDecimals((short) 2)
-                .quantityDecimals((short) 4)
-                .tickSize(Market.TICK)
-                .lotSize(Market.LOT)
-                .maxPrice(maxPrice)
-                .maxQuantity(Math.min(maxOpenInterest, MAX_NOTIONAL / maxPrice))
-                .minNotional(1)
-                .maxNotional(MAX_NOTIONAL)
-                .referencePrice(market.mid(instrumentId, 1))
-                .bandBps((short) 2_500)
-                .makerFeeBps((short) -1)
-                .takerFeeBps((short) 3)
-                .initialMarginBps((short) Market.INITIAL_MARGIN_BPS)
-                .maintenanceMarginBps((short) (Market.INITIAL_MARGIN_BPS / 2))
-                .liquidationFeeBps((short) 50)
-                .fundingIntervalSeconds(30)
-                .indexTimeoutMillis(15_000)
-                .indexStepBps((short) 1_000)
-                .tierQuantity(TIER_LOTS * Market.LOT)
-                .maxOpenInterest(maxOpenInterest)
-                .impactNotional(market.mid(instrumentId, 1) * IMPACT_LOTS * Market.LOT);
     }
 
     private void expect(CompletableFuture<?> outcome) {

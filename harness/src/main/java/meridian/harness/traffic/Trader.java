@@ -13,6 +13,7 @@ public final class Trader {
 
     long sweepingRef = -1;
     long sweptPrice;
+    boolean liquidated;
 
     /** @param number venue-wide, from 0 */
     public Trader(int number) {

@@ -1,0 +1,64 @@
+package meridian.harness.traffic;
+
+import meridian.harness.workload.Workload;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+
+/** The terms of a workload's instruments. Every limit is checked on every order, and valid traffic reaches none. */
+final class Listings {
+    private static final long MAX_NOTIONAL = 900_000_000_000_000L;
+    /** What the rules allow all perpetuals' open interest to be worth at their highest prices. */
+    private static final long OPEN_INTEREST_BUDGET = 500_000_000_000_000_000L;
+
+    private static final long AMPLE_OPEN_INTEREST = 5_000_000L * Market.MEAN_ORDER_LOTS * Market.LOT;
+    private static final int LEAST_PRICE_HEADROOM = 2;
+    private static final int MOST_PRICE_HEADROOM = 20;
+    /** The busiest accounts climb the tiers, and can afford to. Leveraged ones run out of margin before the second. */
+    private static final long TIER_LOTS = 10 * Market.LEVERAGED_POSITION_LOTS;
+
+    private static final long IMPACT_LOTS = 3 * Market.MEAN_ORDER_LOTS;
+
+    private final Market market;
+    private final double highestPriceFactor;
+
+    Listings(Workload workload) {
+        market = new Market(workload);
+        highestPriceFactor = new Timeline(workload.phases()).highestPriceFactor();
+    }
+
+    void describe(ListInstrumentEncoder listing, int instrumentId) {
+        boolean perpetual = market.isPerpetual(instrumentId);
+        long budget = OPEN_INTEREST_BUDGET / Math.max(1, market.perpetuals());
+        long highestMid = market.mid(instrumentId, highestPriceFactor);
+        // Where the budget is tight, it is better spent on open interest than on prices that nobody sends.
+        long headroom = Math.min(MOST_PRICE_HEADROOM, budget / AMPLE_OPEN_INTEREST / highestMid);
+        long maxPrice = highestMid * Math.max(LEAST_PRICE_HEADROOM, headroom);
+        long maxOpenInterest = budget / maxPrice;
+        listing.instrumentId((short) instrumentId)
+                .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
+                .symbol("B" + instrumentId + (perpetual ? "-PERP" : "-EUR"))
+                .baseAssetId((short) market.baseAssetId(instrumentId))
+                .quoteAssetId((short) (perpetual ? Market.MARGIN_ASSET : Market.SPOT_QUOTE_ASSET))
+                .priceDecimals((short) 2)
+                .quantityDecimals((short) 4)
+                .tickSize(Market.TICK)
+                .lotSize(Market.LOT)
+                .maxPrice(maxPrice)
+                .maxQuantity(Math.min(maxOpenInterest, MAX_NOTIONAL / maxPrice))
+                .minNotional(1)
+                .maxNotional(MAX_NOTIONAL)
+                .referencePrice(market.mid(instrumentId, 1))
+                .bandBps((short) 2_500)
+                .makerFeeBps((short) -1)
+                .takerFeeBps((short) 3)
+                .initialMarginBps((short) Market.INITIAL_MARGIN_BPS)
+                .maintenanceMarginBps((short) (Market.INITIAL_MARGIN_BPS / 2))
+                .liquidationFeeBps((short) 50)
+                .fundingIntervalSeconds(30)
+                .indexTimeoutMillis(15_000)
+                .indexStepBps((short) 1_000)
+                .tierQuantity(TIER_LOTS * Market.LOT)
+                .maxOpenInterest(maxOpenInterest)
+                .impactNotional(market.mid(instrumentId, 1) * IMPACT_LOTS * Market.LOT);
+    }
+}
