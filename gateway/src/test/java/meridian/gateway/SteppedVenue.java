@@ -16,6 +16,7 @@ import meridian.platform.config.ClusterLayout;
 import meridian.protocol.Credential;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.Flag;
@@ -157,6 +158,12 @@ final class SteppedVenue implements Clock {
         operate(Messages.of(
                 new ChangeCredentialEncoder(),
                 change -> change.sessionId(sessionId).putCredential(Credential.of(password), 0, Credential.LENGTH)));
+    }
+
+    /** The one account, which all traders share. */
+    void blockAccount() {
+        operate(Messages.of(
+                new BlockAccountEncoder(), block -> block.accountId(1).blocked(Flag.Yes)));
     }
 
     private void openForTrading() {

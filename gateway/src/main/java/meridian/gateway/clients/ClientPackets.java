@@ -66,7 +66,7 @@ final class ClientPackets implements LinkHandler {
 
     private void onChatter(Connection connection) throws MalformedPacketException {
         if (connection.accepted()) {
-            connection.session().countWaste();
+            connection.session().countWaste(1);
         } else if (!connection.toleratesChatter()) {
             throw new MalformedPacketException("too many packets came before Login Accepted");
         } else if (!connection.loginRequested()) {

@@ -3,19 +3,15 @@ package meridian.gateway.clients;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import meridian.gateway.venue.Waste;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedOutDecoder;
-import meridian.protocol.sbe.RejectReason;
-import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
 
 /** One epoch of a session, from its sequenced login to the end of its connection: which requests it may send, and when. */
 final class LiveSession {
-    /** Packets that achieve nothing are allowed at this rate a visit, about 2,500 a second. Then TCP holds them back. */
-    private static final int WASTE_PER_VISIT = 128;
-
     /** Of the count of recent requests, at each visit. Half is left after about nine seconds. */
     private static final double ACTIVITY_DECAY = 1 / 256.0;
 
@@ -24,7 +20,6 @@ final class LiveSession {
 
     private static final long TURN_SPAN_NANOS = MILLISECONDS.toNanos(300);
     private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
-    private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 
     private final Sessions sessions;
     private final Intake intake;
@@ -51,7 +46,9 @@ final class LiveSession {
     private long timedId;
 
     private long timedSinceNanos;
+    /** Unpaid units. Each visit pays for a period of them, and while there are more than that, TCP holds the client back. */
     private int waste;
+
     private boolean leaving;
     private long toldTimeNanos;
 
@@ -109,6 +106,10 @@ final class LiveSession {
             return;
         }
         intake.request(id, epoch, request, offset, length);
+        int padding = Waste.unitsOfPadding(length, connection.runsTheVenue());
+        if (padding != 0) {
+            countWaste(padding);
+        }
         if (timedId == 0) {
             timedId = clientOrderId;
             timedSinceNanos = intake.timer().start();
@@ -184,12 +185,14 @@ final class LiveSession {
         } else {
             connection.tell(Code.ALREADY_SEQUENCED, clientOrderId, "a copy was dropped; the outcome has a number");
         }
-        countWaste();
+        countWaste(1);
     }
 
-    void countWaste() {
-        if (++waste > WASTE_PER_VISIT && !connection.paused()) {
+    void countWaste(int units) {
+        waste += units;
+        if (waste > Waste.UNITS_PER_PERIOD) {
             connection.pause(true);
+            sessions.reportWaste(id);
         }
     }
 
@@ -204,9 +207,8 @@ final class LiveSession {
             }
             intake.onOutcome();
             setInFlight(inFlight - 1);
-            if (templateId == RejectedDecoder.TEMPLATE_ID
-                    && message.getByte(offset + REASON_OFFSET) == RejectReason.RateLimit.value()) {
-                countWaste();
+            if (Waste.isRefusal(templateId, message, offset)) {
+                countWaste(1);
             }
             resumeIfAllowed();
         } else if (templateId == LoggedOutDecoder.TEMPLATE_ID) {
@@ -223,7 +225,7 @@ final class LiveSession {
             leftInTurn = 0;
             backlogged = false;
         }
-        waste = Math.max(0, waste - WASTE_PER_VISIT);
+        waste = Math.max(0, waste - Waste.UNITS_PER_PERIOD);
         if (!backlogged) { // A socket shows only the start of a flood.
             addActivity(activity < NEGLIGIBLE_ACTIVITY ? -activity : -activity * ACTIVITY_DECAY);
         }
@@ -238,7 +240,7 @@ final class LiveSession {
 
     private void resumeIfAllowed() {
         if (!held) {
-            if (connection.paused() && !leaving && waste <= WASTE_PER_VISIT) {
+            if (connection.paused() && !leaving && waste <= Waste.UNITS_PER_PERIOD) {
                 connection.pause(false);
             }
         } else if (!inLine && inFlight <= admission.mostPerSession() / 2) {

@@ -183,12 +183,13 @@ final class Logins {
     }
 
     /**
-     * The first check was against a core that may have lagged. This credential is no older than the login's place in the
+     * The first check was against a core that may have lagged. This standing is no older than the login's place in the
      * sequence, so it reflects every change that was acknowledged before the client asked.
      */
-    void checkAgain(int sessionId, byte[] credential) {
+    void checkAgain(int sessionId, VenueFeed.Standing standing) {
         for (Submitted login : submitted.getOrDefault(sessionId, List.of())) {
-            if (!Credential.matches(credential, login.attempt().request().password())) {
+            if (!Credential.matches(
+                    standing.credential(), login.attempt().request().password())) {
                 tryAgain(login.attempt(), "the password has been changed");
             }
         }

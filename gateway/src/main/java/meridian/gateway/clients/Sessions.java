@@ -1,8 +1,11 @@
 package meridian.gateway.clients;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import meridian.gateway.venue.VenueFeed;
+import meridian.platform.Admin;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -14,6 +17,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The sessions that are logged in here, during one life of the replica's core, and where their responses go. */
 final class Sessions implements VenueFeed.Responses {
+    private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
+
     private final VenueFeed feed;
     private final Intake intake;
     private final Connections connections;
@@ -23,12 +28,18 @@ final class Sessions implements VenueFeed.Responses {
     private final ExpandableArrayBuffer packet = new ExpandableArrayBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
+    private final Admin admin;
+
+    private int wasteAtLogin;
+    private long reportedNanos;
 
     Sessions(Reception reception, VenueFeed feed, Intake intake, Connections connections, Logins.Freshness freshness) {
         this.feed = feed;
         this.intake = intake;
         this.connections = connections;
         logins = new Logins(reception, feed, intake, freshness);
+        admin = reception.node().admin();
+        reportedNanos = nowNanos() - REPORT_INTERVAL_NANOS;
     }
 
     VenueFeed feed() {
@@ -79,8 +90,9 @@ final class Sessions implements VenueFeed.Responses {
     }
 
     @Override
-    public void onCredential(int sessionId, byte[] credential) {
-        logins.checkAgain(sessionId, credential);
+    public void onStanding(int sessionId, VenueFeed.Standing standing) {
+        logins.checkAgain(sessionId, standing);
+        wasteAtLogin = standing.waste();
     }
 
     private void start(LoginAttempt attempt, long number, DirectBuffer message, int offset, int length) {
@@ -98,6 +110,7 @@ final class Sessions implements VenueFeed.Responses {
             // Judged only now, because until its own login a gateway cannot tell the future from its own lag.
             connection.close(Code.IN_THE_FUTURE, number, "response " + first + " does not exist yet");
         } else {
+            session.countWaste(wasteAtLogin);
             cursor.onLive(number, message, offset, length);
             cursor.catchUp();
         }
@@ -118,6 +131,15 @@ final class Sessions implements VenueFeed.Responses {
     /** It is closed at the end of the cycle, unless the same record goes on to say that it was replaced. */
     void onLoggedOut(LiveSession session) {
         loggedOut.add(session);
+    }
+
+    /** So that an operator can tell whom to disable. It is rare, or the log would be another way to fill a disk. */
+    void reportWaste(int sessionId) {
+        if (nowNanos() - reportedNanos >= REPORT_INTERVAL_NANOS) {
+            reportedNanos = nowNanos();
+            admin.event(
+                    "throttled", 0, "session " + sessionId + " is read slowly: it sends much that achieves nothing");
+        }
     }
 
     void remove(int sessionId) {

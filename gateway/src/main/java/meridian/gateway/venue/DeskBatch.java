@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** What one or more of the replica's cycles have for the desk: responses and answers, in the order they arose. */
 final class DeskBatch {
@@ -17,10 +16,11 @@ final class DeskBatch {
     private static final short LIVE = 0;
     private static final short REPLAYED = 1;
     private static final short ANSWER = 2;
-    private static final short CREDENTIAL = 3;
+    private static final short STANDING = 3;
 
     private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer(64 << 10);
     private final Queue<Runnable> answers = new ArrayDeque<>();
+    private final Queue<VenueFeed.Standing> standings = new ArrayDeque<>();
     private int sizeBytes;
 
     int sizeBytes() {
@@ -28,28 +28,26 @@ final class DeskBatch {
     }
 
     void addResponse(boolean live, int sessionId, long number, DirectBuffer message, int offset, int length) {
-        add(live ? LIVE : REPLAYED, sessionId, number, message, offset, length);
-    }
-
-    void addCredential(int sessionId, byte[] credential) {
-        add(CREDENTIAL, sessionId, 0, new UnsafeBuffer(credential), 0, credential.length);
-    }
-
-    private void add(short kind, int sessionId, long number, DirectBuffer message, int offset, int length) {
-        entries.putShort(sizeBytes + KIND, kind);
-        entries.putShort(sizeBytes + LENGTH, (short) length);
-        entries.putInt(sizeBytes + SESSION_ID, sessionId);
-        entries.putLong(sizeBytes + NUMBER, number);
         entries.putBytes(sizeBytes + MESSAGE, message, offset, length);
-        sizeBytes += MESSAGE + length;
+        add(live ? LIVE : REPLAYED, sessionId, number, length);
+    }
+
+    void addStanding(int sessionId, VenueFeed.Standing standing) {
+        standings.add(standing);
+        add(STANDING, sessionId, 0, 0);
     }
 
     void addAnswer(Runnable answer) {
         answers.add(answer);
-        entries.putShort(sizeBytes + KIND, ANSWER);
-        entries.putShort(sizeBytes + LENGTH, (short) 0);
-        entries.putLong(sizeBytes + NUMBER, 0);
-        sizeBytes += MESSAGE;
+        add(ANSWER, 0, 0, 0);
+    }
+
+    private void add(short kind, int sessionId, long number, int length) {
+        entries.putShort(sizeBytes + KIND, kind);
+        entries.putShort(sizeBytes + LENGTH, (short) length);
+        entries.putInt(sizeBytes + SESSION_ID, sessionId);
+        entries.putLong(sizeBytes + NUMBER, number);
+        sizeBytes += MESSAGE + length;
     }
 
     void drainTo(VenueFeed.Responses responses) {
@@ -60,11 +58,7 @@ final class DeskBatch {
             switch (entries.getShort(at + KIND)) {
                 case LIVE -> responses.onLive(sessionId, number, entries, at + MESSAGE, length);
                 case REPLAYED -> responses.onReplayed(sessionId, number, entries, at + MESSAGE, length);
-                case CREDENTIAL -> {
-                    byte[] credential = new byte[length];
-                    entries.getBytes(at + MESSAGE, credential);
-                    responses.onCredential(sessionId, credential);
-                }
+                case STANDING -> responses.onStanding(sessionId, standings.remove());
                 default -> answers.remove().run();
             }
             at += MESSAGE + length;

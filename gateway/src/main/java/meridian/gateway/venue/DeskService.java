@@ -26,13 +26,15 @@ final class DeskService {
     private final ReplicaContext replica;
     private final VenueFeed feed;
     private final Watches watches;
+    private final Waste waste;
     private final int desk;
     private final Queue<Search> searches = new ArrayDeque<>();
 
-    DeskService(ReplicaContext replica, VenueFeed feed, Watches watches, int desk) {
+    DeskService(ReplicaContext replica, VenueFeed feed, Watches watches, Waste waste, int desk) {
         this.replica = replica;
         this.feed = feed;
         this.watches = watches;
+        this.waste = waste;
         this.desk = desk;
     }
 
@@ -42,8 +44,9 @@ final class DeskService {
 
     void onResponse(int sessionId, long number, DirectBuffer message, int offset, int length) {
         if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
-            feed.filling()
-                    .addCredential(sessionId, replica.core().session(sessionId).credential());
+            SessionView session = replica.core().session(sessionId);
+            int owed = waste.unitsOwed(sessionId, Envelope.timeNanos(message, offset));
+            feed.filling().addStanding(sessionId, new VenueFeed.Standing(session.credential(), owed));
         }
         feed.filling().addResponse(true, sessionId, number, message, offset, length);
     }

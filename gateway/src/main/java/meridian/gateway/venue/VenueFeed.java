@@ -36,11 +36,18 @@ public final class VenueFeed {
         /** Each response of a watched session, once and in order. */
         void onLive(int sessionId, long number, DirectBuffer message, int offset, int length);
 
-        /** Comes just before each live {@code LoggedIn}: the session's credential at that login, or since. */
-        void onCredential(int sessionId, byte[] credential);
+        /** Comes just before each live {@code LoggedIn}. */
+        void onStanding(int sessionId, Standing standing);
 
         void onReplayed(int sessionId, long number, DirectBuffer message, int offset, int length);
     }
+
+    /**
+     * A session as it was at a login's place in the sequence, or has been since.
+     *
+     * @param waste the units of {@link Waste} that its earlier connections have left unpaid
+     */
+    public record Standing(byte[] credential, int waste) {}
 
     /**
      * @param venueNanos the time of the replica's newest record

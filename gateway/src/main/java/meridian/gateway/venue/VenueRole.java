@@ -16,6 +16,7 @@ public final class VenueRole implements Role {
 
     private final ReplicaContext replica;
     private final Watches watches = new Watches();
+    private final Waste waste = new Waste();
     private final DeskService[] desks;
     private final AbandonedSessions abandoned;
     private final Slack slack;
@@ -28,7 +29,7 @@ public final class VenueRole implements Role {
     public VenueRole(ReplicaContext replica, List<VenueFeed> feeds) {
         this.replica = replica;
         desks = new DeskService[feeds.size()];
-        Arrays.setAll(desks, desk -> new DeskService(replica, feeds.get(desk), watches, desk));
+        Arrays.setAll(desks, desk -> new DeskService(replica, feeds.get(desk), watches, waste, desk));
         abandoned = new AbandonedSessions(replica, sessionId -> watches.desks(sessionId) != 0);
         publishedNanos = replica.node().clock().nanoTime() - PROGRESS_INTERVAL_NANOS;
         slack = new Slack(publishedNanos);
@@ -39,6 +40,7 @@ public final class VenueRole implements Role {
         for (int watching = watches.desks(sessionId); watching != 0; watching &= watching - 1) {
             desks[Integer.numberOfTrailingZeros(watching)].onResponse(sessionId, number, message, offset, length);
         }
+        waste.onResponse(sessionId, message, offset); // Last, so that a login does not start with its own charge.
     }
 
     @Override
