@@ -14,6 +14,7 @@ import meridian.protocol.sbe.ActivateEncoder;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.FundInsuranceEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -87,6 +88,15 @@ public final class OperatorClient implements AutoCloseable {
                 .putCredential(checked(credential), 0, Credential.LENGTH));
     }
 
+    /** Disabling cancels the session's orders and ends its connections. An operator cannot name her own. */
+    public CompletableFuture<Response.Done> disableSession(int sessionId, boolean disabled) {
+        return call(buffer -> new DisableSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .disabled(flag(disabled)));
+    }
+
+    /** Ends the session's connections. If it is this one, that follows the outcome, and the client then fails. */
     public CompletableFuture<Response.Done> changeCredential(int sessionId, byte[] credential) {
         return call(buffer -> new ChangeCredentialEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())

@@ -23,6 +23,7 @@ import meridian.operator.cli.trading.CancelCommand;
 import meridian.operator.cli.trading.OrderCommand;
 import meridian.operator.cli.trading.SimulateCommand;
 import meridian.operator.cli.venue.AccountCommands;
+import meridian.operator.cli.venue.DisableSessionCommand;
 import meridian.operator.cli.venue.IndexFeedCommand;
 import meridian.operator.cli.venue.ListingCommands;
 import meridian.operator.cli.venue.MarketCommands;
@@ -53,6 +54,7 @@ public final class Commands {
                             AccountCommands.OpenAccount.class,
                             AccountCommands.OpenSession.class,
                             AccountCommands.ChangePassword.class,
+                            DisableSessionCommand.class,
                             MoneyCommands.Deposit.class,
                             MoneyCommands.Withdraw.class,
                             MoneyCommands.FundInsurance.class,

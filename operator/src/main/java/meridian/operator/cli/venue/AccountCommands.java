@@ -75,7 +75,7 @@ public final class AccountCommands {
         }
     }
 
-    @Command(name = "change-password", description = "Give a session a new password, from its next login.")
+    @Command(name = "change-password", description = "Give a session a new password, and end its connections.")
     public static final class ChangePassword extends OperatorCommand {
         @Parameters(paramLabel = "SESSION", description = "Whose password.")
         private int changedSessionId;
