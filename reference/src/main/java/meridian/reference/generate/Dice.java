@@ -3,6 +3,7 @@ package meridian.reference.generate;
 import java.util.List;
 import java.util.SplittableRandom;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.Side;
 
 /** All of the generator's luck. A hostile roll now and then spoils a value; a tame one never does. */
 final class Dice {
@@ -12,6 +13,8 @@ final class Dice {
         -1,
         2,
         5,
+        9,
+        10,
         6,
         12,
         13,
@@ -20,17 +23,29 @@ final class Dice {
         1_001,
         1_023,
         1_024,
+        5_000,
+        5_001,
         9_000,
         9_001,
         10_000,
         10_001,
+        20_000,
+        20_001,
+        28_800,
+        28_801,
         999_999,
         1_000_000,
         1_000_001,
+        8_000_000,
+        8_000_001,
         1_000_000_000,
         1_000_000_001,
         1_000_000_000_000L,
         1_000_000_000_001L,
+        1_000_000_000_000_000L,
+        1_000_000_000_000_001L,
+        100_000_000_000_000_000L,
+        100_000_000_000_000_001L,
         1_000_000_000_000_000_000L,
         1L << 32,
         1L << 62,
@@ -72,6 +87,10 @@ final class Dice {
 
     int oneOf(int... values) {
         return values[random.nextInt(values.length)];
+    }
+
+    Side side() {
+        return oneIn(2) ? Side.Buy : Side.Sell;
     }
 
     <T> T pick(List<T> values) {

@@ -77,13 +77,24 @@ final class Nodes {
         activate(2, true);
     }
 
-    void movePrice(Market market, int perMille) {
-        long ticks = market.mid / market.tick * (1_000 + perMille) / 1_000 + dice.between(-1, 1);
-        market.mid = Math.max(market.tick, Math.min(market.maxPrice, ticks * market.tick));
-        IndexPriceEncoder index = tape.start(new IndexPriceEncoder())
-                .instrumentId(dice.spoilShort(market.id))
-                .price(dice.spoil(market.mid + dice.oneOf(0, 0, 1, -20)));
-        tape.request(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, index);
+    /** One message, which is suspect if it goes far. Now and then it is a wild one. */
+    void movePrice(Market market, int bps) {
+        setMid(market, market.mid + market.mid * bps / 10_000 + market.tick * dice.between(-1, 1));
+        index(market, dice.spoils() ? dice.scaleUpTo(market.maxPrice) : market.mid + dice.oneOf(0, 0, 0, 1, -20));
+    }
+
+    /** A move and its confirmation, which may go further or less far. */
+    void jump(Market market, int bps) {
+        if (dice.oneIn(5)) {
+            index(market, market.mid + market.mid * bps * dice.between(-1, 3) / 20_000);
+        }
+        jumpTo(market, market.mid + market.mid * bps / 10_000);
+    }
+
+    void jumpTo(Market market, long price) {
+        setMid(market, price);
+        index(market, market.mid);
+        index(market, market.mid);
     }
 
     void proposeLiquidation(Owner owner, Market market) {
@@ -91,12 +102,23 @@ final class Nodes {
                 .accountId(dice.spoilInt(owner.accountId))
                 .instrumentId(dice.spoilShort(market.id))
                 .liquidationCount(dice.spoil(owner.liquidations - (dice.oneIn(20) ? 1 : 0)));
-        for (int count = dice.oneOf(0, 2, 8, 32); count > 0; count--) {
+        for (int count = dice.oneOf(0, 2, 8, 32, 64); count > 0; count--) {
             proposal.counterparties(
                     dice.between(0, LiquidateEncoder.counterpartiesLength() - 1),
                     dice.spoilInt(dice.pick(world.owners).accountId));
         }
         service(proposal);
+    }
+
+    private static void setMid(Market market, long price) {
+        market.mid = Math.max(market.tick, Math.min(market.maxPrice, price / market.tick * market.tick));
+    }
+
+    private void index(Market market, long price) {
+        IndexPriceEncoder index = tape.start(new IndexPriceEncoder())
+                .instrumentId(dice.spoilShort(market.id))
+                .price(dice.spoil(price));
+        tape.request(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, index);
     }
 
     private void service(MessageEncoderFlyweight message) {

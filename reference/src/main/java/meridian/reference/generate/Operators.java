@@ -7,142 +7,99 @@ import java.util.List;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.FundInsuranceEncoder;
-import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
-import meridian.protocol.sbe.ListAssetEncoder;
-import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetCapacityEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Owner;
 import meridian.reference.generate.World.Trader;
 
-/** Listings, accounts, money and market controls. */
+/** Accounts, sessions, money and market controls. */
 final class Operators {
-    private static final int[] ASSET_DECIMALS = {0, 6, 8, 4};
-    private static final long LARGEST_TERM = 1_000_000_000_000L;
-    private static final long LARGEST_VALUE = 900_000_000_000_000L;
     private static final List<InstrumentStatus> STATUSES =
             List.of(InstrumentStatus.CancelOnly, InstrumentStatus.Halted, InstrumentStatus.NULL_VAL);
 
     private final Dice dice;
     private final World world;
     private final Tape tape;
-    /** Some venues count their money in single atoms, so that margins are met exactly and rounding matters. */
-    private final boolean pennies;
+    /** Some venues keep their insurance fund full, and others starve it. */
+    private final long largestFundPayment;
 
     private int lastSessionId = World.CLEARING;
+    /** Accounts that scenarios open start here, above those of the crowd. */
+    private int lastAccountId = 3_000;
+
     private long lastReference;
 
     Operators(Dice dice, World world, Tape tape) {
         this.dice = dice;
         this.world = world;
         this.tape = tape;
-        pennies = dice.oneIn(4);
+        largestFundPayment = 1L << dice.oneOf(8, 24, 40, 54, 54);
     }
 
-    void openVenue() {
-        fundInsurance();
-        for (int assetId = 1; assetId < ASSET_DECIMALS.length; assetId++) {
-            listAsset(assetId, ASSET_DECIMALS[assetId]);
-        }
-        openSession(World.PRICE_FEED, SessionKind.PriceFeed, 0, 0);
-        openSession(World.CLEARING, SessionKind.Clearing, 0, 0);
+    void openOwnSessions() {
+        openSession(World.PRICE_FEED, SessionKind.PriceFeed, 0, dice.oneOf(0, 0, 0, 100_000), false);
+        openSession(World.CLEARING, SessionKind.Clearing, 0, 0, false);
     }
 
-    void listAsset(int assetId, int decimals) {
-        tape.request(
-                OPERATOR,
-                tape.start(new ListAssetEncoder())
-                        .assetId(dice.spoilShort(assetId))
-                        .decimals(dice.spoilShort(decimals))
-                        .symbol("A" + assetId));
-    }
-
-    void listInstrument(boolean perpetual) {
-        Market market = new Market();
-        market.id = dice.oneIn(20) ? 1_023 : dice.between(1, 1_023);
-        market.perpetual = perpetual;
-        market.tick = pennies ? 1 : dice.oneOf(1, 1, 5, 25);
-        market.lot = pennies ? 1 : dice.oneOf(1, 1, 3, 10);
-        int priceDecimals = pennies ? 3 : dice.between(2, 3);
-        int quantityDecimals = pennies ? 3 : dice.between(2, 3);
-        long multiplier = (long) Math.pow(10, ASSET_DECIMALS[1] - priceDecimals - quantityDecimals);
-        chooseScale(market, multiplier);
-        long lotNotional = market.mid * market.lot * multiplier;
-        int initialMargin = dice.oneOf(100, 200, 500, 1_000, 10_000);
-        int maintenanceMargin = Math.min(5_000, dice.oneIn(2) ? initialMargin - 1 : initialMargin / 2);
-        int takerFee = Math.min(dice.oneOf(0, 5, 7, 30, 1_000), perpetual ? maintenanceMargin / 4 : 1_000);
-        boolean crossRate = !perpetual && dice.oneIn(4);
-
-        boolean listed = tape.request(
-                OPERATOR,
-                tape.start(new ListInstrumentEncoder())
-                        .instrumentId(dice.spoilShort(market.id))
-                        .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
-                        .symbol("M-" + market.id)
-                        .baseAssetId(dice.spoilShort(crossRate ? 1 : dice.between(2, 3)))
-                        .quoteAssetId(dice.spoilShort(crossRate ? 2 : 1))
-                        .priceDecimals(dice.spoilShort(priceDecimals + (crossRate ? 2 : 0)))
-                        .quantityDecimals(dice.spoilShort(quantityDecimals))
-                        .tickSize(dice.spoil(market.tick))
-                        .lotSize(dice.spoil(market.lot))
-                        .maxPrice(dice.spoil(market.maxPrice))
-                        .maxQuantity(dice.spoil(market.maxQuantity))
-                        .minNotional(dice.spoil(dice.oneIn(4) ? 2 * lotNotional : 0))
-                        .maxNotional(dice.spoil(dice.oneIn(4) ? market.usualLots * 5 * lotNotional : Long.MAX_VALUE))
-                        .referencePrice(dice.spoil(market.mid + dice.between(0, 1)))
-                        .bandBps(dice.spoilShort(dice.oneOf(1, 100, 500, 1_000, 1_000, 9_000)))
-                        .makerFeeBps(dice.spoilShort(dice.between(-takerFee, takerFee)))
-                        .takerFeeBps(dice.spoilShort(takerFee))
-                        .initialMarginBps(dice.spoilShort(initialMargin))
-                        .maintenanceMarginBps(dice.spoilShort(maintenanceMargin))
-                        .liquidationFeeBps(dice.spoilShort(dice.oneOf(0, 50, 1_000)))
-                        .fundingIntervalSeconds(dice.spoilInt(dice.oneOf(1, 3, 60)))
-                        .indexTimeoutMillis(dice.spoilInt(dice.oneOf(300, 3_000, 60_000)))
-                        .indexStepBps(dice.spoilShort(dice.oneOf(500, 2_000, 10_000)))
-                        .tierQuantity(dice.spoil(market.lot * Math.max(1, market.usualLots) * dice.oneOf(1, 10, 100)))
-                        .maxOpenInterest(dice.spoil(market.maxQuantity * dice.oneOf(1, 3, 10)))
-                        .impactNotional(dice.spoil(lotNotional * dice.oneOf(1, 10))));
-        if (listed) {
-            world.add(market);
-        }
-    }
-
+    /** One more member of the crowd. */
     void openAccount() {
         int accountId = dice.oneIn(200)
                 ? 999_999
                 : dice.oneIn(10) ? dice.oneOf(1_000, 1_001, 2_000, 2_500) : dice.between(1, 300);
-        Owner owner = openAccount(accountId, dice.oneOf(3, 40, 1_000, 1_000));
+        Owner owner = openAccount(accountId, dice.oneOf(3, 40, 1_000, 1_000), dice.oneOf(0, 2, 50, 50));
         if (owner == null) {
             return;
         }
+        world.owners.add(owner);
         for (int count = dice.between(1, 2); count > 0; count--) {
-            openTrader(owner, dice.oneOf(0, 0, 0, 30, 1_000));
+            world.traders.add(openTrader(owner, dice.oneOf(0, 0, 0, 30, 1_000), dice.oneIn(3)));
         }
-        long wealth = pennies ? dice.scaleUpTo(500) : dice.scaleUpTo(1 << 24) * dice.oneOf(1_000, 100_000, 10_000_000);
-        for (int assetId = 1; assetId < ASSET_DECIMALS.length; assetId++) {
+        long wealth = world.pennies
+                ? dice.scaleUpTo(5_000)
+                : dice.scaleUpTo(1 << 24) * dice.oneOf(1_000, 100_000, 100_000_000);
+        for (int assetId = 1; assetId <= Listings.ASSETS; assetId++) {
             deposit(accountId, assetId, wealth);
         }
     }
 
     /** A trader whom neither funds nor limits hold back. */
-    Trader openWhale(int accountId) {
-        Owner owner = openAccount(accountId, 1_000_000);
-        for (int assetId = 1; assetId < ASSET_DECIMALS.length; assetId++) {
-            deposit(accountId, assetId, 100_000_000_000_000_000L);
+    Trader openWhale() {
+        Trader whale = openUnlimited(2 * Listings.LARGEST_NOTIONAL);
+        for (int assetId = 2; assetId <= Listings.ASSETS; assetId++) {
+            deposit(whale.owner().accountId, assetId, 2 * Listings.LARGEST_NOTIONAL);
         }
-        return openTrader(owner, 0);
+        world.owners.add(whale.owner());
+        world.traders.add(whale);
+        return whale;
+    }
+
+    /** A trader whom only its margin holds back. It is not one of the crowd. Nothing may be spoiled meanwhile. */
+    Trader openUnlimited(long collateral) {
+        Owner owner = new Owner(++lastAccountId);
+        openAccount(owner.accountId, 1_000_000, 20_000);
+        deposit(owner.accountId, 1, collateral);
+        return openTrader(owner, 0, dice.oneIn(2));
+    }
+
+    Trader openTrader(Owner owner, int ordersPerSecond, boolean cancelOnDisconnect) {
+        Trader trader = new Trader(++lastSessionId, owner, new ArrayList<>());
+        openSession(trader.sessionId(), SessionKind.Trader, owner.accountId, ordersPerSecond, cancelOnDisconnect);
+        world.tradersBySession.put(trader.sessionId(), trader);
+        return trader;
     }
 
     void moveMoney() {
         int accountId = dice.pick(world.owners).accountId;
-        int assetId = dice.oneOf(1, 1, 1, 2, 3);
-        long amount = dice.scaleUpTo(pennies ? 100 : dice.oneIn(100) ? Long.MAX_VALUE : 1L << 40);
+        int assetId = dice.oneOf(1, 1, 1, 2, 3, 4);
+        long amount = dice.scaleUpTo(world.pennies ? 1_000 : dice.oneIn(100) ? Long.MAX_VALUE : 1L << 40);
         if (dice.oneIn(2)) {
             deposit(accountId, assetId, amount);
         } else {
@@ -150,23 +107,23 @@ final class Operators {
         }
     }
 
-    /** Takes out every free atom, which tests the margin to the last unit and leaves the account on the brink. */
-    void drainAccount() {
-        int accountId = dice.pick(world.owners).accountId;
-        if (accountId > SequenceGenerator.WHALES_ABOVE && accountId < 1_000) {
-            return;
-        }
+    /** Takes out every atom that may go, which tests the margin or the cover to the last unit. */
+    void drain(int accountId) {
         for (long amount = 1L << 50; amount > 0; amount /= 2) {
             withdraw(accountId, 1, amount);
         }
     }
 
     void fundInsurance() {
+        fundInsurance(dice.oneIn(2) ? largestFundPayment : dice.scaleUpTo(largestFundPayment));
+    }
+
+    void fundInsurance(long amount) {
         tape.request(
                 OPERATOR,
                 tape.start(new FundInsuranceEncoder())
-                        .reference(dice.spoil(++lastReference))
-                        .amount(dice.spoil(dice.scaleUpTo(1L << 34))));
+                        .amount(dice.spoil(amount))
+                        .reference(reference()));
     }
 
     void setStatus(Market market, InstrumentStatus status) {
@@ -185,65 +142,50 @@ final class Operators {
         }
     }
 
-    void blockOrUnblock() {
-        int accountId = dice.spoilInt(dice.pick(world.owners).accountId);
+    void block(Owner owner, boolean blocked) {
         tape.request(
                 OPERATOR,
-                tape.start(new BlockAccountEncoder()).accountId(accountId).blocked(dice.flag(dice.oneIn(8))));
+                tape.start(new BlockAccountEncoder())
+                        .accountId(dice.spoilInt(owner.accountId))
+                        .blocked(dice.flag(blocked)));
     }
 
-    void changeCredential() {
-        tape.request(OPERATOR, tape.start(new ChangeCredentialEncoder()).sessionId(dice.spoilInt(dice.between(1, 99))));
+    void disable(int sessionId, boolean disabled) {
+        tape.request(
+                OPERATOR,
+                tape.start(new DisableSessionEncoder())
+                        .sessionId(dice.spoilInt(sessionId))
+                        .disabled(dice.flag(disabled)));
     }
 
-    /** An ordinary market, one priced a few ticks above zero, or one whose products come close to 64 bits. */
-    private void chooseScale(Market market, long multiplier) {
-        boolean huge = !pennies && dice.oneIn(6);
-        market.mid = market.tick * (pennies || dice.oneIn(8) ? dice.between(2, 40) : dice.between(300, 40_000));
-        market.maxPrice = market.mid * dice.oneOf(1, 2, 10, 10, 10) + 5 * market.tick;
-        if (huge && dice.oneIn(3)) {
-            market.maxPrice = LARGEST_TERM;
-            market.mid = LARGEST_TERM / dice.oneOf(1, 2, 10);
-        }
-        market.maxQuantity = huge
-                ? Math.min(LARGEST_TERM, LARGEST_VALUE / multiplier / market.maxPrice)
-                : market.lot * dice.oneOf(300, 20_000, 100_000);
-        market.usualLots = huge ? market.maxQuantity / market.lot / 10 : pennies ? 8 : 100;
+    void changeCredential(int sessionId) {
+        tape.request(OPERATOR, tape.start(new ChangeCredentialEncoder()).sessionId(dice.spoilInt(sessionId)));
     }
 
-    private Owner openAccount(int accountId, int maxOpenOrders) {
+    void setCapacity(int maxOpenOrders) {
+        tape.request(OPERATOR, tape.start(new SetCapacityEncoder()).maxOpenOrders(dice.spoilInt(maxOpenOrders)));
+    }
+
+    private Owner openAccount(int accountId, int maxOpenOrders, int maxIcebergs) {
         OpenAccountEncoder request = tape.start(new OpenAccountEncoder())
                 .accountId(dice.spoilInt(accountId))
                 .clearingSessionId(dice.spoilInt(dice.oneIn(3) ? 0 : World.CLEARING))
                 .maxOpenOrders(dice.spoilInt(maxOpenOrders))
-                .maxIcebergs(dice.spoilInt(Math.min(20_000, maxOpenOrders)));
-        if (!tape.request(OPERATOR, request)) {
-            return null;
-        }
-        Owner owner = new Owner();
-        owner.accountId = accountId;
-        world.owners.add(owner);
-        return owner;
+                .maxIcebergs(dice.spoilInt(maxIcebergs));
+        return tape.request(OPERATOR, request) ? new Owner(accountId) : null;
     }
 
-    private Trader openTrader(Owner owner, int ordersPerSecond) {
-        Trader trader = new Trader(++lastSessionId, owner, new ArrayList<>());
-        if (openSession(trader.sessionId(), SessionKind.Trader, owner.accountId, ordersPerSecond)) {
-            world.add(trader);
-        }
-        return trader;
-    }
-
-    private boolean openSession(int sessionId, SessionKind kind, int accountId, int ordersPerSecond) {
-        return tape.request(
+    private void openSession(
+            int sessionId, SessionKind kind, int accountId, int ordersPerSecond, boolean cancelOnDisconnect) {
+        tape.request(
                 OPERATOR,
                 tape.start(new OpenSessionEncoder())
                         .sessionId(dice.spoilInt(sessionId))
                         .kind(kind)
                         .accountId(dice.spoilInt(accountId))
-                        .cancelOnDisconnect(dice.flag(dice.oneIn(3)))
+                        .cancelOnDisconnect(dice.flag(cancelOnDisconnect))
                         .ordersPerSecond(dice.spoilInt(ordersPerSecond))
-                        .burst(dice.spoilInt(dice.oneOf(1, 3, 50))));
+                        .burst(dice.spoilInt(kind == SessionKind.Trader ? dice.oneOf(1, 3, 50) : 10)));
     }
 
     private void deposit(int accountId, int assetId, long amount) {
@@ -253,7 +195,7 @@ final class Operators {
                         .accountId(dice.spoilInt(accountId))
                         .assetId(dice.spoilShort(assetId))
                         .amount(dice.spoil(amount))
-                        .reference(dice.spoil(++lastReference)));
+                        .reference(reference()));
     }
 
     private void withdraw(int accountId, int assetId, long amount) {
@@ -263,6 +205,11 @@ final class Operators {
                         .accountId(dice.spoilInt(accountId))
                         .assetId(dice.spoilShort(assetId))
                         .amount(dice.spoil(amount))
-                        .reference(dice.spoil(++lastReference)));
+                        .reference(reference()));
+    }
+
+    /** An old one is refused only if its transfer was carried out. */
+    private long reference() {
+        return dice.spoils() ? dice.between(0, (int) lastReference) : dice.spoil(++lastReference);
     }
 }

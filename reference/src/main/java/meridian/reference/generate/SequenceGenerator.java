@@ -8,10 +8,8 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.InstrumentStatus;
-import meridian.protocol.sbe.Side;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Owner;
-import meridian.reference.generate.World.Trader;
 import org.agrona.DirectBuffer;
 
 /**
@@ -19,29 +17,31 @@ import org.agrona.DirectBuffer;
  * as the exchange gives the same answers: its output must be passed to {@link #onOutput} as each record is handled.
  */
 public final class SequenceGenerator implements OutputHandler {
-    static final int WHALES_ABOVE = 500;
-
     private static final int USUAL_SPOIL_ODDS = 120;
     private static final int MAX_MARKETS = 7;
     private static final int MAX_OWNERS = 40;
 
-    private final World world = new World();
     private final Dice dice;
+    private final World world;
     private final Tape tape;
     private final Traders traders;
+    private final Listings listings;
     private final Operators operators;
     private final Nodes nodes;
-    private final List<Trader> whales = new ArrayList<>();
     /** Each action appears as often as its weight. */
     private final List<Runnable> actions = new ArrayList<>();
 
     /** @param hostile whether to include extreme values, damaged bytes and writers that have no right to write */
     public SequenceGenerator(long seed, boolean hostile, RecordHandler handler) {
         dice = new Dice(seed, hostile);
+        world = new World(dice.oneIn(4));
         tape = new Tape(dice, world, handler);
         traders = new Traders(dice, world, tape);
+        listings = new Listings(dice, world, tape);
         operators = new Operators(dice, world, tape);
         nodes = new Nodes(dice, world, tape);
+        Scenarios scenarios = new Scenarios(dice, world, tape, listings, operators, traders, nodes);
+        DeepBooks deepBooks = new DeepBooks(dice, world, listings, operators, traders, nodes, scenarios);
 
         weigh(5_000, traders::newOrder);
         weigh(1_500, traders::cancel);
@@ -56,14 +56,20 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(30, nodes::housekeeping);
         weigh(15, () -> nodes.activate(dice.oneOf(1, 2, 2, 2, 3), dice.oneIn(2)));
         weigh(15, operators::haltOrResume);
-        weigh(30, operators::blockOrUnblock);
-        weigh(3, operators::changeCredential);
+        weigh(30, () -> operators.block(dice.pick(world.owners), dice.oneIn(12)));
+        weigh(30, () -> operators.disable(anySession(), dice.oneIn(15)));
+        weigh(5, () -> operators.changeCredential(anySession()));
         weigh(3, operators::fundInsurance);
-        weigh(10, operators::drainAccount);
-        weigh(10, this::crash);
+        weigh(10, this::drainAccount);
+        weigh(3, this::squeezeCapacity);
         weigh(10, this::grow);
-        weigh(1, () -> delist(dice.pick(world.markets)));
-        weigh(1, this::deepBook);
+        weigh(10, () -> scenarios.crash(dice.pick(world.markets)));
+        weigh(1, () -> scenarios.delist(dice.pick(world.markets)));
+        weigh(40, unspoiled(1, scenarios::gamble));
+        weigh(1, unspoiled(1, deepBooks::any));
+        weigh(1, unspoiled(4, scenarios::ruinWithOrderOpen));
+        weigh(1, unspoiled(20, scenarios::endlessFunding));
+        weigh(1, unspoiled(20, scenarios::catastrophe));
         weigh(1, nodes::activateAsNodesExpire);
         weigh(1, () -> tape.nowNanos += dice.oneOf(300, 3_000, 70_000) * Tape.MILLISECOND);
     }
@@ -74,9 +80,17 @@ public final class SequenceGenerator implements OutputHandler {
             open();
         }
         while (tape.sequence < records) {
-            // Whole milliseconds, so that records land exactly on timeouts and funding times.
-            tape.nowNanos += dice.oneOf(0, 0, 0, 1, 2) * Tape.MILLISECOND;
+            // Mostly whole milliseconds, so that records land exactly on timeouts and funding times.
+            long oddNanos = tape.nowNanos % Tape.MILLISECOND;
+            tape.nowNanos += dice.oneOf(0, 0, 0, 1, 2) * Tape.MILLISECOND
+                    + (dice.oneIn(20)
+                            ? dice.scaleUpTo(Tape.MILLISECOND)
+                            : oddNanos == 0 ? 0 : Tape.MILLISECOND - oddNanos);
             dice.pick(actions).run();
+            if (world.lockedSessionId != 0 && dice.oneIn(10)) {
+                traders.logIn(world.lockedSessionId);
+                world.lockedSessionId = 0;
+            }
         }
     }
 
@@ -91,72 +105,66 @@ public final class SequenceGenerator implements OutputHandler {
         }
         nodes.genesis(0);
         nodes.genesis(dice.between(1, 2));
-        operators.openVenue();
+        operators.fundInsurance();
+        listings.listAssets();
+        operators.openOwnSessions();
+        operators.fundInsurance();
         nodes.activate(2, true);
-        whales.add(operators.openWhale(WHALES_ABOVE + 1));
-        whales.add(operators.openWhale(WHALES_ABOVE + 2));
+        world.whales.add(operators.openWhale());
+        world.whales.add(operators.openWhale());
         for (int count = dice.between(2, 20); count > 0; count--) {
             operators.openAccount();
         }
         while (world.markets.size() < 3) {
-            operators.listInstrument(world.markets.size() != 1);
+            listings.listAny(world.markets.size() != 1);
         }
         dice.spoilOneIn = USUAL_SPOIL_ODDS;
     }
 
     /** Listings and openings are rare and have many fields, so theirs are spoiled more often. */
     private void grow() {
-        dice.spoilOneIn = 12;
-        operators.listAsset(dice.between(3, 9), dice.between(0, 13));
-        operators.listInstrument(!dice.oneIn(3));
+        dice.spoilOneIn = dice.oneOf(12, 30);
+        listings.listAsset(dice.between(4, 40), dice.between(0, 13));
+        listings.listAny(!dice.oneIn(3));
         if (world.owners.size() < MAX_OWNERS) {
             operators.openAccount();
         }
         dice.spoilOneIn = USUAL_SPOIL_ODDS;
         if (world.markets.size() > MAX_MARKETS) {
-            world.markets.remove(world.markets.size() - 1);
+            Market dropped = world.markets.remove(dice.oneIn(4) ? 0 : MAX_MARKETS);
+            operators.setStatus(dropped, InstrumentStatus.Delisted);
         }
     }
 
-    private void delist(Market market) {
-        operators.setStatus(market, InstrumentStatus.Delisted);
-        for (int count = 0; count < 30; count++) {
-            traders.cancel();
-            nodes.movePrice(market, 0);
-        }
-        if (world.markets.size() > 1) {
-            world.markets.remove(market);
-        }
+    private int anySession() {
+        return dice.oneIn(20) ? dice.between(1, 3) : dice.pick(world.traders).sessionId();
     }
 
-    private void crash() {
-        Market market = dice.pick(world.markets);
-        nodes.movePrice(market, (int) dice.scaleUpTo(600) * dice.oneOf(-1, 1));
-        for (Owner owner : world.owners) {
-            if (owner.sizeByInstrument.containsKey(market.id)) {
-                nodes.proposeLiquidation(owner, market);
+    /** Leaves an account on the brink, or empties the fee balance. */
+    private void drainAccount() {
+        Owner owner = dice.pick(world.owners);
+        operators.drain(world.whales.stream().anyMatch(whale -> whale.owner() == owner) ? 0 : owner.accountId);
+    }
+
+    /** For a while the venue is nearly full, either for all or for large accounts. */
+    private void squeezeCapacity() {
+        int places = world.openOrders + dice.between(-1, 3);
+        operators.setCapacity(dice.oneIn(2) ? places : places * 4 / 3);
+        for (int count = 0; count < 40; count++) {
+            traders.newOrder(dice.pick(dice.oneIn(2) ? world.whales : world.traders), dice.pick(world.markets));
+        }
+        unspoiled(1, () -> operators.setCapacity(2_000_000)).run();
+    }
+
+    /** A story would not get far if its steps were spoiled. It is told one time in so many. */
+    private Runnable unspoiled(int odds, Runnable story) {
+        return () -> {
+            if (dice.oneIn(odds)) {
+                dice.spoilOneIn = 0;
+                story.run();
+                dice.spoilOneIn = USUAL_SPOIL_ODDS;
             }
-        }
-    }
-
-    private void deepBook() {
-        Market market = dice.pick(world.markets);
-        boolean buy = dice.oneIn(2);
-        boolean icebergLimit = dice.oneIn(40);
-        dice.spoilOneIn = 0;
-        nodes.movePrice(market, 0);
-        traders.pileUp(
-                dice.pick(whales),
-                market,
-                buy ? Side.Buy : Side.Sell,
-                icebergLimit ? 20_100 : dice.between(990, 1_300),
-                icebergLimit || dice.oneIn(3));
-        dice.spoilOneIn = USUAL_SPOIL_ODDS;
-        switch (dice.between(0, 5)) {
-            case 0 -> delist(market);
-            case 1 -> crash();
-            default -> traders.sweep(dice.pick(whales), market, buy ? Side.Sell : Side.Buy);
-        }
+        };
     }
 
     private void weigh(int weight, Runnable action) {

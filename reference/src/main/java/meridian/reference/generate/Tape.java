@@ -3,6 +3,7 @@ package meridian.reference.generate;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,6 +15,7 @@ final class Tape {
 
     private static final int HEADER = MessageHeaderEncoder.ENCODED_LENGTH;
     private static final int ACTIVATE_RULES = HEADER + ActivateEncoder.rulesEncodingOffset();
+    private static final int LIQUIDATE_ACCOUNT = HEADER + LiquidateEncoder.accountIdEncodingOffset();
 
     private final Dice dice;
     private final World world;
@@ -56,7 +58,9 @@ final class Tape {
             handler.onRecord(
                     ++sequence, nowNanos, RecordKind.SERVICE, 3, spare, 0, HEADER + NodeAliveEncoder.BLOCK_LENGTH);
         }
+        world.proposedAccountId = kind == RecordKind.SERVICE ? buffer.getInt(LIQUIDATE_ACCOUNT) : 0;
         handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, length);
+        world.proposedAccountId = 0;
     }
 
     void sendEmpty(RecordKind kind, int writerId) {
@@ -88,7 +92,7 @@ final class Tape {
                 return dice.between(0, length + 2);
             }
             case 5 -> {
-                int longer = length + dice.between(1, 20);
+                int longer = length + dice.between(1, dice.oneOf(20, 200));
                 buffer.putByte(dice.between(length, longer - 1), (byte) dice.between(0, 1));
                 return reframe(longer);
             }

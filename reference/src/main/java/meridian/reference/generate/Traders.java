@@ -3,6 +3,7 @@ package meridian.reference.generate;
 import java.util.List;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
@@ -38,17 +39,24 @@ final class Traders {
         this.tape = tape;
     }
 
+    static Side opposite(Side side) {
+        return side == Side.Buy ? Side.Sell : Side.Buy;
+    }
+
     void newOrder() {
-        Trader trader = dice.pick(world.traders);
-        Market market = dice.pick(world.markets);
+        newOrder(dice.pick(world.traders), dice.pick(world.markets));
+    }
+
+    void newOrder(Trader trader, Market market) {
         long size = trader.owner().sizeByInstrument.get(market.id);
         boolean reduceOnly = market.perpetual && size != 0 ? dice.oneIn(4) : dice.oneIn(100);
-        Side side = (reduceOnly && !dice.oneIn(10) ? size < 0 : dice.oneIn(2)) ? Side.Buy : Side.Sell;
+        boolean closes = reduceOnly ? !dice.oneIn(10) : market.perpetual && size != 0 && dice.oneIn(6);
+        Side side = (closes ? size < 0 : dice.oneIn(2)) ? Side.Buy : Side.Sell;
         TimeInForce timeInForce = dice.pick(TIMES_IN_FORCE);
         boolean immediate = timeInForce == TimeInForce.ImmediateOrCancel || timeInForce == TimeInForce.FillOrKill;
         boolean atMarket = dice.oneIn(immediate ? 4 : 300);
-        long quantity = reduceOnly && dice.oneIn(2) ? Math.abs(size) / dice.between(1, 3) : quantity(market);
-        long display = dice.oneIn(immediate ? 100 : 8) ? market.lot * dice.scaleUpTo(quantity / market.lot) : 0;
+        long quantity = closes && dice.oneIn(2) ? Math.abs(size) / dice.between(1, 3) : quantity(market);
+        long display = dice.oneIn(immediate ? 100 : 8) ? display(market, quantity) : 0;
 
         tape.request(
                 trader.sessionId(),
@@ -90,10 +98,12 @@ final class Traders {
     }
 
     void massCancel() {
-        short instrumentId = dice.spoilShort(dice.oneIn(4) ? 0 : dice.pick(world.markets).id);
+        massCancel(dice.pick(world.traders), dice.oneIn(4) ? 0 : dice.pick(world.markets).id);
+    }
+
+    void massCancel(Trader trader, int instrumentId) {
         tape.request(
-                dice.pick(world.traders).sessionId(),
-                tape.start(new MassCancelEncoder()).instrumentId(instrumentId));
+                trader.sessionId(), tape.start(new MassCancelEncoder()).instrumentId(dice.spoilShort(instrumentId)));
     }
 
     void logInOrOut() {
@@ -101,8 +111,46 @@ final class Traders {
         if (dice.oneIn(3)) {
             tape.sendEmpty(RecordKind.LOGOUT, sessionId);
         } else {
-            tape.send(
-                    RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).token(dice.scaleUpTo(Long.MAX_VALUE)));
+            logIn(sessionId);
+        }
+    }
+
+    void logIn(int sessionId) {
+        tape.send(RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).token(dice.scaleUpTo(Long.MAX_VALUE)));
+    }
+
+    void pause(int millis) {
+        tape.nowNanos += millis * Tape.MILLISECOND;
+    }
+
+    /** Returns whether it was accepted. */
+    boolean place(Trader trader, Market market, Side side, TimeInForce timeInForce, long price, long quantity) {
+        return tape.request(
+                trader.sessionId(),
+                order(market, side, timeInForce).price(price).quantity(quantity));
+    }
+
+    /** Offers up to this much near the mid, for a liquidation to meet. */
+    void provide(Trader trader, Market market, Side side, long most) {
+        long quantity = market.lot * Math.max(1, most / market.lot / dice.oneOf(1, 2, 5, 20));
+        long away =
+                market.mid * dice.between(-10, market.maintenanceMarginBps / 2) / 10_000 / market.tick * market.tick;
+        tape.request(
+                trader.sessionId(),
+                order(market, side, TimeInForce.GoodTillCancel)
+                        .price(market.mid + (side == Side.Buy ? -away : away))
+                        .quantity(quantity)
+                        .displayQuantity(dice.oneIn(3) ? display(market, quantity) : 0));
+    }
+
+    void pileUpReduceOnly(Trader trader, Market market, Side side, int orders) {
+        for (int index = 0; index < orders; index++) {
+            tape.request(
+                    trader.sessionId(),
+                    order(market, side, TimeInForce.PostOnly)
+                            .reduceOnly(Flag.Yes)
+                            .price(market.mid + market.tick * (side == Side.Buy ? -9 : 9))
+                            .quantity(market.lot));
         }
     }
 
@@ -138,13 +186,18 @@ final class Traders {
 
     private long price(Market market, Side side) {
         long ticksAway =
-                dice.oneIn(15) ? dice.scaleUpTo(market.mid / market.tick) * dice.oneOf(-1, 1) : dice.between(-3, 9);
+                dice.oneIn(10) ? dice.scaleUpTo(market.mid / market.tick) * dice.oneOf(-1, 1) : dice.between(-3, 9);
         return market.mid + market.tick * (side == Side.Buy ? -ticksAway : ticksAway);
     }
 
     private long quantity(Market market) {
         long mostLots = market.maxQuantity / market.lot;
         return market.lot * (dice.oneIn(200) ? mostLots : dice.scaleUpTo(dice.oneIn(20) ? mostLots : market.usualLots));
+    }
+
+    /** About as small as the ratio allows, or larger. */
+    private long display(Market market, long quantity) {
+        return market.lot * Math.max(1, quantity / market.lot / dice.oneOf(1, 2, 3, 10, 30, 99, 100, 101));
     }
 
     private long deadline() {

@@ -1,5 +1,6 @@
 package meridian.reference.generate;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.Channel;
@@ -7,7 +8,9 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
+import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.reference.check.Messages;
@@ -23,31 +26,84 @@ final class World implements OutputHandler {
     static final int PRICE_FEED = 2;
     static final int CLEARING = 3;
 
+    /** Whether this venue counts its money in single atoms. */
+    final boolean pennies;
+    /** These three are the crowd, from which random requests are drawn. Scenarios also set up things outside it. */
     final List<Market> markets = new ArrayList<>();
+
     final List<Trader> traders = new ArrayList<>();
     final List<Owner> owners = new ArrayList<>();
+    final List<Trader> whales = new ArrayList<>();
+    final List<Trader> gamblers = new ArrayList<>();
+    final Int2ObjectHashMap<Trader> tradersBySession = new Int2ObjectHashMap<>();
+    final Int2ObjectHashMap<Market> marketsById = new Int2ObjectHashMap<>();
     final Int2IntHashMap requestsBySession = new Int2IntHashMap(0);
+    int openOrders;
     boolean lastRequestPassed;
+    /** The last to have been told that its password has changed, or 0. */
+    int lockedSessionId;
+    /** The account that the current record names, if that is a node's. Others get Liquidated for shortfalls alone. */
+    int proposedAccountId;
 
-    private final Int2ObjectHashMap<Trader> tradersBySession = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<Market> marketsById = new Int2ObjectHashMap<>();
     private final UnsafeBuffer message = new UnsafeBuffer(0, 0);
 
+    /** It starts with roomy terms, on which scenarios can rely. */
     static final class Market {
+        final boolean perpetual;
         int id;
-        boolean perpetual;
-        long tick;
-        long lot;
-        long maxPrice;
-        long maxQuantity;
-        long usualLots;
-        long mid;
+        int baseAssetId = 3;
+        int quoteAssetId = 1;
+        /** Of the multiplier. */
+        int exponent;
+
+        long tick = 1;
+        long lot = 1;
+        long maxPrice = 1_000_000;
+        long maxQuantity = 1_000_000;
+        long minNotional;
+        long maxNotional = Long.MAX_VALUE;
+        int bandBps = 1_000;
+        int takerFeeBps = 5;
+        int initialMarginBps = 1_000;
+        int maintenanceMarginBps = 500;
+        int fundingIntervalSeconds = 1;
+        int indexTimeoutMillis = Integer.MAX_VALUE;
+        long tierQuantity = 1_000_000;
+        long maxOpenInterest = 10_000_000;
+        long impactNotional = 1;
+        long usualLots = 100;
+        long mid = 10_000;
+
+        Market(boolean perpetual) {
+            this.perpetual = perpetual;
+        }
+
+        long notional(long quantity) {
+            return notional(quantity, 10_000);
+        }
+
+        /** A part of what the quantity is worth at the mid. */
+        long notional(long quantity, long bps) {
+            return BigDecimal.valueOf(mid)
+                    .multiply(BigDecimal.valueOf(quantity))
+                    .multiply(BigDecimal.valueOf(bps))
+                    .scaleByPowerOfTen(exponent - 4)
+                    .longValue();
+        }
+
+        int initialRate(long quantity) {
+            return (int) Math.min(10_000, initialMarginBps * (2 + (quantity - 1) / tierQuantity) / 2);
+        }
     }
 
     static final class Owner {
         final Long2LongHashMap sizeByInstrument = new Long2LongHashMap(0);
-        int accountId;
+        final int accountId;
         long liquidations;
+
+        Owner(int accountId) {
+            this.accountId = accountId;
+        }
     }
 
     record Trader(int sessionId, Owner owner, List<Quote> quotes) {}
@@ -55,14 +111,8 @@ final class World implements OutputHandler {
     /** An order that was accepted once, and may have ended since. */
     record Quote(long ref, Market market, long price, long quantity) {}
 
-    void add(Trader trader) {
-        traders.add(trader);
-        tradersBySession.put(trader.sessionId, trader);
-    }
-
-    void add(Market market) {
-        markets.add(market);
-        marketsById.put(market.id, market);
+    World(boolean pennies) {
+        this.pennies = pennies;
     }
 
     @Override
@@ -75,6 +125,10 @@ final class World implements OutputHandler {
         if (outcomeOf != 0) {
             requestsBySession.put(key, (int) outcomeOf);
             lastRequestPassed = Messages.template(message) != RejectedDecoder.TEMPLATE_ID;
+            if (!lastRequestPassed
+                    && Messages.read(new RejectedDecoder(), message).reason() == RejectReason.PasswordChanged) {
+                lockedSessionId = key;
+            }
         }
         if (tradersBySession.containsKey(key)) {
             onResponse(tradersBySession.get(key));
@@ -85,19 +139,23 @@ final class World implements OutputHandler {
         int template = Messages.template(message);
         if (template == OrderAcceptedDecoder.TEMPLATE_ID) {
             OrderAcceptedDecoder order = Messages.read(new OrderAcceptedDecoder(), message);
+            openOrders++;
             Market market = marketsById.get(order.instrumentId());
             if (market != null) {
                 trader.quotes.add(new Quote(order.clientOrderId(), market, order.price(), order.quantity()));
             }
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
             OrderFilledDecoder fill = Messages.read(new OrderFilledDecoder(), message);
+            openOrders -= fill.orderRef() != 0 && fill.openQuantity() == 0 ? 1 : 0;
             Long2LongHashMap sizes = trader.owner.sizeByInstrument;
             long size =
                     sizes.remove(fill.instrumentId()) + (fill.side() == Side.Buy ? fill.quantity() : -fill.quantity());
             if (size != 0) {
                 sizes.put(fill.instrumentId(), size);
             }
-        } else if (template == LiquidatedDecoder.TEMPLATE_ID) {
+        } else if (template == OrderCancelledDecoder.TEMPLATE_ID) {
+            openOrders--;
+        } else if (template == LiquidatedDecoder.TEMPLATE_ID && trader.owner.accountId == proposedAccountId) {
             trader.owner.liquidations++;
         }
     }

@@ -1,28 +1,41 @@
 package meridian.reference.model;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import meridian.protocol.sbe.Side;
 
 final class Account {
     final int id;
     final int clearingSessionId;
     final int maxOpenOrders;
+    final int maxIcebergs;
     final Positions perpetuals = new Positions();
     final ById<Funds> fundsByAsset = new ById<>();
+    /** The funds in the margin asset. */
+    final Funds collateral = funds(Numbers.MARGIN_ASSET);
+    /** In the order in which they were opened. */
     final List<Session> sessions = new ArrayList<>();
+
     boolean blocked;
     int openOrders;
+    int icebergs;
     long liquidations;
 
     static final class Funds {
         long balance;
         long holds;
+
+        long unheld() {
+            return balance - holds;
+        }
     }
 
-    Account(int id, int clearingSessionId, int maxOpenOrders) {
+    Account(int id, int clearingSessionId, int maxOpenOrders, int maxIcebergs) {
         this.id = id;
         this.clearingSessionId = clearingSessionId;
         this.maxOpenOrders = maxOpenOrders;
+        this.maxIcebergs = maxIcebergs;
     }
 
     Session firstSession() {
@@ -40,43 +53,39 @@ final class Account {
         return instrument.perpetual ? perpetuals.in(instrument) : instrument.noPosition;
     }
 
-    List<Order> orders() {
-        List<Order> orders = new ArrayList<>();
-        sessions.forEach(session -> orders.addAll(session.ordersByRef.values()));
-        return orders;
-    }
-
-    List<Order> orders(Instrument instrument) {
-        return orders().stream().filter(order -> order.instrument == instrument).toList();
-    }
-
-    long unrealised() {
-        return perpetuals.sum(Position::unrealised);
+    /** By ascending order ID. */
+    List<Order> reduceOnlyOrders(Instrument instrument, Side side) {
+        return sessions.stream()
+                .flatMap(session -> session.ordersByRef.values().stream())
+                .filter(order -> order.reduceOnly && order.instrument == instrument && order.side == side)
+                .sorted(Comparator.comparingLong(order -> order.id))
+                .toList();
     }
 
     long equity() {
-        return unheld(Numbers.MARGIN_ASSET) + unrealised();
+        return collateral.unheld() + perpetuals.unrealised();
     }
 
-    /** Equity less initial margin. */
-    long excess() {
-        return unheld(Numbers.MARGIN_ASSET) + perpetuals.unrealisedLessInitialMargin();
+    long initial() {
+        return perpetuals.initialMargin();
     }
 
-    boolean belowMaintenance() {
-        return equity() < perpetuals.sum(Position::maintenanceMargin);
+    long maintenance() {
+        return perpetuals.sum(Position::maintenanceMargin);
     }
 
-    long gross() {
-        return perpetuals.sum(position -> position.instrument.value(Math.abs(position.size)));
+    boolean isHealthy() {
+        return equity() >= maintenance();
+    }
+
+    /** 0 if it has none. */
+    long shortfall() {
+        boolean has = collateral.balance < 0 && perpetuals.sum(position -> Math.abs(position.size)) == 0;
+        return has ? -collateral.balance : 0;
     }
 
     long free(int assetId) {
-        return assetId == Numbers.MARGIN_ASSET ? Math.min(unheld(assetId), excess()) : unheld(assetId);
-    }
-
-    private long unheld(int assetId) {
-        Funds funds = funds(assetId);
-        return funds.balance - funds.holds;
+        long unheld = funds(assetId).unheld();
+        return assetId == Numbers.MARGIN_ASSET ? Math.min(unheld, equity() - initial()) : unheld;
     }
 }

@@ -1,6 +1,9 @@
 package meridian.reference.model;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import meridian.protocol.sbe.Side;
@@ -16,7 +19,7 @@ final class BookSide {
 
     /** A queue, linked through its orders. */
     static final class Level {
-        private Order first;
+        Order first;
         Order last;
         private long shown;
     }
@@ -30,16 +33,27 @@ final class BookSide {
         return top == null ? null : top.first;
     }
 
-    /** Visits at most {@code limit} orders, for as long as the visitor returns true. */
-    void walk(int limit, Predicate<Order> visitor) {
-        int visited = 0;
+    /** In priority. */
+    Collection<Level> levels() {
+        return levels.values();
+    }
+
+    /** At most {@code limit} orders in priority, up to the first that fails the test. */
+    List<Order> first(int limit, Predicate<Order> test) {
+        List<Order> orders = new ArrayList<>();
         for (Level level : levels.values()) {
             for (Order order = level.first; order != null; order = order.behind) {
-                if (visited++ == limit || !visitor.test(order)) {
-                    return;
+                if (orders.size() == limit || !test.test(order)) {
+                    return orders;
                 }
+                orders.add(order);
             }
         }
+        return orders;
+    }
+
+    List<Order> first(int limit) {
+        return first(limit, order -> true);
     }
 
     /** Puts the order at the back of its level, and returns the level's quantity. */

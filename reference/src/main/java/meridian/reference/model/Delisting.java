@@ -1,6 +1,5 @@
 package meridian.reference.model;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import meridian.protocol.sbe.CancelReason;
@@ -11,12 +10,14 @@ final class Delisting {
     private static final int STEP = 1_000;
 
     private final Venue venue;
-    private final Matching matching;
+    private final Cancelling cancelling;
+    private final Settlement settlement;
     private final TreeMap<Integer, Integer> accountsVisitedByInstrument = new TreeMap<>();
 
-    Delisting(Venue venue, Matching matching) {
+    Delisting(Venue venue, Cancelling cancelling, Settlement settlement) {
         this.venue = venue;
-        this.matching = matching;
+        this.cancelling = cancelling;
+        this.settlement = settlement;
     }
 
     void begin(Instrument instrument) {
@@ -28,13 +29,13 @@ final class Delisting {
             return;
         }
         Instrument instrument = venue.instrument(accountsVisitedByInstrument.firstKey());
-        List<Order> orders = new ArrayList<>();
-        instrument.bids.walk(STEP, orders::add);
-        instrument.asks.walk(STEP - orders.size(), orders::add);
+        List<Order> orders = instrument.bids.first(STEP);
+        orders.addAll(instrument.asks.first(STEP - orders.size()));
         if (!orders.isEmpty()) {
-            orders.forEach(order -> matching.cancel(order, CancelReason.Delisted, false));
+            cancelling.cancelEach(orders, CancelReason.Delisted);
         } else if (!instrument.perpetual || settleNextAccounts(instrument) >= venue.highestAccountId) {
             accountsVisitedByInstrument.remove(instrument.id);
+            instrument.finished = true;
         }
     }
 
@@ -44,18 +45,19 @@ final class Delisting {
         for (int accountId = last - STEP + 1; accountId <= last; accountId++) {
             Account account = venue.accounts.get(accountId);
             if (account != null && account.position(instrument).size != 0) {
-                Position position = account.position(instrument);
-                Order order = new Order(
-                        venue.sequence,
-                        account,
-                        instrument,
-                        position.closingSide(),
-                        instrument.mark(),
-                        Math.abs(position.size));
-                venue.lastExecutionId++;
-                matching.fill(order, Liquidity.Settlement, order.price, order.open);
+                close(account, instrument);
             }
         }
         return last;
+    }
+
+    private void close(Account account, Instrument instrument) {
+        long mark = instrument.mark();
+        long quantity = Math.abs(account.position(instrument).size);
+        Order order = Order.closing(venue.sequence, account, instrument, mark, quantity);
+        long notional = order.buys() ? instrument.up(mark, quantity) : instrument.down(mark, quantity);
+        venue.delistedNotional += order.buys() ? notional : -notional;
+        settlement.fill(order, Liquidity.Settlement, settlement.execution(mark, quantity, notional), 0);
+        settlement.coverAfterFill(order);
     }
 }

@@ -4,6 +4,7 @@ import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,15 +26,15 @@ final class Governance {
 
     private final Venue venue;
     private final Outputs outputs;
-    private final Matching matching;
+    private final Cancelling cancelling;
     private final TreeMap<Integer, Announcement> nodes = new TreeMap<>();
 
     private record Announcement(int nodeId, long timeNanos, int oldestRules, int newestRules) {}
 
-    Governance(Venue venue, Outputs outputs, Matching matching) {
+    Governance(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
         this.outputs = outputs;
-        this.matching = matching;
+        this.cancelling = cancelling;
     }
 
     void genesis(GenesisDecoder genesis) {
@@ -104,9 +105,10 @@ final class Governance {
     private void switchBook(Instrument book, int version) {
         book.rules = version;
         if (version == 1) {
-            matching.cancelAll(
-                    venue.restingIcebergs.stream()
+            cancelling.cancelEach(
+                    venue.icebergs.stream()
                             .filter(order -> order.instrument == book)
+                            .sorted(Comparator.comparingLong(order -> order.id))
                             .toList(),
                     CancelReason.RulesChanged);
         }

@@ -1,8 +1,8 @@
 package meridian.reference.model;
 
 import static meridian.reference.model.Numbers.BPS;
+import static meridian.reference.model.Numbers.MILLION;
 import static meridian.reference.model.Numbers.between;
-import static meridian.reference.model.Numbers.clamp;
 import static meridian.reference.model.Rejection.require;
 
 import meridian.protocol.sbe.InstrumentKind;
@@ -13,10 +13,8 @@ import meridian.protocol.sbe.Side;
 
 /** A listing, its prices and its book. */
 final class Instrument {
-    private static final long PREMIUM_LIMIT_BPS = 50;
-    private static final long MILLION = 1_000_000;
-    private static final long INTEREST_PPM = 100;
-    private static final long RATE_LIMIT_PPM = 5_000;
+    private static final long FRACTIONAL_SLACK = 3_000;
+    private static final long MAX_MAINTENANCE_BPS = 5_000;
 
     final int id;
     final boolean perpetual;
@@ -24,17 +22,26 @@ final class Instrument {
     final Asset base;
 
     final Asset quote;
-    final long multiplier;
+    final Multiplier multiplier;
+    /** For the funding index, which is in millionths of a price unit. */
+    final Multiplier fundingMultiplier;
+
     final long tick;
     final long lot;
     final long maxPrice;
     final long maxQuantity;
     final long bandBps;
+    final long indexStepBps;
     final long makerFeeBps;
     final long takerFeeBps;
     final long initialMarginBps;
     final long maintenanceMarginBps;
     final long liquidationFeeBps;
+    final long tierQuantity;
+    final long maxOpenInterest;
+    final long impactNotional;
+    final long fundingIntervalSeconds;
+    final long indexTimeoutMillis;
     final BookSide bids = new BookSide(Side.Buy);
     final BookSide asks = new BookSide(Side.Sell);
     /** What every account has in a spot instrument. It stays flat. */
@@ -42,23 +49,28 @@ final class Instrument {
 
     long feedMessages;
     InstrumentStatus status = InstrumentStatus.Open;
+    /** Whether its delisting is. */
+    boolean finished;
+
     int rules;
-    long index;
+    long openInterest;
     /** What the band is centred on. For a perpetual this is the mark. */
     long reference;
 
+    long index;
+    long indexTimeNanos;
+    /** 0 if no price is. */
+    long suspect;
+
+    long premium;
+    long accrued;
+    long fundingRemainder;
     long fundingIndex;
+    long lastFundingNanos;
 
     private final long baseAtomsPerUnit;
     private final long minNotional;
     private final long maxNotional;
-    private final long fundingIntervalNanos;
-    private final long indexTimeoutNanos;
-    private long indexTimeNanos;
-    private long nextFundingNanos;
-    private long premium;
-    private long sampleSum;
-    private long sampleCount;
 
     Instrument(ListInstrumentDecoder listing, Asset base, Asset quote, int rules, long nowNanos) {
         this.id = listing.instrumentId();
@@ -66,7 +78,8 @@ final class Instrument {
         this.base = base;
         this.quote = quote;
         this.rules = rules;
-        multiplier = Numbers.powerOfTen(quote.decimals - listing.priceDecimals() - listing.quantityDecimals());
+        multiplier = Multiplier.tenToThe(quote.decimals - listing.priceDecimals() - listing.quantityDecimals());
+        fundingMultiplier = Multiplier.tenToThe(multiplier.exponent() - 6);
         baseAtomsPerUnit = perpetual ? 0 : Numbers.powerOfTen(base.decimals - listing.quantityDecimals());
         tick = listing.tickSize();
         lot = listing.lotSize();
@@ -75,25 +88,37 @@ final class Instrument {
         minNotional = listing.minNotional();
         maxNotional = listing.maxNotional();
         bandBps = listing.bandBps();
+        indexStepBps = listing.indexStepBps();
         makerFeeBps = listing.makerFeeBps();
         takerFeeBps = listing.takerFeeBps();
         initialMarginBps = listing.initialMarginBps();
         maintenanceMarginBps = listing.maintenanceMarginBps();
         liquidationFeeBps = listing.liquidationFeeBps();
-        fundingIntervalNanos = listing.fundingIntervalSeconds() * Numbers.SECOND;
-        indexTimeoutNanos = listing.indexTimeoutMillis() * MILLION;
+        tierQuantity = listing.tierQuantity();
+        maxOpenInterest = listing.maxOpenInterest();
+        impactNotional = listing.impactNotional();
+        fundingIntervalSeconds = listing.fundingIntervalSeconds();
+        indexTimeoutMillis = listing.indexTimeoutMillis();
         index = listing.referencePrice();
         reference = index;
         indexTimeNanos = nowNanos;
-        nextFundingNanos = perpetual ? fundingTimeAfter(nowNanos) : 0;
+        lastFundingNanos = nowNanos;
     }
 
     BookSide side(Side side) {
         return side == Side.Buy ? bids : asks;
     }
 
-    long notional(long price, long quantity) {
-        return price * quantity * multiplier;
+    long up(long price, long quantity) {
+        return multiplier.up(price, quantity);
+    }
+
+    long down(long price, long quantity) {
+        return multiplier.down(price, quantity);
+    }
+
+    long slack() {
+        return multiplier.isFractional() ? FRACTIONAL_SLACK : 0;
     }
 
     long baseAtoms(long quantity) {
@@ -104,17 +129,34 @@ final class Instrument {
         return perpetual ? reference : 0;
     }
 
-    long value(long quantity) {
-        return notional(reference, quantity);
+    /** The quantity is positive. Most are in the first tier, which needs no division. */
+    long tier(long quantity) {
+        return quantity <= tierQuantity ? 0 : (quantity - 1) / tierQuantity;
+    }
+
+    long initialRate(long quantity) {
+        return Math.min(BPS, initialMarginBps * (2 + tier(quantity)) / 2);
+    }
+
+    long maintenanceRate(long quantity) {
+        return Math.min(MAX_MAINTENANCE_BPS, maintenanceMarginBps * (2 + tier(quantity)) / 2);
+    }
+
+    long margin(long quantity, long rate) {
+        return Numbers.ceil(up(mark(), quantity), rate, BPS);
+    }
+
+    boolean indexIsTrusted(long nowNanos) {
+        return nowNanos - indexTimeNanos <= indexTimeoutMillis * MILLION && suspect == 0;
     }
 
     long clampPrice(long price) {
-        return clamp(price, tick, maxPrice);
+        return Numbers.clamp(price, tick, maxPrice);
     }
 
-    /** The worst price at which an order of this side may be entered. */
-    long bandEdge(Side side) {
-        long width = reference * bandBps / BPS;
+    /** The upper edge for a buy, and the lower for a sell. */
+    long bandEdge(Side side, long widthBps) {
+        long width = Numbers.bps(reference, widthBps);
         long ticks = side == Side.Buy ? (reference + width) / tick : Numbers.ceil(reference - width, tick);
         return clampPrice(ticks * tick);
     }
@@ -122,41 +164,10 @@ final class Instrument {
     void checkTerms(Side side, long price, long quantity, boolean reduceOnly) {
         require(between(price, 1, maxPrice) && price % tick == 0, RejectReason.InvalidPrice);
         require(between(quantity, 1, maxQuantity) && quantity % lot == 0, RejectReason.InvalidQuantity);
-        require(reduceOnly || notional(price, quantity) >= minNotional, RejectReason.NotionalTooSmall);
-        require(notional(price, quantity) <= maxNotional, RejectReason.NotionalTooLarge);
-        require(side == Side.Buy ? price <= bandEdge(side) : price >= bandEdge(side), RejectReason.OutsidePriceBand);
-    }
-
-    boolean indexIsStale(long nowNanos) {
-        return nowNanos - indexTimeNanos > indexTimeoutNanos;
-    }
-
-    void onIndexPrice(long price, long nowNanos) {
-        index = price;
-        indexTimeNanos = nowNanos;
-        if (!perpetual) {
-            reference = price;
-            return;
-        }
-        long limit = index * PREMIUM_LIMIT_BPS / BPS;
-        Order bid = bids.best();
-        Order ask = asks.best();
-        long sample = bid == null || ask == null ? 0 : clamp((bid.price + ask.price) / 2 - index, -limit, limit);
-        premium = clamp(premium + (sample - premium) / 4, -limit, limit);
-        reference = clampPrice(index + premium);
-        sampleSum += (reference - index) * MILLION / index;
-        sampleCount++;
-
-        if (nowNanos >= nextFundingNanos) {
-            long rate = clamp(sampleSum / sampleCount + INTEREST_PPM, -RATE_LIMIT_PPM, RATE_LIMIT_PPM);
-            fundingIndex += reference * multiplier * rate / MILLION;
-            sampleSum = 0;
-            sampleCount = 0;
-            nextFundingNanos = fundingTimeAfter(nowNanos);
-        }
-    }
-
-    private long fundingTimeAfter(long nowNanos) {
-        return (nowNanos / fundingIntervalNanos + 1) * fundingIntervalNanos;
+        long notional = down(price, quantity);
+        require(reduceOnly || notional >= minNotional, RejectReason.NotionalTooSmall);
+        require(notional <= maxNotional, RejectReason.NotionalTooLarge);
+        long edge = bandEdge(side, bandBps);
+        require(side == Side.Buy ? price <= edge : price >= edge, RejectReason.OutsidePriceBand);
     }
 }

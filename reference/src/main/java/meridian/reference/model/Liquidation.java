@@ -1,96 +1,187 @@
 package meridian.reference.model;
 
+import static meridian.reference.model.Numbers.BPS;
+import static meridian.reference.model.Numbers.big;
+import static meridian.reference.model.Numbers.bps;
+import static meridian.reference.model.Numbers.least;
+import static meridian.reference.model.Numbers.towardZero;
+
+import java.math.RoundingMode;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.Liquidity;
+import meridian.reference.model.Settlement.Execution;
 
 /** Section 8. */
 final class Liquidation {
-    private static final long LEAST_ROOM_BPS = -5_000;
+    private static final long COUNT_MODULUS = 1L << 32;
 
     private final Venue venue;
     private final Outputs outputs;
+    private final Cancelling cancelling;
     private final Matching matching;
+    private final Settlement settlement;
 
-    Liquidation(Venue venue, Outputs outputs, Matching matching) {
+    Liquidation(Venue venue, Outputs outputs, Cancelling cancelling, Matching matching, Settlement settlement) {
         this.venue = venue;
         this.outputs = outputs;
+        this.cancelling = cancelling;
         this.matching = matching;
+        this.settlement = settlement;
     }
 
     void onProposal(LiquidateDecoder proposal) {
         Account account = venue.accounts.get(proposal.accountId());
-        Instrument instrument = venue.instruments.get(proposal.instrumentId());
-        if (account == null || instrument == null || proposal.liquidationCount() != account.liquidations) {
+        if (account == null
+                || proposal.liquidationCount() != account.liquidations % COUNT_MODULUS
+                || account.isHealthy()) {
             return;
         }
-        Position position = account.position(instrument);
-        boolean priced = instrument.status == InstrumentStatus.Open && !instrument.indexIsStale(venue.nowNanos);
-        if (position.size == 0 || !priced || !account.belowMaintenance()) {
-            return;
-        }
-
         account.liquidations++;
-        matching.cancelAll(account.orders(), CancelReason.Liquidation);
-        long sizeBefore = Math.abs(position.size);
-        long penalty = account.belowMaintenance() ? close(account, position, proposal) : 0;
+        boolean noneRemains =
+                cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.Liquidation);
+        venue.countIf(!noneRemains, Case.LIQUIDATION_LEAVES_ORDERS);
+        venue.countIf(account.isHealthy(), Case.LIQUIDATION_ONLY_CANCELS);
 
-        Account.Funds funds = account.funds(Numbers.MARGIN_ASSET);
-        long insurancePaid = account.gross() == 0 ? Numbers.clamp(-funds.balance, 0, venue.insuranceFund) : 0;
-        funds.balance += insurancePaid;
-        venue.insuranceFund -= insurancePaid;
-        outputs.liquidated(account, instrument, sizeBefore - Math.abs(position.size), penalty, insurancePaid);
+        Instrument instrument = venue.instruments.get(proposal.instrumentId());
+        long closed = 0;
+        long penalty = 0;
+        if (noneRemains && !account.isHealthy() && canClose(account, instrument)) {
+            Order order = close(account, instrument, proposal);
+            closed = order.filled;
+            penalty = penalty(order);
+            account.collateral.balance -= penalty;
+            venue.insuranceFund += penalty;
+            venue.countIf(closed > 0 && order.open > 0 && account.isHealthy(), Case.LIQUIDATION_IN_PART);
+            venue.countIf(penalty > 0, Case.LIQUIDATION_PENALTY);
+        }
+        long payment = settlement.coverShortfall(account);
+        venue.countIf(payment > 0, Case.SHORTFALL_IN_LIQUIDATION);
+        outputs.liquidated(account, proposal.instrumentId(), closed, penalty, payment);
     }
 
-    /** Steps 2 to 5. Returns the penalty. */
-    private long close(Account account, Position position, LiquidateDecoder proposal) {
-        Instrument instrument = position.instrument;
-        long limit = closingPrice(position, room(account, instrument));
-        Order order =
-                new Order(venue.sequence, account, instrument, position.closingSide(), limit, Math.abs(position.size));
-        matching.match(order);
-        long notionalInBook = order.filledValue * instrument.multiplier;
+    private boolean canClose(Account account, Instrument instrument) {
+        return instrument != null
+                && account.position(instrument).size != 0
+                && instrument.status == InstrumentStatus.Open
+                && instrument.indexIsTrusted(venue.nowNanos);
+    }
 
-        if (order.open > 0 && account.equity() < 0) {
-            long price = closingPrice(position, Math.min(0, room(account, instrument)));
-            for (int place = 0; place < LiquidateDecoder.counterpartiesLength() && order.open > 0; place++) {
+    /** Steps 2 to 4. Returns the order, whose price is the limit. */
+    private Order close(Account account, Instrument instrument, LiquidateDecoder proposal) {
+        Position position = account.position(instrument);
+        long room = room(account, position);
+        long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
+        Order order = Order.closing(venue.sequence, account, instrument, limit, Math.abs(position.size));
+        matching.match(order, price -> wanted(order, price));
+
+        if (order.open > 0 && order.crossed() == null && 2 * account.equity() < account.maintenance()) {
+            for (int place = 0; place < LiquidateDecoder.counterpartiesLength(); place++) {
+                long wanted = order.open == 0 ? 0 : wanted(order, instrument.mark());
                 Account counterparty = venue.accounts.get(proposal.counterparties(place));
-                if (counterparty != null
-                        && Long.signum(counterparty.position(instrument).size) == -Long.signum(position.size)) {
-                    deleverage(counterparty, order, price);
+                if (wanted > 0 && counterparty != null) {
+                    long opposite = counterparty.position(instrument).opposite(Numbers.opposite(order.side));
+                    if (opposite > 0) {
+                        deleverage(counterparty, order, Math.min(opposite, wanted), room);
+                    }
                 }
             }
         }
-
-        long penalty =
-                Math.min(Numbers.fee(notionalInBook, instrument.liquidationFeeBps), Math.max(0, account.equity()));
-        account.funds(Numbers.MARGIN_ASSET).balance -= penalty;
-        venue.insuranceFund += penalty;
-        return penalty;
+        return order;
     }
 
-    private void deleverage(Account counterparty, Order order, long price) {
-        Position position = counterparty.position(order.instrument);
-        matching.cancelAll(counterparty.orders(order.instrument), CancelReason.Deleveraging);
-        long quantity = Math.min(order.open, Math.abs(position.size));
-        Order other =
-                new Order(venue.sequence, counterparty, order.instrument, position.closingSide(), price, quantity);
-        venue.lastExecutionId++;
-        outputs.bookTrade(other, quantity, 0);
-        matching.fill(other, Liquidity.Deleveraging, price, quantity);
-        matching.fill(order, Liquidity.Deleveraging, price, quantity);
+    private long room(Account account, Position position) {
+        Instrument instrument = position.instrument;
+        long equity = account.equity();
+        long withFund = equity + Math.max(0, venue.insuranceFund);
+        if (equity >= 0) {
+            long spare = Math.max(0, equity - instrument.slack());
+            return slippage(account, instrument, spare, instrument.bandBps);
+        }
+        venue.countIf(venue.insuranceFund < 0, Case.BANKRUPT_WITH_NEGATIVE_FUND);
+        if (withFund >= 0) {
+            venue.count(Case.BANKRUPT_WITH_AMPLE_FUND);
+            return slippage(
+                    account, instrument, withFund, Math.min(instrument.bandBps, instrument.maintenanceMarginBps / 5));
+        }
+        venue.countIf(venue.insuranceFund > 0, Case.BANKRUPT_WITH_SMALL_FUND);
+        long losses = account.perpetuals.sum(Liquidation::loss);
+        long share = losses == 0 ? 0 : towardZero(Math.min(losses, -withFund), loss(position), losses);
+        return -instrument.multiplier.priceOf(
+                share, Math.abs(position.size), RoundingMode.CEILING, instrument.maxPrice);
     }
 
-    private long room(Account account, Instrument instrument) {
-        long basisPoint = Numbers.ceil(account.gross(), Numbers.BPS);
-        return Numbers.clamp(
-                Math.floorDiv(account.equity() + venue.insuranceFund, basisPoint), LEAST_ROOM_BPS, instrument.bandBps);
+    /** How far from the mark the position's share of these atoms reaches. */
+    private static long slippage(Account account, Instrument instrument, long atoms, long atMostBps) {
+        long rate = big(atoms)
+                .multiply(big(instrument.maintenanceMarginBps))
+                .divide(big(account.maintenance()))
+                .min(big(atMostBps))
+                .longValueExact();
+        return bps(instrument.mark(), rate);
     }
 
-    private static long closingPrice(Position position, long room) {
-        long mark = position.instrument.mark();
-        return position.instrument.clampPrice(
-                mark - Long.signum(position.size) * Math.floorDiv(mark * room, Numbers.BPS));
+    private static long loss(Position position) {
+        return Math.max(0, -position.unrealised());
+    }
+
+    /** The order must still be open. */
+    private long wanted(Order order, long price) {
+        Account account = order.account;
+        Instrument instrument = order.instrument;
+        long size = Math.abs(order.position.size);
+        long mark = instrument.mark();
+        long missing = (3 * account.maintenance() + account.initial()) / 4
+                + bps(order.filledValue, instrument.liquidationFeeBps)
+                - account.equity();
+        if (missing <= 0) {
+            return 0;
+        }
+        if (account.equity() < 0) {
+            return size;
+        }
+        long given = Numbers.ceil(BPS * (order.buys() ? price - mark : mark - price), mark);
+        long relief = (3 * instrument.maintenanceRate(size) + instrument.initialRate(size)) / 4
+                - given
+                - instrument.liquidationFeeBps;
+        long freed = relief <= 0 ? 0 : bps(instrument.down(mark, size), Math.min(BPS, relief));
+        long enough = freed <= missing
+                ? size
+                : Numbers.ceil(Numbers.ceil(size, missing, freed), instrument.lot) * instrument.lot;
+        long aboveNextTier = size - instrument.tier(size) * instrument.tierQuantity;
+        venue.countIf(aboveNextTier < enough, Case.LIQUIDATION_STOPS_AT_TIER);
+        return Math.min(enough, aboveNextTier);
+    }
+
+    private void deleverage(Account counterparty, Order order, long quantity, long room) {
+        Instrument instrument = order.instrument;
+        Position position = counterparty.position(instrument);
+        Multiplier multiplier = instrument.multiplier;
+        long profit = Math.max(0, position.unrealised());
+        long spare = Math.max(0, counterparty.equity() - counterparty.maintenance());
+        long asked = Math.max(0, -room);
+        long move = Math.min(
+                multiplier.priceOf(profit, Math.abs(position.size), RoundingMode.DOWN, asked),
+                multiplier.priceOf(spare, quantity, RoundingMode.DOWN, asked));
+        venue.count(move == 0 ? Case.DELEVERAGED_AT_MARK : Case.DELEVERAGED_BEYOND_MARK);
+        long price = instrument.clampPrice(instrument.mark() + (order.buys() ? -move : move));
+
+        Order other = Order.closing(venue.sequence, counterparty, instrument, price, quantity);
+        Execution execution = settlement.execution(price, quantity, other.notionalAsMaker(quantity));
+        outputs.unshownTrade(other, quantity);
+        settlement.fill(other, Liquidity.Deleveraging, execution, 0);
+        settlement.coverAfterFill(other);
+        settlement.fill(order, Liquidity.Deleveraging, execution, 0);
+        cancelling.trimBeside(other, CancelReason.Deleveraging);
+    }
+
+    private static long penalty(Order order) {
+        Instrument instrument = order.instrument;
+        long notional = order.filledValue;
+        long gained = order.buys()
+                ? instrument.down(order.price, order.filled) - notional
+                : notional - instrument.up(order.price, order.filled);
+        return Math.max(0, least(bps(notional, instrument.liquidationFeeBps), order.account.equity(), gained));
     }
 }

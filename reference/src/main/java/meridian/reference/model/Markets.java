@@ -3,23 +3,32 @@ package meridian.reference.model;
 import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
-import java.math.BigInteger;
-import meridian.protocol.sbe.IndexPriceDecoder;
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 
-/** Operators' requests about assets and instruments (section 9), and index prices (section 7). */
+/** Operators' requests about assets, instruments and the room on their books (section 9). */
 final class Markets {
+    private static final Pattern SYMBOL = Pattern.compile("[A-Z0-9.-]+\\x00*");
     private static final long MAX_PRICE_OR_QUANTITY = 1_000_000_000_000L;
-    private static final BigInteger MAX_VALUE = BigInteger.valueOf(900_000_000_000_000L);
+    private static final long MAX_OPEN_INTEREST = 1_000_000_000_000_000L;
+    private static final long MAX_NOTIONAL = 100_000_000_000_000_000L;
+    private static final BigDecimal BUDGET = BigDecimal.valueOf(5 * MAX_NOTIONAL);
 
     private final Venue venue;
     private final Outputs outputs;
     private final Delisting delisting;
+    private final Set<String> assetSymbols = new HashSet<>();
+    private final Set<String> instrumentSymbols = new HashSet<>();
 
     Markets(Venue venue, Outputs outputs, Delisting delisting) {
         this.venue = venue;
@@ -30,14 +39,19 @@ final class Markets {
     void listAsset(ListAssetDecoder request) {
         int id = request.assetId();
         require(between(id, 1, Numbers.MAX_SMALL_ID) && request.decimals() <= 12, RejectReason.InvalidField);
+        String symbol = validSymbol(request::symbol);
         require(!venue.assets.containsKey(id), RejectReason.AlreadyExists);
+        require(!assetSymbols.contains(symbol), RejectReason.DuplicateSymbol);
+        assetSymbols.add(symbol);
         venue.assets.put(id, new Asset(id, request.decimals()));
     }
 
     void listInstrument(ListInstrumentDecoder listing) {
         int id = listing.instrumentId();
         require(between(id, 1, Numbers.MAX_SMALL_ID) && Numbers.isKnown(listing.kind()), RejectReason.InvalidField);
+        String symbol = validSymbol(listing::symbol);
         require(!venue.instruments.containsKey(id), RejectReason.AlreadyExists);
+        require(!instrumentSymbols.contains(symbol), RejectReason.DuplicateSymbol);
         boolean spot = listing.kind() == InstrumentKind.Spot;
         Asset quote = venue.asset(listing.quoteAssetId());
         Asset base = spot ? venue.asset(listing.baseAssetId()) : null;
@@ -47,6 +61,8 @@ final class Markets {
                 RejectReason.InvalidField);
 
         Instrument instrument = new Instrument(listing, base, quote, venue.rules, venue.nowNanos);
+        checkBudget(instrument);
+        instrumentSymbols.add(symbol);
         venue.instruments.put(id, instrument);
         outputs.instrumentUpdate(instrument);
     }
@@ -62,31 +78,38 @@ final class Markets {
         outputs.instrumentUpdate(instrument);
     }
 
-    void indexPrice(IndexPriceDecoder request) {
-        Instrument instrument = venue.instrument(request.instrumentId());
-        require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
-        require(between(request.price(), instrument.tick, instrument.maxPrice), RejectReason.InvalidPrice);
-        instrument.onIndexPrice(request.price(), venue.nowNanos);
-        outputs.instrumentUpdate(instrument);
+    void setCapacity(SetCapacityDecoder request) {
+        require(between(request.maxOpenOrders(), 1, 8_000_000), RejectReason.InvalidField);
+        venue.capacity = request.maxOpenOrders();
+    }
+
+    /** With its padding. */
+    private static String validSymbol(IntUnaryOperator byteAt) {
+        StringBuilder symbol = new StringBuilder();
+        for (int index = 0; index < ListAssetDecoder.symbolLength(); index++) {
+            symbol.append((char) byteAt.applyAsInt(index));
+        }
+        require(SYMBOL.matcher(symbol).matches(), RejectReason.InvalidField);
+        return symbol.toString();
     }
 
     private static boolean withinCommonLimits(ListInstrumentDecoder listing, Asset quote) {
         int exponent = quote.decimals - listing.priceDecimals() - listing.quantityDecimals();
-        return exponent >= 0
+        return between(exponent, -6, 12)
+                && (exponent >= 0 || quote.decimals >= 6)
                 && listing.tickSize() > 0
                 && listing.lotSize() > 0
+                && between(listing.maxPrice(), 1, MAX_PRICE_OR_QUANTITY)
                 && listing.maxPrice() % listing.tickSize() == 0
-                && listing.maxPrice() <= MAX_PRICE_OR_QUANTITY
                 && between(listing.maxQuantity(), listing.lotSize(), MAX_PRICE_OR_QUANTITY)
-                && BigInteger.TEN
-                                .pow(exponent)
-                                .multiply(BigInteger.valueOf(listing.maxPrice()))
-                                .multiply(BigInteger.valueOf(listing.maxQuantity()))
-                                .compareTo(MAX_VALUE)
+                && Multiplier.tenToThe(exponent)
+                                .upUnbounded(listing.maxPrice(), listing.maxQuantity())
+                                .compareTo(BigDecimal.valueOf(MAX_NOTIONAL))
                         <= 0
                 && between(listing.minNotional(), 0, listing.maxNotional())
                 && between(listing.referencePrice(), listing.tickSize(), listing.maxPrice())
                 && between(listing.bandBps(), 1, 9_000)
+                && between(listing.indexStepBps(), 1, 10_000)
                 && between(listing.takerFeeBps(), 0, 1_000)
                 && Math.abs(listing.makerFeeBps()) <= listing.takerFeeBps();
     }
@@ -97,10 +120,27 @@ final class Markets {
 
     private static boolean withinPerpetualLimits(ListInstrumentDecoder listing) {
         return listing.quoteAssetId() == Numbers.MARGIN_ASSET
-                && listing.maintenanceMarginBps() > 0
-                && between(listing.initialMarginBps(), listing.maintenanceMarginBps() + 1, Numbers.BPS)
+                && between(listing.maintenanceMarginBps(), 10, 5_000)
+                && listing.maintenanceMarginBps() >= 4 * listing.takerFeeBps()
+                && between(listing.initialMarginBps(), listing.maintenanceMarginBps() + 1, 10_000)
                 && between(listing.liquidationFeeBps(), 0, 1_000)
-                && listing.fundingIntervalSeconds() > 0
-                && listing.indexTimeoutMillis() > 0;
+                && between(listing.fundingIntervalSeconds(), 1, 28_800)
+                && listing.indexTimeoutMillis() > 0
+                && between(listing.impactNotional(), 1, MAX_NOTIONAL)
+                && listing.tierQuantity() > 0
+                && listing.tierQuantity() % listing.lotSize() == 0
+                && between(listing.maxOpenInterest(), listing.maxQuantity(), MAX_OPEN_INTEREST);
+    }
+
+    private void checkBudget(Instrument listed) {
+        BigDecimal claimed =
+                venue.instruments.values().stream().map(Markets::claim).reduce(claim(listed), BigDecimal::add);
+        venue.check(claimed.compareTo(BUDGET) <= 0, RejectReason.VenueFull, Case.LISTING_BEYOND_BUDGET);
+    }
+
+    private static BigDecimal claim(Instrument instrument) {
+        return instrument.perpetual && !instrument.finished
+                ? instrument.multiplier.upUnbounded(instrument.maxPrice, instrument.maxOpenInterest)
+                : BigDecimal.ZERO;
     }
 }

@@ -1,168 +1,128 @@
 package meridian.reference.model;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.List;
+import static meridian.reference.model.Numbers.least;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.SelfTradeRule;
-import meridian.protocol.sbe.TimeInForce;
+import meridian.reference.model.Settlement.Execution;
 
-/** Section 5: how orders meet, rest and leave, and what an execution does to the two accounts. */
+/** Section 5: how an incoming order meets the resting ones, with what section 10 adds for icebergs. */
 final class Matching {
-    static final int MATCH_LIMIT = 1_000;
+    static final int MAX_MEETINGS = 1_000;
 
     private final Venue venue;
     private final Outputs outputs;
+    private final Cancelling cancelling;
+    private final Settlement settlement;
+    /** The icebergs that the incoming order has caused to be refilled. */
+    private final Set<Order> refilled = new HashSet<>();
 
-    Matching(Venue venue, Outputs outputs) {
+    Matching(Venue venue, Outputs outputs, Cancelling cancelling, Settlement settlement) {
         this.venue = venue;
         this.outputs = outputs;
+        this.cancelling = cancelling;
+        this.settlement = settlement;
     }
 
-    void open(Order order) {
-        order.session.ordersByRef.put(order.ref, order);
-        order.account.openOrders++;
-        order.reserve();
+    /** For a trader's order that has been accepted or replaced. */
+    void enter(Order order) {
+        cancelling.trimBeside(order, CancelReason.ReduceOnly);
+        CancelReason stopped = match(order, price -> Long.MAX_VALUE);
+        if (stopped != null) {
+            cancelling.cancel(order, stopped);
+        } else if (order.open > 0 && order.mayRest()) {
+            rest(order);
+        } else if (order.open > 0) {
+            cancelling.cancel(order, CancelReason.Unfilled);
+        }
     }
 
-    void match(Order incoming) {
-        int met = 0;
-        while (incoming.open > 0 && crossed(incoming) != null) {
-            Order resting = crossed(incoming);
-            if (met++ >= MATCH_LIMIT && incoming.timeInForce != TimeInForce.FillOrKill) {
-                cancelIncoming(incoming, CancelReason.MatchLimit);
-                return;
+    /**
+     * Returns why a meeting cancels the incoming order, or null if none does.
+     *
+     * @param wanted the most that the next execution may be for, given its price
+     */
+    CancelReason match(Order incoming, LongUnaryOperator wanted) {
+        refilled.clear();
+        for (int meetings = 0; incoming.open > 0; meetings++) {
+            Order resting = incoming.crossed();
+            if (resting == null || wanted.applyAsLong(resting.price) == 0) {
+                break;
             }
-            if (resting.account != incoming.account) {
-                execute(resting, incoming);
-                continue;
+            if (meetings == MAX_MEETINGS) {
+                return CancelReason.MatchLimit;
+            } else if (resting.hasLapsed()) {
+                venue.count(Case.LAPSED_AT_MEETING);
+                cancelling.cancel(resting, CancelReason.MarkMoved);
+            } else if (resting.account == incoming.account) {
+                if (incoming.selfTradeRule != SelfTradeRule.CancelIncoming) {
+                    cancelling.cancel(resting, CancelReason.SelfTrade);
+                }
+                if (incoming.selfTradeRule != SelfTradeRule.CancelResting) {
+                    return CancelReason.SelfTrade;
+                }
+            } else {
+                trade(resting, incoming, wanted);
             }
-            if (incoming.selfTradeRule != SelfTradeRule.CancelIncoming) {
-                cancel(resting, CancelReason.SelfTrade, false);
-            }
-            if (incoming.selfTradeRule != SelfTradeRule.CancelResting) {
-                cancelIncoming(incoming, CancelReason.SelfTrade);
-                return;
-            }
         }
-        if (incoming.open > 0 && incoming.mayRest()) {
-            rest(incoming);
-        } else if (incoming.open > 0) {
-            cancelIncoming(incoming, CancelReason.Unfilled);
-        }
+        return null;
     }
 
-    /** The best opposite order, or null if the order does not cross it. */
-    static Order crossed(Order order) {
-        Order best = order.instrument.side(Numbers.opposite(order.side)).best();
-        return best != null && order.crosses(best.price) ? best : null;
-    }
-
-    void cancel(Order order, CancelReason reason, boolean outcome) {
-        outputs.cancelled(order, reason, outcome);
-        showAtMost(order, 0);
-        order.amend(order.price, 0);
-        close(order);
-    }
-
-    void cancelAll(Collection<Order> orders, CancelReason reason) {
-        List<Order> ascending = new ArrayList<>(orders);
-        ascending.sort(Comparator.comparingLong(order -> order.id));
-        ascending.forEach(order -> cancel(order, reason, false));
-    }
-
-    void showAtMost(Order order, long quantity) {
-        long reduction = order.shown - quantity;
-        if (reduction > 0) {
-            outputs.bookOrderReduced(order, reduction, takeOffBook(order, reduction));
+    private void trade(Order maker, Order taker, LongUnaryOperator wanted) {
+        long quantity = least(taker.open, maker.shown, wanted.applyAsLong(maker.price));
+        Execution shown = execution(maker, quantity);
+        outputs.bookTrade(maker, quantity, maker.instrument.side(maker.side).reduce(maker, quantity));
+        settle(maker, taker, shown);
+        if (maker.shown > 0 || maker.open == 0) {
+            return;
         }
-    }
 
-    /** Settles one party's side of the latest execution, and reports it. */
-    void fill(Order order, Liquidity liquidity, long price, long quantity) {
-        Instrument instrument = order.instrument;
-        long notional = instrument.notional(price, quantity);
-        long feeBps = switch (liquidity) {
-            case Maker -> instrument.makerFeeBps;
-            case Taker -> instrument.takerFeeBps;
-            default -> 0;
-        };
-        long fee = Numbers.fee(notional, feeBps);
-        Account.Funds quote = order.account.funds(instrument.quote.id);
-        if (instrument.perpetual) {
-            quote.balance += order.position.settle(order.side, price, quantity);
-        } else {
-            long direction = order.buys() ? 1 : -1;
-            quote.balance -= direction * notional;
-            order.account.funds(instrument.base.id).balance += direction * instrument.baseAtoms(quantity);
+        boolean refilledBefore = !refilled.add(maker);
+        if (refilledBefore && taker.open > 0 && wanted.applyAsLong(maker.price) > 0) {
+            venue.count(taker.session == null ? Case.LIQUIDATION_EXECUTES_RESERVE : Case.ICEBERG_RESERVE_EXECUTED);
+            Execution reserve = execution(maker, least(taker.open, maker.open, wanted.applyAsLong(maker.price)));
+            outputs.unshownTrade(maker, reserve.quantity());
+            settle(maker, taker, reserve);
         }
-        quote.balance -= fee;
-        instrument.quote.fees += fee;
-
-        order.amend(order.price, order.open - quantity);
-        order.filled += quantity;
-        order.filledValue += price * quantity;
-        if (order.open == 0 && order.session != null) {
-            close(order);
-        }
-        outputs.filled(order, liquidity, price, quantity, fee);
-        if (order.account.clearingSessionId != 0) {
-            outputs.cleared(order, liquidity, price, quantity, fee);
-        }
-    }
-
-    private void execute(Order maker, Order taker) {
-        long quantity = Math.min(taker.open, maker.shown);
-        venue.lastExecutionId++;
-        if (!maker.instrument.perpetual) {
-            maker.instrument.reference = maker.price;
-        }
-        outputs.bookTrade(maker, quantity, takeOffBook(maker, quantity));
-        fill(maker, Liquidity.Maker, maker.price, quantity);
-        fill(taker, taker.session == null ? Liquidity.Liquidation : Liquidity.Taker, maker.price, quantity);
-        if (maker.shown == 0 && maker.open > 0) {
+        if (maker.open > 0) {
             rest(maker);
         }
-        trim(maker);
-        trim(taker);
     }
 
-    private void trim(Order filled) {
-        if (!filled.position.reduceOnlyOrdersFit()) {
-            cancelAll(
-                    filled.account.orders(filled.instrument).stream()
-                            .filter(order -> order.reduceOnly && order.shown > 0)
-                            .toList(),
-                    CancelReason.ReduceOnly);
+    private Execution execution(Order maker, long quantity) {
+        Instrument instrument = maker.instrument;
+        if (instrument.multiplier.isFractional()) {
+            venue.countIf(
+                    instrument.up(maker.price, quantity) != instrument.down(maker.price, quantity),
+                    Case.ROUNDED_NOTIONAL);
+            venue.countIf(Math.multiplyHigh(maker.price, quantity) != 0, Case.PRODUCT_BEYOND_64_BITS);
+        }
+        if (!instrument.perpetual) {
+            instrument.reference = maker.price;
+        }
+        return settlement.execution(maker.price, quantity, maker.notionalAsMaker(quantity));
+    }
+
+    private void settle(Order maker, Order taker, Execution execution) {
+        Instrument instrument = maker.instrument;
+        boolean liquidation = taker.session == null;
+        long makerFeeBps = liquidation ? Math.max(0, instrument.makerFeeBps) : instrument.makerFeeBps;
+        settlement.fill(maker, Liquidity.Maker, execution, makerFeeBps);
+        settlement.coverAfterFill(maker);
+        if (liquidation) {
+            settlement.fill(taker, Liquidity.Liquidation, execution, 0);
+        } else {
+            settlement.fill(taker, Liquidity.Taker, execution, instrument.takerFeeBps);
+            settlement.coverAfterFill(taker);
         }
     }
 
     private void rest(Order order) {
         long shown = order.display == 0 ? order.open : Math.min(order.display, order.open);
         outputs.bookOrderAdded(order, order.instrument.side(order.side).join(order, shown));
-        if (order.display != 0) {
-            venue.restingIcebergs.add(order);
-        }
-    }
-
-    private long takeOffBook(Order order, long quantity) {
-        if (order.display != 0 && quantity == order.shown) {
-            venue.restingIcebergs.remove(order);
-        }
-        return order.instrument.side(order.side).reduce(order, quantity);
-    }
-
-    /** What is left of a liquidation's order is not reported, and may yet be deleveraged. */
-    private void cancelIncoming(Order incoming, CancelReason reason) {
-        if (incoming.session != null) {
-            cancel(incoming, reason, false);
-        }
-    }
-
-    private void close(Order order) {
-        order.session.ordersByRef.remove(order.ref);
-        order.account.openOrders--;
     }
 }

@@ -3,60 +3,61 @@ package meridian.reference.model;
 import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
+import java.util.List;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
-import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
-import meridian.protocol.sbe.WithdrawDecoder;
 
-/** Accounts, their money and their sessions (sections 3 and 9). */
+/** Accounts and their sessions (sections 3 and 9). */
 final class Membership {
-    private static final long MAX_SUPPLY = 1_000_000_000_000_000_000L;
-
     private final Venue venue;
     private final Outputs outputs;
-    private final Matching matching;
+    private final Cancelling cancelling;
 
-    Membership(Venue venue, Outputs outputs, Matching matching) {
+    Membership(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
         this.outputs = outputs;
-        this.matching = matching;
+        this.cancelling = cancelling;
     }
 
     void logIn(Session session, LoginDecoder login) {
         logOut(session);
         session.epoch++;
         session.loggedIn = true;
+        session.locked = false;
         outputs.loggedIn(session, login.token());
+        if (session.disabled) {
+            venue.count(Case.LOGIN_WHILE_DISABLED);
+            logOut(session);
+        }
     }
 
     void logOut(Session session) {
-        if (!session.loggedIn) {
-            return;
+        if (session.loggedIn && session.cancelOnDisconnect) {
+            cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.Disconnected);
         }
-        if (session.cancelOnDisconnect) {
-            matching.cancelAll(session.ordersByRef.values(), CancelReason.Disconnected);
-        }
-        session.loggedIn = false;
-        outputs.loggedOut(session);
+        endLogin(session);
     }
 
     void openAccount(OpenAccountDecoder request) {
         int id = request.accountId();
         int clearingSessionId = request.clearingSessionId();
-        require(
-                between(id, 1, Numbers.MAX_LARGE_ID) && between(request.maxOpenOrders(), 1, 1_000_000),
-                RejectReason.InvalidField);
+        boolean inRange = between(id, 1, Numbers.MAX_LARGE_ID)
+                && between(request.maxOpenOrders(), 1, 1_000_000)
+                && between(request.maxIcebergs(), 0, 20_000);
+        require(inRange, RejectReason.InvalidField);
         require(!venue.accounts.containsKey(id), RejectReason.AlreadyExists);
         require(clearingSessionId == 0 || venue.isClearingSession(clearingSessionId), RejectReason.UnknownSession);
-        venue.accounts.put(id, new Account(id, clearingSessionId, request.maxOpenOrders()));
+        Account account = new Account(id, clearingSessionId, request.maxOpenOrders(), request.maxIcebergs());
+        venue.accounts.put(id, account);
+        venue.everyAccount.add(account);
         venue.highestAccountId = Math.max(venue.highestAccountId, id);
     }
 
@@ -81,32 +82,21 @@ final class Membership {
     }
 
     /** No output depends on a credential, so the model keeps none. */
-    void changeCredential(ChangeCredentialDecoder request) {
-        require(venue.sessions.containsKey(request.sessionId()), RejectReason.UnknownSession);
+    void changeCredential(Session sender, ChangeCredentialDecoder request) {
+        Session session = venue.session(request.sessionId());
+        outputs.done(sender);
+        logOut(session);
+        session.locked = true;
     }
 
-    void deposit(DepositDecoder request) {
-        Account account = venue.account(request.accountId());
-        addSupply(venue.asset(request.assetId()), request.amount());
-        account.funds(request.assetId()).balance += request.amount();
-    }
-
-    void fundInsurance(FundInsuranceDecoder request) {
-        addSupply(venue.asset(Numbers.MARGIN_ASSET), request.amount());
-        venue.insuranceFund += request.amount();
-    }
-
-    void withdraw(WithdrawDecoder request) {
-        Account account = request.accountId() == 0 ? null : venue.account(request.accountId());
-        Asset asset = venue.asset(request.assetId());
-        long amount = request.amount();
-        require(amount > 0, RejectReason.InvalidField);
-        require(amount <= (account == null ? asset.fees : account.free(asset.id)), RejectReason.InsufficientFunds);
-        asset.supply -= amount;
-        if (account == null) {
-            asset.fees -= amount;
-        } else {
-            account.funds(asset.id).balance -= amount;
+    void disable(Session sender, DisableSessionDecoder request) {
+        Session session = venue.session(request.sessionId());
+        require(Numbers.isKnown(request.disabled()) && session != sender, RejectReason.InvalidField);
+        outputs.done(sender);
+        session.disabled = request.disabled() == Flag.Yes;
+        if (session.disabled) {
+            cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.SessionDisabled);
+            endLogin(session);
         }
     }
 
@@ -115,13 +105,14 @@ final class Membership {
         require(Numbers.isKnown(request.blocked()), RejectReason.InvalidField);
         account.blocked = request.blocked() == Flag.Yes;
         if (account.blocked) {
-            matching.cancelAll(account.orders(), CancelReason.AccountBlocked);
+            cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.AccountBlocked);
         }
     }
 
-    private static void addSupply(Asset asset, long amount) {
-        require(amount > 0, RejectReason.InvalidField);
-        require(amount <= MAX_SUPPLY - asset.supply, RejectReason.SupplyLimit);
-        asset.supply += amount;
+    private void endLogin(Session session) {
+        if (session.loggedIn) {
+            session.loggedIn = false;
+            outputs.loggedOut(session);
+        }
     }
 }

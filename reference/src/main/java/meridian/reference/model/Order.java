@@ -20,8 +20,10 @@ final class Order {
     boolean reduceOnly;
     long display;
     long price;
+    long reservedMark;
     long open;
     long filled;
+    /** The sum of the notionals. */
     long filledValue;
     /** What the book shows; 0 unless the order rests. */
     long shown;
@@ -38,6 +40,12 @@ final class Order {
         this.side = side;
         this.price = price;
         this.open = quantity;
+        reservedMark = buys() ? Math.min(price, instrument.mark()) : Math.max(price, instrument.mark());
+    }
+
+    /** The venue's own order, to close some of a position. */
+    static Order closing(long id, Account account, Instrument instrument, long price, long quantity) {
+        return new Order(id, account, instrument, account.position(instrument).closingSide(), price, quantity);
     }
 
     boolean buys() {
@@ -52,21 +60,47 @@ final class Order {
         return buys() ? price >= restingPrice : price <= restingPrice;
     }
 
+    /** The best opposite order, or null if this one does not cross it. */
+    Order crossed() {
+        Order best = instrument.side(Numbers.opposite(side)).best();
+        return best != null && crosses(best.price) ? best : null;
+    }
+
+    boolean hasLapsed() {
+        long mark = instrument.mark();
+        long against = buys() ? reservedMark - mark : mark - reservedMark;
+        return instrument.perpetual && against > Numbers.bps(mark, instrument.maintenanceMarginBps / 2);
+    }
+
+    /** Of an execution at this order's price, with this order as the maker. */
+    long notionalAsMaker(long quantity) {
+        return buys() ? instrument.down(price, quantity) : instrument.up(price, quantity);
+    }
+
     int heldAssetId() {
-        return buys() ? instrument.quote.id : instrument.base.id;
+        return instrument.perpetual || buys() ? instrument.quote.id : instrument.base.id;
     }
 
     long hold() {
-        long notional = instrument.notional(price, open);
-        return buys() ? notional + Numbers.fee(notional, instrument.takerFeeBps) : instrument.baseAtoms(open);
+        if (!instrument.perpetual && !buys()) {
+            return instrument.baseAtoms(open);
+        }
+        long notional = instrument.up(price, open);
+        long fee = Numbers.bps(notional, instrument.takerFeeBps);
+        return fee + (instrument.perpetual ? instrument.up(Math.abs(price - reservedMark), open) : notional);
     }
 
     /** Changes the terms of an order whose claim on its account is counted. */
-    void amend(long newPrice, long newOpen) {
+    void amend(long newPrice, long newOpen, long newReservedMark) {
         release();
         price = newPrice;
         open = newOpen;
+        reservedMark = newReservedMark;
         reserve();
+    }
+
+    void lowerTo(long newOpen) {
+        amend(price, newOpen, reservedMark);
     }
 
     void reserve() {
@@ -78,17 +112,20 @@ final class Order {
     }
 
     private void count(int sign) {
-        if (session == null) {
+        if (session == null || open == 0) {
             return;
         }
+        account.funds(heldAssetId()).holds += sign * hold();
         if (!instrument.perpetual) {
-            account.funds(heldAssetId()).holds += sign * hold();
-        } else if (buys()) {
+            return;
+        }
+        position.reduceOnlyOrders += reduceOnly ? sign : 0;
+        if (buys()) {
             position.buys += sign * open;
-            position.reduceOnlyBuys += reduceOnly ? sign * open : 0;
+            position.reducingBuys += reduceOnly ? sign * open : 0;
         } else {
             position.sells += sign * open;
-            position.reduceOnlySells += reduceOnly ? sign * open : 0;
+            position.reducingSells += reduceOnly ? sign * open : 0;
         }
     }
 }

@@ -126,7 +126,7 @@ final class Outputs {
                         .keptPlace(keptPlace ? Flag.Yes : Flag.No));
     }
 
-    void massCancelled(Session session, int count) {
+    void massCancelled(Session session, int count, boolean unfinished) {
         respond(
                 session,
                 new MassCancelledEncoder()
@@ -134,10 +134,11 @@ final class Outputs {
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .clientOrderId(session.requests)
-                        .count(count));
+                        .count(count)
+                        .unfinished(unfinished ? Flag.Yes : Flag.No));
     }
 
-    void liquidated(Account account, Instrument instrument, long quantity, long penalty, long insurancePaid) {
+    void liquidated(Account account, int instrumentId, long quantity, long penalty, long insurancePaid) {
         respond(
                 account.firstSession(),
                 new LiquidatedEncoder()
@@ -145,7 +146,7 @@ final class Outputs {
                         .sequence(venue.sequence)
                         .time(venue.nowNanos)
                         .clientOrderId(0)
-                        .instrumentId((short) instrument.id)
+                        .instrumentId((short) instrumentId)
                         .quantity(quantity)
                         .penalty(penalty)
                         .insurancePaid(insurancePaid));
@@ -252,6 +253,15 @@ final class Outputs {
     }
 
     void bookTrade(Order maker, long quantity, long levelQuantity) {
+        trade(maker, maker.id, quantity, levelQuantity);
+    }
+
+    /** A trade of a quantity that the book never showed. */
+    void unshownTrade(Order maker, long quantity) {
+        trade(maker, 0, quantity, 0);
+    }
+
+    private void trade(Order maker, long orderId, long quantity, long levelQuantity) {
         publish(
                 maker.instrument,
                 new BookTradeEncoder()
@@ -260,7 +270,7 @@ final class Outputs {
                         .time(venue.nowNanos)
                         .instrumentId((short) maker.instrument.id)
                         .number(maker.instrument.feedMessages + 1)
-                        .orderId(maker.session == null ? 0 : maker.id)
+                        .orderId(orderId)
                         .side(maker.side)
                         .price(maker.price)
                         .quantity(quantity)

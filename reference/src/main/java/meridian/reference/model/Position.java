@@ -7,12 +7,15 @@ final class Position {
     Instrument instrument;
 
     long size;
+    long cost;
     long buys;
     long sells;
-    long reduceOnlyBuys;
-    long reduceOnlySells;
+    /** The parts of {@link #buys} and {@link #sells} that are reduce-only. */
+    long reducingBuys;
 
-    private long cost;
+    long reducingSells;
+    int reduceOnlyOrders;
+
     private long paid;
 
     Position in(Instrument newInstrument) {
@@ -20,44 +23,75 @@ final class Position {
         return this;
     }
 
+    long owed() {
+        long sincePaid = instrument.fundingIndex - paid;
+        return sincePaid == 0 ? 0 : instrument.fundingMultiplier.up(sincePaid, size);
+    }
+
     long unrealised() {
-        return instrument.value(size) - cost - size * (instrument.fundingIndex - paid);
+        return size == 0 ? 0 : instrument.down(instrument.mark(), size) - cost - owed();
+    }
+
+    /** The position that the orders on this side could build, were nothing opposite closed first. */
+    long reach(Side side) {
+        return side == Side.Buy ? buys + Math.max(size, 0) : sells + Math.max(-size, 0);
     }
 
     long exposure() {
-        return Math.max(Math.abs(size + buys), Math.abs(size - sells));
+        return Math.max(reach(Side.Buy), reach(Side.Sell));
     }
 
     long initialMargin() {
-        return Numbers.ceil(instrument.value(exposure()) * instrument.initialMarginBps, Numbers.BPS);
+        long exposure = exposure();
+        return exposure == 0 ? 0 : instrument.margin(exposure, instrument.initialRate(exposure));
     }
 
     long maintenanceMargin() {
-        return Numbers.ceil(instrument.value(Math.abs(size)) * instrument.maintenanceMarginBps, Numbers.BPS);
+        long exposure = exposure();
+        return exposure == 0 ? 0 : instrument.margin(exposure, instrument.maintenanceRate(exposure));
     }
 
-    boolean reduceOnlyOrdersFit() {
-        return reduceOnlyBuys <= Math.max(0, -size) && reduceOnlySells <= Math.max(0, size);
+    /** How much of the position an order on this side opposes. */
+    long opposite(Side side) {
+        return Math.max(0, side == Side.Buy ? -size : size);
+    }
+
+    long open(Side side) {
+        return side == Side.Buy ? buys : sells;
+    }
+
+    long reducing(Side side) {
+        return side == Side.Buy ? reducingBuys : reducingSells;
+    }
+
+    /** Whether one more order, of any quantity at all, would be a closing one. */
+    boolean isClosedBy(Side side, long quantity) {
+        long plain = open(side) - reducing(side);
+        return quantity > 0 && quantity <= opposite(side) - plain;
     }
 
     Side closingSide() {
         return size > 0 ? Side.Sell : Side.Buy;
     }
 
-    /** Returns what the balance gains, before fees. */
-    long settle(Side side, long price, long quantity) {
-        long gain = -size * (instrument.fundingIndex - paid);
+    /** Returns what is to be taken from the balance. */
+    long payFunding() {
+        long owed = owed();
         paid = instrument.fundingIndex;
+        return owed;
+    }
 
-        long direction = side == Side.Buy ? 1 : -1;
-        long closed = size * direction < 0 ? Math.min(quantity, Math.abs(size)) : 0;
-        if (closed > 0) {
-            long released = closed == Math.abs(size) ? cost : cost / Math.abs(size) * closed;
-            gain += Long.signum(size) * instrument.notional(price, closed) - released;
-            cost -= released;
-        }
-        cost += direction * instrument.notional(price, quantity - closed);
-        size += direction * quantity;
-        return gain;
+    /** Returns what the balance gains, before funding and fees. */
+    long settle(Side side, long quantity, long notional) {
+        long sign = side == Side.Buy ? 1 : -1;
+        long closed = Math.min(quantity, opposite(side));
+        long released = closed == 0 ? 0 : Numbers.towardZero(cost, closed, Math.abs(size));
+        long opened = Numbers.towardZero(notional, quantity - closed, quantity);
+        cost += sign * opened - released;
+
+        instrument.openInterest -= Math.max(0, size);
+        size += sign * quantity;
+        instrument.openInterest += Math.max(0, size);
+        return -sign * (notional - opened) - released;
     }
 }

@@ -24,10 +24,19 @@ final class Positions {
         return byInstrument.get(instrument.id);
     }
 
-    long unrealisedLessInitialMargin() {
+    /** This and the next are summed for nearly every order, so they have loops of their own. */
+    long unrealised() {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += all[index].unrealised() - all[index].initialMargin();
+            sum = Math.addExact(sum, all[index].unrealised());
+        }
+        return sum;
+    }
+
+    long initialMargin() {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += all[index].initialMargin();
         }
         return sum;
     }

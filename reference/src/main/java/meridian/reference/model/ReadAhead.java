@@ -146,7 +146,7 @@ public final class ReadAhead {
             return seen + look(account.fundsByAsset.get(instrument.base.id));
         }
         Position position = account.perpetuals.byInstrument.get(instrument.id);
-        return seen + (position == null ? 0 : position.size + position.reduceOnlySells);
+        return seen + (position == null ? 0 : position.size + position.reducingSells);
     }
 
     private static long look(Account.Funds funds) {

@@ -6,36 +6,60 @@ import meridian.protocol.sbe.RejectReason;
 
 /** The pre-trade checks of sections 6 and 7. */
 final class Risk {
-    private Risk() {}
+    private final Venue venue;
+
+    Risk(Venue venue) {
+        this.venue = venue;
+    }
 
     /** The order must not yet count against its account, and does not afterwards. */
-    static void check(Order order, long nowNanos) {
-        if (!order.instrument.perpetual) {
-            require(order.hold() <= order.account.free(order.heldAssetId()), RejectReason.InsufficientFunds);
+    void check(Order order) {
+        Instrument instrument = order.instrument;
+        if (!instrument.perpetual) {
+            long needed = order.hold() + (order.buys() ? instrument.slack() : 0);
+            require(needed <= order.account.free(order.heldAssetId()), RejectReason.InsufficientFunds);
             return;
         }
-        long exposureWithout = order.position.exposure();
-        order.reserve();
-        try {
-            checkPerpetual(order, order.position.exposure() > exposureWithout, nowNanos);
-        } finally {
-            order.release();
+        Position position = order.position;
+        if (order.reduceOnly) {
+            long others = order.mayRest() ? position.open(order.side) : 0;
+            require(others + order.open <= position.opposite(order.side), RejectReason.WouldNotReduce);
+        }
+        if (position.isClosedBy(order.side, order.open)) {
+            checkClosing(order);
+        } else {
+            checkOpening(order);
         }
     }
 
-    private static void checkPerpetual(Order order, boolean raisesExposure, long nowNanos) {
+    private void checkOpening(Order order) {
         Instrument instrument = order.instrument;
-        Position position = order.position;
-        require(order.reduceOnly || !instrument.indexIsStale(nowNanos), RejectReason.StaleIndex);
-        long reach = order.buys() ? position.size + position.buys : position.sells - position.size;
+        require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
+        long reach = order.position.reach(order.side) + order.open;
         require(reach <= instrument.maxQuantity, RejectReason.PositionLimit);
-        if (order.reduceOnly) {
-            require(position.reduceOnlyOrdersFit(), RejectReason.WouldNotReduce);
-            return;
+        require(
+                order.crossed() == null || order.open + instrument.openInterest <= instrument.maxOpenInterest,
+                RejectReason.OpenInterestLimit);
+
+        // Counting the order takes its hold from the equity, and adds it to the exposure.
+        order.reserve();
+        boolean covered = order.account.equity() - instrument.slack() >= order.account.initial();
+        order.release();
+        require(covered, RejectReason.InsufficientMargin);
+        venue.countIf(reach > instrument.tierQuantity, Case.ORDER_IN_HIGHER_TIER);
+    }
+
+    private void checkClosing(Order order) {
+        Instrument instrument = order.instrument;
+        Account account = order.account;
+        long hold = order.hold();
+        long equity = account.equity() - instrument.slack();
+        if (equity - hold < account.initial()) {
+            boolean nearMark = hold <= instrument.margin(order.open, instrument.maintenanceMarginBps);
+            boolean healthy = equity - (order.mayRest() ? hold : 0) >= account.maintenance();
+            require(nearMark && healthy, RejectReason.InsufficientMargin);
+            venue.count(Case.CLOSING_BELOW_INITIAL_MARGIN);
         }
-        long worseThanMark = order.buys() ? order.price - instrument.mark() : instrument.mark() - order.price;
-        long loss = instrument.notional(Math.max(0, worseThanMark), order.open);
-        long available = raisesExposure ? order.account.excess() : order.account.equity();
-        require(available - loss >= 0, RejectReason.InsufficientMargin);
+        venue.countIf(!instrument.indexIsTrusted(venue.nowNanos), Case.CLOSING_ON_UNTRUSTED_INDEX);
     }
 }

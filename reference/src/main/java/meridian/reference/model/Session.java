@@ -1,8 +1,6 @@
 package meridian.reference.model;
 
-import static meridian.reference.model.Rejection.require;
-
-import meridian.protocol.sbe.RejectReason;
+import java.util.List;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -16,11 +14,15 @@ final class Session {
     final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();
     int epoch;
     boolean loggedIn;
+    boolean disabled;
+    boolean locked;
     long requests;
     long responses;
     long reports;
 
-    private final long ordersPerSecond;
+    /** 0 for a session that has no rate limit. */
+    private final long intervalNanos;
+
     private final long burst;
     private long dueNanos;
 
@@ -29,18 +31,28 @@ final class Session {
         this.kind = kind;
         this.account = account;
         this.cancelOnDisconnect = cancelOnDisconnect;
-        this.ordersPerSecond = ordersPerSecond;
         this.burst = burst;
+        intervalNanos = ordersPerSecond == 0 ? 0 : Numbers.SECOND / ordersPerSecond;
     }
 
-    void admit(long deadlineNanos, long nowNanos) {
-        require(deadlineNanos == 0 || nowNanos <= deadlineNanos, RejectReason.DeadlinePassed);
-        if (ordersPerSecond != 0) {
-            long interval = Numbers.SECOND / ordersPerSecond;
-            long due = Math.max(dueNanos, nowNanos) + interval;
-            require(due - nowNanos <= burst * interval, RejectReason.RateLimit);
-            dueNanos = due;
+    boolean isRateLimited() {
+        return intervalNanos != 0;
+    }
+
+    boolean hasAllowance(long nowNanos) {
+        return !isRateLimited() || dueNanos - nowNanos <= (burst - 1) * intervalNanos;
+    }
+
+    void spend(int units, long nowNanos) {
+        if (units != 0) {
+            dueNanos = Math.max(dueNanos, nowNanos) + units * intervalNanos;
         }
-        require(!account.blocked, RejectReason.AccountBlocked);
+    }
+
+    /** In no particular order. */
+    List<Order> ordersOn(int instrumentId) {
+        return ordersByRef.values().stream()
+                .filter(order -> instrumentId == Cancelling.ALL_INSTRUMENTS || order.instrument.id == instrumentId)
+                .toList();
     }
 }

@@ -12,32 +12,39 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
-import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.TimeInForce;
 
 /** A trader's four requests: sections 4 and 5, with what version 2 adds in section 10. */
 final class Trading {
     private static final int ICEBERG_RATIO = 100;
-    private static final int MAX_ICEBERGS = 20_000;
+    private static final int MEETINGS_PER_UNIT = 16;
 
     private final Venue venue;
     private final Outputs outputs;
+    private final OpenOrders openOrders;
+    private final Cancelling cancelling;
     private final Matching matching;
+    private final Risk risk;
 
-    Trading(Venue venue, Outputs outputs, Matching matching) {
+    Trading(Venue venue, Outputs outputs, OpenOrders openOrders, Cancelling cancelling, Matching matching) {
         this.venue = venue;
         this.outputs = outputs;
+        this.openOrders = openOrders;
+        this.cancelling = cancelling;
         this.matching = matching;
+        risk = new Risk(venue);
     }
 
     void newOrder(Session session, NewOrderDecoder request) {
-        session.admit(request.deadline(), venue.nowNanos);
+        checkDeadline(request.deadline());
         Instrument instrument = venue.instrument(request.instrumentId());
         require(instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
         require(hasValidFields(request, instrument), RejectReason.InvalidField);
         require(instrument.rules >= 2 || request.displayQuantity() == 0, RejectReason.FeatureNotActive);
 
-        long price = request.orderType() == OrderType.Market ? instrument.bandEdge(request.side()) : request.price();
+        long price = request.orderType() == OrderType.Market
+                ? marketPrice(session.account.position(instrument), request)
+                : request.price();
         Order order = new Order(venue.sequence, session.account, instrument, request.side(), price, request.quantity());
         order.session = session;
         order.ref = session.requests;
@@ -50,38 +57,47 @@ final class Trading {
         if (order.display != 0) {
             checkIceberg(order);
         }
-        require(
-                !order.mayRest() || order.account.openOrders < order.account.maxOpenOrders,
-                RejectReason.TooManyOpenOrders);
-        Risk.check(order, venue.nowNanos);
+        if (order.mayRest()) {
+            openOrders.checkRoomFor(order);
+        }
+        risk.check(order);
         checkPostOnly(order);
-        require(order.timeInForce != TimeInForce.FillOrKill || wouldFill(order), RejectReason.WouldNotFill);
+        if (order.timeInForce == TimeInForce.FillOrKill) {
+            checkFillOrKill(order);
+        }
 
         outputs.accepted(order);
-        matching.open(order);
-        matching.match(order);
+        openOrders.add(order);
+        matching.enter(order);
     }
 
     void cancel(Session session, CancelOrderDecoder request) {
-        Order order = Venue.found(session.ordersByRef.get(request.orderRef()), RejectReason.UnknownOrder);
-        require(order.instrument.status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
-        matching.cancel(order, CancelReason.Requested, true);
+        cancelling.cancelAsRequested(target(session, request));
     }
 
     void massCancel(Session session, MassCancelDecoder request) {
-        int instrumentId = request.instrumentId();
-        if (instrumentId != 0) {
-            require(venue.instrument(instrumentId).status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
+        boolean finished = cancelling.cancelMany(List.of(session), target(request), CancelReason.MassCancel);
+        outputs.massCancelled(session, cancelling.cancelledInRecord(), !finished);
+    }
+
+    /** The order that the request would cancel, once it has passed its checks. */
+    Order target(Session session, CancelOrderDecoder request) {
+        Order order = Venue.found(session.ordersByRef.get(request.orderRef()), RejectReason.UnknownOrder);
+        require(order.instrument.status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
+        return order;
+    }
+
+    /** The instrument on which the request would cancel, once it has passed its checks. */
+    int target(MassCancelDecoder request) {
+        int id = request.instrumentId();
+        if (id != Cancelling.ALL_INSTRUMENTS) {
+            require(venue.instrument(id).status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
         }
-        List<Order> orders = session.ordersByRef.values().stream()
-                .filter(order -> instrumentId == 0 || order.instrument.id == instrumentId)
-                .toList();
-        matching.cancelAll(orders, CancelReason.MassCancel);
-        outputs.massCancelled(session, orders.size());
+        return id;
     }
 
     void replace(Session session, ReplaceOrderDecoder request) {
-        session.admit(request.deadline(), venue.nowNanos);
+        checkDeadline(request.deadline());
         Order order = Venue.found(session.ordersByRef.get(request.orderRef()), RejectReason.UnknownOrder);
         require(order.instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
         long price = request.price();
@@ -89,36 +105,39 @@ final class Trading {
         order.instrument.checkTerms(order.side, price, total, order.reduceOnly);
         require(order.display == 0 || total <= ICEBERG_RATIO * order.display, RejectReason.InvalidDisplayQuantity);
         if (total <= order.filled) {
-            matching.cancel(order, CancelReason.Requested, true);
+            cancelling.cancelAsRequested(order);
             return;
         }
         long open = total - order.filled;
         boolean onlyLowers = price == order.price && open < order.open;
-        if (!onlyLowers) {
-            checkInPlaceOf(order, price, open);
-        }
+        long reservedMark = onlyLowers ? order.reservedMark : checkedInPlaceOf(order, price, open).reservedMark;
 
         boolean keepsPlace = onlyLowers && order.instrument.rules >= 2;
-        matching.showAtMost(order, keepsPlace ? open : 0);
-        order.amend(price, open);
+        cancelling.showAtMost(order, keepsPlace ? open : 0);
+        order.amend(price, open, reservedMark);
         outputs.replaced(order, keepsPlace);
         if (!keepsPlace) {
-            matching.match(order);
+            matching.enter(order);
         }
     }
 
-    private void checkInPlaceOf(Order old, long price, long open) {
+    private Order checkedInPlaceOf(Order old, long price, long open) {
         Order candidate = new Order(old.id, old.account, old.instrument, old.side, price, open);
         candidate.session = old.session;
         candidate.timeInForce = old.timeInForce;
         candidate.reduceOnly = old.reduceOnly;
         old.release();
         try {
-            Risk.check(candidate, venue.nowNanos);
+            risk.check(candidate);
         } finally {
             old.reserve();
         }
         checkPostOnly(candidate);
+        return candidate;
+    }
+
+    private void checkDeadline(long deadlineNanos) {
+        require(deadlineNanos == 0 || venue.nowNanos <= deadlineNanos, RejectReason.DeadlinePassed);
     }
 
     private static boolean hasValidFields(NewOrderDecoder request, Instrument instrument) {
@@ -134,29 +153,38 @@ final class Trading {
                 && (request.reduceOnly() == Flag.No || instrument.perpetual);
     }
 
+    private long marketPrice(Position position, NewOrderDecoder request) {
+        Instrument instrument = position.instrument;
+        boolean closing = position.isClosedBy(request.side(), request.quantity());
+        venue.countIf(closing, Case.CLOSING_MARKET_ORDER);
+        long widthBps =
+                closing ? Math.min(instrument.bandBps, instrument.maintenanceMarginBps / 2) : instrument.bandBps;
+        return instrument.bandEdge(request.side(), widthBps);
+    }
+
     private void checkIceberg(Order order) {
         boolean valid = order.mayRest()
                 && Numbers.between(order.display, 1, order.open - 1)
                 && order.display % order.instrument.lot == 0
                 && order.open <= ICEBERG_RATIO * order.display;
         require(valid, RejectReason.InvalidDisplayQuantity);
-        require(venue.restingIcebergs.size() < MAX_ICEBERGS, RejectReason.TooManyIcebergs);
+        openOrders.checkRoomForIceberg(order.account);
     }
 
     private static void checkPostOnly(Order order) {
-        require(order.timeInForce != TimeInForce.PostOnly || Matching.crossed(order) == null, RejectReason.WouldTake);
+        require(order.timeInForce != TimeInForce.PostOnly || order.crossed() == null, RejectReason.WouldTake);
     }
 
-    private static boolean wouldFill(Order order) {
-        long[] sum = {0};
-        order.instrument.side(Numbers.opposite(order.side)).walk(Matching.MATCH_LIMIT, resting -> {
-            boolean own = resting.account == order.account;
-            if (!order.crosses(resting.price) || own && order.selfTradeRule != SelfTradeRule.CancelResting) {
-                return false;
-            }
-            sum[0] += own || resting.reduceOnly ? 0 : resting.shown;
-            return sum[0] < order.open;
-        });
-        return sum[0] >= order.open;
+    private void checkFillOrKill(Order order) {
+        Walk walk = new Walk(order);
+        if (walk.meetings == Matching.MAX_MEETINGS) {
+            venue.count(walk.fills() ? Case.FILL_OR_KILL_FILLS_AT_LAST_MEETING : Case.FILL_OR_KILL_OUT_OF_MEETINGS);
+        }
+        if (!walk.fills()) {
+            int units = walk.meetings / MEETINGS_PER_UNIT;
+            venue.countIf(units > 0 && order.session.isRateLimited(), Case.WALK_CHARGED);
+            order.session.spend(units, venue.nowNanos);
+            throw new Rejection(RejectReason.WouldNotFill, 0);
+        }
     }
 }

@@ -2,8 +2,9 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
@@ -13,14 +14,25 @@ final class Venue {
     final ById<Asset> assets = new ById<>();
     final ById<Instrument> instruments = new ById<>();
     final ById<Account> accounts = new ById<>();
+    /** The same accounts, for visiting them without the gaps between their IDs. */
+    final List<Account> everyAccount = new ArrayList<>();
+
     final ById<Session> sessions = new ById<>();
     final Set<Integer> witnesses = new HashSet<>();
-    final Set<Order> restingIcebergs = new LinkedHashSet<>();
+    final Set<Order> icebergs = new HashSet<>();
+    final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */
     int rules;
 
+    int capacity = 2_000_000;
+    int openOrders;
     int highestAccountId;
     long insuranceFund;
+    /** Less what was paid to balances. */
+    long fundingTaken;
+    /** Of the fills made by delisting: buys less sells. */
+    long delistedNotional;
+
     long lastExecutionId;
     long sequence;
     long nowNanos;
@@ -37,8 +49,37 @@ final class Venue {
         return found(accounts.get(id), RejectReason.UnknownAccount);
     }
 
+    Session session(int id) {
+        return found(sessions.get(id), RejectReason.UnknownSession);
+    }
+
     boolean isClearingSession(int id) {
         return sessions.containsKey(id) && sessions.get(id).kind == SessionKind.Clearing;
+    }
+
+    /** Section 8. The margin asset must be listed. */
+    long cover() {
+        long cover = insuranceFund + asset(Numbers.MARGIN_ASSET).fees;
+        for (Account account : everyAccount) {
+            cover = Math.addExact(cover, Math.min(0, account.equity()));
+        }
+        return cover;
+    }
+
+    void count(Case reached) {
+        caseCounts[reached.ordinal()]++;
+    }
+
+    void countIf(boolean condition, Case reached) {
+        if (condition) {
+            count(reached);
+        }
+    }
+
+    /** A check whose reason is shared with others, so that its failures are counted apart. */
+    void check(boolean condition, RejectReason otherwise, Case failure) {
+        countIf(!condition, failure);
+        require(condition, otherwise);
     }
 
     static <T> T found(T thing, RejectReason otherwise) {

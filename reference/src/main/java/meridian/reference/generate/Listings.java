@@ -1,0 +1,180 @@
+package meridian.reference.generate;
+
+import static meridian.reference.generate.World.OPERATOR;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.ListAssetEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.reference.generate.World.Market;
+
+/** Assets, and markets of every shape that the limits allow. */
+final class Listings {
+    static final int ASSETS = 4;
+    static final long LARGEST_TERM = 1_000_000_000_000L;
+    static final long LARGEST_NOTIONAL = 100_000_000_000_000_000L;
+
+    private static final List<String> ODD_SYMBOLS =
+            List.of("", "a", "A B", "A\0B", "\0A", "A_", "A/", "@", "[", ":", "A1", "M-1023", "Z.0-9ABCDEFGHIJK");
+
+    private final Dice dice;
+    private final World world;
+    private final Tape tape;
+    /** By asset ID. */
+    private final int[] decimals = {0, 6, 8, 4, 12};
+
+    Listings(Dice dice, World world, Tape tape) {
+        this.dice = dice;
+        this.world = world;
+        this.tape = tape;
+        decimals[1] = dice.oneOf(6, 6, 6, 8, 12);
+    }
+
+    void listAssets() {
+        for (int assetId = 1; assetId <= ASSETS; assetId++) {
+            listAsset(assetId, decimals[assetId]);
+        }
+    }
+
+    void listAsset(int assetId, int assetDecimals) {
+        tape.request(
+                OPERATOR,
+                tape.start(new ListAssetEncoder())
+                        .assetId(dice.spoilShort(assetId))
+                        .decimals(dice.spoilShort(assetDecimals))
+                        .symbol(symbol("A" + assetId)));
+    }
+
+    void listAny(boolean perpetual) {
+        Market market = new Market(perpetual);
+        market.quoteAssetId = perpetual ? 1 : dice.oneOf(1, 1, 1, 1, 2, 3, 4);
+        market.baseAssetId = market.quoteAssetId == 1 ? dice.between(2, ASSETS) : 1;
+        if (world.pennies) {
+            small(market);
+        } else {
+            switch (dice.between(0, 9)) {
+                case 0 -> small(market);
+                case 1, 2 -> satoshis(market);
+                case 3 -> cheapCoin(market);
+                case 4, 5 -> extreme(market);
+                default -> ordinary(market);
+            }
+        }
+        chooseTerms(market);
+        if (list(market)) {
+            world.markets.add(market);
+        }
+    }
+
+    /** Returns whether it was listed. Traders leave it alone unless it is added to the world's markets. */
+    boolean list(Market market) {
+        market.id = dice.oneIn(20) ? 1_023 : dice.between(1, 1_023);
+        int places = decimals[market.quoteAssetId] - market.exponent;
+        int base = market.perpetual ? places : decimals[market.baseAssetId];
+        int quantityDecimals = Math.min(places, dice.between(Math.max(0, base - 6), base));
+        boolean listed = tape.request(
+                OPERATOR,
+                tape.start(new ListInstrumentEncoder())
+                        .instrumentId(dice.spoilShort(market.id))
+                        .kind(market.perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
+                        .symbol(symbol("M-" + market.id))
+                        .baseAssetId(dice.spoilShort(market.baseAssetId))
+                        .quoteAssetId(dice.spoilShort(market.quoteAssetId))
+                        .priceDecimals(dice.spoilShort(places - quantityDecimals))
+                        .quantityDecimals(dice.spoilShort(quantityDecimals))
+                        .tickSize(dice.spoil(market.tick))
+                        .lotSize(dice.spoil(market.lot))
+                        .maxPrice(dice.spoil(market.maxPrice))
+                        .maxQuantity(dice.spoil(market.maxQuantity))
+                        .minNotional(dice.spoil(market.minNotional))
+                        .maxNotional(dice.spoil(market.maxNotional))
+                        .referencePrice(dice.spoil(market.mid + dice.between(0, 1)))
+                        .bandBps(dice.spoilShort(market.bandBps))
+                        .makerFeeBps(dice.spoilShort(dice.between(-market.takerFeeBps, market.takerFeeBps)))
+                        .takerFeeBps(dice.spoilShort(market.takerFeeBps))
+                        .initialMarginBps(dice.spoilShort(market.initialMarginBps))
+                        .maintenanceMarginBps(dice.spoilShort(market.maintenanceMarginBps))
+                        .liquidationFeeBps(dice.spoilShort(dice.oneOf(0, 5, 50, 50, 1_000)))
+                        .fundingIntervalSeconds(dice.spoilInt(market.fundingIntervalSeconds))
+                        .indexTimeoutMillis(dice.spoilInt(market.indexTimeoutMillis))
+                        .indexStepBps(dice.spoilShort(dice.oneOf(1, 100, 500, 2_000, 10_000)))
+                        .tierQuantity(dice.spoil(market.tierQuantity))
+                        .maxOpenInterest(dice.spoil(market.maxOpenInterest))
+                        .impactNotional(dice.spoil(market.impactNotional)));
+        if (listed) {
+            world.marketsById.put(market.id, market);
+        }
+        return listed;
+    }
+
+    private String symbol(String proper) {
+        return dice.spoils() ? dice.pick(ODD_SYMBOLS) : proper;
+    }
+
+    /** Priced a few ticks above zero, so that margins are met exactly and every rounding matters. */
+    private void small(Market market) {
+        market.exponent = dice.oneOf(0, 0, 0, -1);
+        size(market, dice.between(2, 40), 8);
+    }
+
+    private void ordinary(Market market) {
+        market.exponent = dice.between(0, 2);
+        market.tick = dice.oneOf(1, 1, 5, 25);
+        market.lot = dice.oneOf(1, 1, 3, 10);
+        size(market, dice.between(300, 40_000), 100);
+    }
+
+    private void satoshis(Market market) {
+        market.exponent = -4;
+        market.tick = dice.oneOf(1, 50);
+        size(market, dice.between(100_000, 9_000_000) / market.tick, dice.oneOf(1_000, 10_000_000));
+    }
+
+    /** A lot is worth less than an atom. */
+    private void cheapCoin(Market market) {
+        market.exponent = -6;
+        size(market, dice.between(50, 5_000), dice.oneOf(10_000, 100_000_000));
+    }
+
+    private void size(Market market, long midTicks, long usualLots) {
+        market.mid = market.tick * midTicks;
+        market.maxPrice = market.mid * dice.oneOf(1, 2, 10, 10, 10) + 5 * market.tick;
+        market.usualLots = usualLots;
+        market.maxQuantity = market.lot * usualLots * dice.oneOf(3, 200, 1_000);
+    }
+
+    /** The largest order is worth as much as one may be. */
+    private void extreme(Market market) {
+        market.exponent = Math.min(decimals[market.quoteAssetId], dice.oneOf(-6, -6, -3, 0, 4, 12));
+        BigDecimal room = BigDecimal.valueOf(LARGEST_NOTIONAL).scaleByPowerOfTen(-market.exponent);
+        long highest = atMostLargestTerm(room);
+        market.maxPrice = dice.oneIn(2) ? highest : Math.max(10, dice.scaleUpTo(highest));
+        market.maxQuantity = atMostLargestTerm(room.divide(BigDecimal.valueOf(market.maxPrice), 0, RoundingMode.DOWN));
+        market.mid = Math.max(1, market.maxPrice / dice.oneOf(1, 2, 10, 1_000) - 1);
+        market.usualLots = Math.max(1, market.maxQuantity / 10);
+    }
+
+    private void chooseTerms(Market market) {
+        long usual = market.lot * market.usualLots;
+        market.minNotional = dice.oneIn(4) ? market.notional(2 * market.lot) : 0;
+        market.maxNotional = dice.oneIn(4) ? market.notional(5 * usual) : Long.MAX_VALUE;
+        market.bandBps = dice.oneOf(1, 100, 500, 1_000, 1_000, 9_000);
+        market.initialMarginBps = dice.oneOf(20, 100, 200, 500, 1_000, 1_000, 10_000);
+        market.maintenanceMarginBps =
+                Math.min(5_000, dice.oneIn(4) ? market.initialMarginBps - 1 : market.initialMarginBps / 2);
+        market.takerFeeBps =
+                Math.min(dice.oneOf(0, 5, 7, 30, 1_000), market.perpetual ? market.maintenanceMarginBps / 4 : 1_000);
+        market.fundingIntervalSeconds = dice.oneOf(1, 1, 3, 60, 28_800);
+        market.indexTimeoutMillis = dice.oneOf(300, 3_000, 60_000, Integer.MAX_VALUE);
+        market.tierQuantity = dice.oneIn(15) ? market.lot : usual * dice.oneOf(1, 3, 10, 1_000);
+        market.maxOpenInterest = market.maxQuantity * dice.oneOf(1, 1, 2, 4);
+        market.impactNotional =
+                dice.oneIn(8) ? LARGEST_NOTIONAL : 1 + market.notional(dice.scaleUpTo(usual)) / dice.oneOf(1, 2);
+    }
+
+    private static long atMostLargestTerm(BigDecimal value) {
+        return value.min(BigDecimal.valueOf(LARGEST_TERM)).longValue();
+    }
+}

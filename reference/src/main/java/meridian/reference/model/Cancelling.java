@@ -1,0 +1,118 @@
+package meridian.reference.model;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.Side;
+
+/** Section 5: cancelling one order, and cancelling many. */
+final class Cancelling {
+    static final int ALL_INSTRUMENTS = 0;
+
+    private static final int MAX_PER_RECORD = 10_000;
+    private static final Comparator<Order> BY_INSTRUMENT_THEN_ID =
+            Comparator.<Order>comparingInt(order -> order.instrument.id).thenComparingLong(order -> order.id);
+
+    private final Venue venue;
+    private final Outputs outputs;
+    private final OpenOrders openOrders;
+    private final Queue<Job> queue = new ArrayDeque<>();
+    private int cancelledInRecord;
+
+    private record Job(List<Session> sessions, int instrumentId, CancelReason reason, long begunBy) {}
+
+    Cancelling(Venue venue, Outputs outputs, OpenOrders openOrders) {
+        this.venue = venue;
+        this.outputs = outputs;
+        this.openOrders = openOrders;
+    }
+
+    void onRecord() {
+        cancelledInRecord = 0;
+    }
+
+    /** How many orders this record has cancelled as parts of jobs. */
+    int cancelledInRecord() {
+        return cancelledInRecord;
+    }
+
+    void cancel(Order order, CancelReason reason) {
+        outputs.cancelled(order, reason, false);
+        end(order);
+    }
+
+    /** The cancellation is the request's outcome. */
+    void cancelAsRequested(Order order) {
+        outputs.cancelled(order, CancelReason.Requested, true);
+        end(order);
+    }
+
+    void cancelEach(List<Order> orders, CancelReason reason) {
+        orders.forEach(order -> cancel(order, reason));
+    }
+
+    /** Cancels the account's reduce-only orders on the side of this one, if all on that side could open a position. */
+    void trimBeside(Order order, CancelReason reason) {
+        Position position = order.position;
+        Side side = order.side;
+        if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
+            for (Order other : order.account.reduceOnlyOrders(order.instrument, side)) {
+                if (other != order) {
+                    cancel(other, reason);
+                }
+            }
+        }
+    }
+
+    /** Returns whether the job is finished. If it is not, it joins the queue, except in a liquidation. */
+    boolean cancelMany(List<Session> sessions, int instrumentId, CancelReason reason) {
+        Job job = new Job(sessions, instrumentId, reason, venue.sequence);
+        boolean finished = workOn(job);
+        if (!finished && reason != CancelReason.Liquidation) {
+            venue.count(Case.CANCEL_JOB_QUEUED);
+            queue.add(job);
+        }
+        return finished;
+    }
+
+    void onTick() {
+        while (!queue.isEmpty() && workOn(queue.peek())) {
+            queue.remove();
+        }
+        venue.countIf(cancelledInRecord > 0, Case.CANCEL_JOB_WORKED_ON);
+    }
+
+    void showAtMost(Order order, long quantity) {
+        long reduction = order.shown - quantity;
+        if (reduction > 0) {
+            outputs.bookOrderReduced(
+                    order, reduction, order.instrument.side(order.side).reduce(order, reduction));
+        }
+    }
+
+    /** Returns whether the job has nothing left. */
+    private boolean workOn(Job job) {
+        for (Session session : job.sessions) {
+            List<Order> orders = new ArrayList<>(session.ordersOn(job.instrumentId));
+            orders.removeIf(order -> order.id >= job.begunBy);
+            orders.sort(BY_INSTRUMENT_THEN_ID);
+            for (Order order : orders) {
+                if (cancelledInRecord == MAX_PER_RECORD) {
+                    return false;
+                }
+                cancelledInRecord++;
+                cancel(order, job.reason);
+            }
+        }
+        return true;
+    }
+
+    private void end(Order order) {
+        showAtMost(order, 0);
+        order.lowerTo(0);
+        openOrders.remove(order);
+    }
+}

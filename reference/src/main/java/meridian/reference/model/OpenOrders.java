@@ -1,0 +1,59 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+
+import meridian.protocol.sbe.RejectReason;
+
+/** Counts the orders that are open, against the limits of sections 4 and 10. */
+final class OpenOrders {
+    private static final int MAX_REDUCE_ONLY = 100;
+    private static final int LARGE_ACCOUNT = 100;
+    private static final int MAX_ICEBERGS = 20_000;
+
+    private final Venue venue;
+
+    OpenOrders(Venue venue) {
+        this.venue = venue;
+    }
+
+    void checkRoomForIceberg(Account account) {
+        require(account.icebergs < account.maxIcebergs, RejectReason.TooManyIcebergs);
+        venue.check(venue.icebergs.size() < MAX_ICEBERGS, RejectReason.TooManyIcebergs, Case.VENUE_ICEBERGS_AT_LIMIT);
+    }
+
+    void checkRoomFor(Order order) {
+        Account account = order.account;
+        require(account.openOrders < account.maxOpenOrders, RejectReason.TooManyOpenOrders);
+        venue.check(
+                !order.reduceOnly || order.position.reduceOnlyOrders < MAX_REDUCE_ONLY,
+                RejectReason.TooManyOpenOrders,
+                Case.REDUCE_ONLY_ORDERS_AT_LIMIT);
+        venue.check(venue.openOrders < venue.capacity, RejectReason.VenueFull, Case.VENUE_FULL_FOR_ALL);
+        venue.check(
+                account.openOrders < LARGE_ACCOUNT || venue.openOrders < venue.capacity * 3 / 4,
+                RejectReason.VenueFull,
+                Case.VENUE_FULL_FOR_LARGE_ACCOUNTS);
+    }
+
+    void add(Order order) {
+        order.session.ordersByRef.put(order.ref, order);
+        order.account.openOrders++;
+        venue.openOrders++;
+        if (order.display != 0) {
+            order.account.icebergs++;
+            venue.icebergs.add(order);
+        }
+        order.reserve();
+    }
+
+    /** For an order that has nothing open any more. */
+    void remove(Order order) {
+        order.session.ordersByRef.remove(order.ref);
+        order.account.openOrders--;
+        venue.openOrders--;
+        if (order.display != 0) {
+            order.account.icebergs--;
+            venue.icebergs.remove(order);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Numbers.MILLION;
+import static meridian.reference.model.Numbers.big;
+import static meridian.reference.model.Numbers.clamp;
+import static meridian.reference.model.Rejection.require;
+
+import java.math.BigInteger;
+import java.util.List;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RejectReason;
+
+/** Section 7's prices: the index, the mark and funding. */
+final class Prices {
+    private static final long LOWEST_FUND = -100_000_000_000_000_000L;
+    private static final int MAX_VISITED = 500;
+    private static final long MAX_SAMPLE_PPM = 5_000;
+    private static final long INTEREST_PPM = 100;
+    private static final long EIGHT_HOURS_MILLIS = 28_800_000;
+
+    private final Venue venue;
+    private final Outputs outputs;
+    private final Cancelling cancelling;
+
+    Prices(Venue venue, Outputs outputs, Cancelling cancelling) {
+        this.venue = venue;
+        this.outputs = outputs;
+        this.cancelling = cancelling;
+    }
+
+    void indexPrice(IndexPriceDecoder request) {
+        Instrument instrument = venue.instrument(request.instrumentId());
+        require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
+        require(Numbers.between(request.price(), instrument.tick, instrument.maxPrice), RejectReason.InvalidPrice);
+        venue.check(
+                !instrument.perpetual || venue.insuranceFund >= LOWEST_FUND,
+                RejectReason.VenueShortfall,
+                Case.INDEX_REFUSED_FOR_FUND);
+
+        moveIndex(instrument, request.price());
+        if (instrument.perpetual) {
+            long index = instrument.index;
+            instrument.reference = instrument.clampPrice(index + index * instrument.premium / MILLION);
+            long sample = instrument.status == InstrumentStatus.Open ? sample(instrument) : 0;
+            long gap = sample - instrument.premium;
+            instrument.premium += Long.signum(gap) * Numbers.ceil(Math.abs(gap), 4);
+            accrue(instrument, sample);
+        } else {
+            instrument.reference = instrument.index;
+        }
+        instrument.indexTimeNanos = venue.nowNanos;
+        outputs.instrumentUpdate(instrument);
+    }
+
+    private void moveIndex(Instrument instrument, long price) {
+        long index = instrument.index;
+        long suspect = instrument.suspect;
+        if (isNear(instrument, price, index)) {
+            instrument.index = price;
+            instrument.suspect = 0;
+        } else if (suspect != 0 && suspect > index == price > index) {
+            long nearer = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
+            boolean whole = isNear(instrument, price, nearer);
+            instrument.index = whole ? price : nearer;
+            instrument.suspect = whole ? 0 : price;
+            venue.count(whole ? Case.JUMP_CONFIRMED : Case.JUMP_PARTLY_CONFIRMED);
+        } else {
+            instrument.suspect = price;
+            throw new Rejection(RejectReason.SuspectIndex, 0);
+        }
+    }
+
+    private static boolean isNear(Instrument instrument, long price, long other) {
+        return Math.abs(price - other) <= Math.max(instrument.tick, Numbers.bps(other, instrument.indexStepBps));
+    }
+
+    private long sample(Instrument instrument) {
+        long index = instrument.index;
+        Order bestBid = instrument.bids.best();
+        boolean bids = bestBid != null && bestBid.price > index;
+        List<Order> beyondIndex = bids
+                ? instrument.bids.first(MAX_VISITED, bid -> bid.price > index)
+                : instrument.asks.first(MAX_VISITED, ask -> ask.price < index);
+        long sum = 0;
+        for (Order order : beyondIndex) {
+            if (order.hasLapsed()) {
+                venue.count(Case.LAPSED_AT_INDEX);
+                cancelling.cancel(order, CancelReason.MarkMoved);
+                continue;
+            }
+            sum += instrument.down(order.price, order.shown);
+            if (sum >= instrument.impactNotional) {
+                venue.count(Case.PREMIUM_SAMPLED);
+                long limit = Math.min(MAX_SAMPLE_PPM, 10 * instrument.maintenanceMarginBps);
+                return clamp((order.price - index) * MILLION / index, -limit, limit);
+            }
+        }
+        venue.countIf(beyondIndex.size() == MAX_VISITED, Case.PREMIUM_VISIT_AT_LIMIT);
+        return 0;
+    }
+
+    private void accrue(Instrument instrument, long sample) {
+        long elapsedMillis = Numbers.least(
+                venue.nowNanos / MILLION - instrument.indexTimeNanos / MILLION,
+                instrument.indexTimeoutMillis,
+                instrument.fundingIntervalSeconds * 1_000);
+        instrument.accrued += (sample + INTEREST_PPM) * elapsedMillis;
+
+        long intervalNanos = instrument.fundingIntervalSeconds * Numbers.SECOND;
+        if (venue.nowNanos / intervalNanos > instrument.lastFundingNanos / intervalNanos) {
+            BigInteger due =
+                    big(instrument.index).multiply(big(instrument.accrued)).add(big(instrument.fundingRemainder));
+            long limit = instrument.maxPrice * MILLION;
+            instrument.fundingIndex =
+                    clamp(instrument.fundingIndex + Numbers.floor(due, EIGHT_HOURS_MILLIS), -limit, limit);
+            venue.countIf(Math.abs(instrument.fundingIndex) == limit, Case.FUNDING_INDEX_CLAMPED);
+            instrument.fundingRemainder = due.mod(big(EIGHT_HOURS_MILLIS)).longValueExact();
+            instrument.accrued = 0;
+            instrument.lastFundingNanos = venue.nowNanos;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/** The checks of section 3 that every request passes first, and what it costs. */
+final class Requests {
+    static final Set<SessionKind> TRADERS = EnumSet.of(SessionKind.Trader);
+    static final Set<SessionKind> OPERATORS = EnumSet.of(SessionKind.Operator);
+    static final Set<SessionKind> PRICE_SOURCES = EnumSet.of(SessionKind.Operator, SessionKind.PriceFeed);
+
+    private static final int BYTES_PER_UNIT = 64;
+
+    private final Venue venue;
+    private final Outputs outputs;
+    private final Trading trading;
+    private final ById<Kind<?>> kindsByTemplate = new ById<>();
+
+    private record Kind<T extends MessageDecoderFlyweight>(
+            T decoder, Set<SessionKind> senders, BiConsumer<Session, T> action) {
+        void perform(Session session) {
+            action.accept(session, decoder);
+        }
+    }
+
+    Requests(Venue venue, Outputs outputs, Trading trading) {
+        this.venue = venue;
+        this.outputs = outputs;
+        this.trading = trading;
+    }
+
+    /** The action gives the outcome, unless it throws a {@link Rejection}. */
+    <T extends MessageDecoderFlyweight> void on(T decoder, Set<SessionKind> senders, BiConsumer<Session, T> action) {
+        kindsByTemplate.put(decoder.sbeTemplateId(), new Kind<>(decoder, senders, action));
+    }
+
+    <T extends MessageDecoderFlyweight> void thenDone(T decoder, Set<SessionKind> senders, Consumer<T> action) {
+        on(decoder, senders, (session, fields) -> {
+            action.accept(fields);
+            outputs.done(session);
+        });
+    }
+
+    void perform(Session session, Payload payload, int length) {
+        require(!session.disabled, RejectReason.SessionDisabled);
+        require(!session.locked, RejectReason.PasswordChanged);
+
+        // Checks 3 to 7 change nothing, so they can run early, to tell whether this is a useful cancel.
+        Kind<?> kind = null;
+        Rejection failed = null;
+        boolean usefulCancel = false;
+        try {
+            kind = decode(session, payload);
+            usefulCancel = cancelsSomething(session, kind.decoder);
+        } catch (Rejection rejection) {
+            failed = rejection;
+        }
+        if (usefulCancel) {
+            venue.countIf(!session.hasAllowance(venue.nowNanos), Case.CANCEL_WITHOUT_ALLOWANCE);
+        } else {
+            require(session.account == null || !session.account.blocked, RejectReason.AccountBlocked);
+            require(session.hasAllowance(venue.nowNanos), RejectReason.RateLimit);
+        }
+        int units = Math.max(1, (length + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
+        venue.countIf(units > 1 && session.isRateLimited(), Case.REQUEST_OF_SEVERAL_UNITS);
+        session.spend(usefulCancel ? units - 1 : units, venue.nowNanos);
+        if (failed != null) {
+            throw failed;
+        }
+        kind.perform(session);
+    }
+
+    private Kind<?> decode(Session session, Payload payload) {
+        Kind<?> kind = Venue.found(kindsByTemplate.get(payload.template()), RejectReason.UnknownRequest);
+        payload.read(kind.decoder);
+        require(kind.senders.contains(session.kind), RejectReason.NotPermitted);
+        require(payload.isZeroBeyond(kind.decoder.sbeBlockLength()), RejectReason.FeatureNotActive);
+        return kind;
+    }
+
+    /** Throws if it is a cancel that fails one of its own checks. */
+    private boolean cancelsSomething(Session session, MessageDecoderFlyweight request) {
+        if (request instanceof CancelOrderDecoder cancel) {
+            return trading.target(session, cancel).open > 0;
+        }
+        return request instanceof MassCancelDecoder massCancel
+                && !session.ordersOn(trading.target(massCancel)).isEmpty();
+    }
+}

@@ -1,0 +1,75 @@
+package meridian.reference.model;
+
+import meridian.protocol.sbe.Liquidity;
+
+/** What a fill does to an account (sections 6 and 7), and the shortfall that it may leave (section 8). */
+final class Settlement {
+    private final Venue venue;
+    private final Outputs outputs;
+    private final OpenOrders openOrders;
+
+    record Execution(long price, long quantity, long notional) {}
+
+    Settlement(Venue venue, Outputs outputs, OpenOrders openOrders) {
+        this.venue = venue;
+        this.outputs = outputs;
+        this.openOrders = openOrders;
+    }
+
+    /** Takes the next execution ID, which the outputs carry from here on. */
+    Execution execution(long price, long quantity, long notional) {
+        venue.lastExecutionId++;
+        return new Execution(price, quantity, notional);
+    }
+
+    /** Settles one party's side of the latest execution, and reports it. */
+    void fill(Order order, Liquidity liquidity, Execution execution, long feeBps) {
+        Instrument instrument = order.instrument;
+        long quantity = execution.quantity;
+        long notional = execution.notional;
+        Account.Funds quote = order.account.funds(instrument.quote.id);
+        if (instrument.perpetual) {
+            long funding = order.position.payFunding();
+            venue.countIf(funding != 0, Case.FUNDING_SETTLED);
+            venue.fundingTaken += funding;
+            quote.balance += order.position.settle(order.side, quantity, notional) - funding;
+        } else {
+            long sign = order.buys() ? 1 : -1;
+            quote.balance -= sign * notional;
+            order.account.funds(instrument.base.id).balance += sign * instrument.baseAtoms(quantity);
+        }
+        long fee = Numbers.bps(notional, feeBps);
+        quote.balance -= fee;
+        instrument.quote.fees += fee;
+
+        order.lowerTo(order.open - quantity);
+        order.filled += quantity;
+        order.filledValue += notional;
+        if (order.open == 0 && order.session != null) {
+            openOrders.remove(order);
+        }
+        outputs.filled(order, liquidity, execution.price, quantity, fee);
+        if (order.account.clearingSessionId != 0) {
+            outputs.cleared(order, liquidity, execution.price, quantity, fee);
+        }
+    }
+
+    /** For every fill but those of an account that is being liquidated. */
+    void coverAfterFill(Order order) {
+        long payment = order.instrument.quote.id == Numbers.MARGIN_ASSET ? coverShortfall(order.account) : 0;
+        if (payment > 0) {
+            Case trade =
+                    order.instrument.perpetual ? Case.SHORTFALL_AFTER_PERPETUAL_TRADE : Case.SHORTFALL_AFTER_SPOT_TRADE;
+            venue.count(order.session == null ? Case.SHORTFALL_AFTER_FORCED_FILL : trade);
+            outputs.liquidated(order.account, order.instrument.id, 0, 0, payment);
+        }
+    }
+
+    /** Returns what the fund paid. */
+    long coverShortfall(Account account) {
+        long payment = account.shortfall();
+        account.collateral.balance += payment;
+        venue.insuranceFund -= payment;
+        return payment;
+    }
+}

@@ -1,0 +1,81 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+
+import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.FundInsuranceDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.WithdrawDecoder;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongHashSet;
+
+/** Money that enters and leaves the venue (sections 8 and 9). */
+final class Transfers {
+    private static final long MAX_SUPPLY = 1_000_000_000_000_000_000L;
+    private static final int REFERENCES_KEPT = 10_000_000;
+    private static final int FEE_BALANCE = 0;
+
+    private final Venue venue;
+    private final LongHashSet references = new LongHashSet();
+    private final LongArrayQueue referencesByAge = new LongArrayQueue();
+
+    Transfers(Venue venue) {
+        this.venue = venue;
+    }
+
+    void deposit(DepositDecoder request) {
+        checkReference(request.reference());
+        Account account = venue.account(request.accountId());
+        addSupply(venue.asset(request.assetId()), request.amount());
+        account.funds(request.assetId()).balance += request.amount();
+        remember(request.reference());
+    }
+
+    void fundInsurance(FundInsuranceDecoder request) {
+        checkReference(request.reference());
+        addSupply(venue.asset(Numbers.MARGIN_ASSET), request.amount());
+        venue.insuranceFund += request.amount();
+        remember(request.reference());
+    }
+
+    void withdraw(WithdrawDecoder request) {
+        checkReference(request.reference());
+        Account account = request.accountId() == FEE_BALANCE ? null : venue.account(request.accountId());
+        Asset asset = venue.asset(request.assetId());
+        long amount = request.amount();
+        require(amount > 0, RejectReason.InvalidField);
+        require(amount <= (account == null ? asset.fees : account.free(asset.id)), RejectReason.InsufficientFunds);
+        if (asset.id == Numbers.MARGIN_ASSET && account == null) {
+            venue.check(amount <= venue.cover(), RejectReason.VenueShortfall, Case.FEE_WITHDRAWAL_BEYOND_COVER);
+        } else if (asset.id == Numbers.MARGIN_ASSET) {
+            venue.check(venue.cover() >= 0, RejectReason.VenueShortfall, Case.WITHDRAWAL_WITHOUT_COVER);
+        }
+
+        asset.supply -= amount;
+        if (account == null) {
+            asset.fees -= amount;
+        } else {
+            account.funds(asset.id).balance -= amount;
+        }
+        remember(request.reference());
+    }
+
+    private void checkReference(long reference) {
+        require(reference > 0, RejectReason.InvalidField);
+        require(!references.contains(reference), RejectReason.DuplicateReference);
+    }
+
+    private void remember(long reference) {
+        references.add(reference);
+        referencesByAge.addLong(reference);
+        if (referencesByAge.size() > REFERENCES_KEPT) {
+            references.remove(referencesByAge.removeLong());
+        }
+    }
+
+    private static void addSupply(Asset asset, long amount) {
+        require(amount > 0, RejectReason.InvalidField);
+        require(amount <= MAX_SUPPLY - asset.supply, RejectReason.SupplyLimit);
+        asset.supply += amount;
+    }
+}
