@@ -133,5 +133,6 @@ final class Oracle implements RecordHandler {
 
     void checkMoney() {
         Violation.unless(model.missingMoney().isEmpty(), () -> "money is missing: " + model.missingMoney());
+        Violation.unless(model.unbackedMoney().isEmpty(), () -> "the venue is insolvent: " + model.unbackedMoney());
     }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.RejectReason;
+import meridian.reference.model.Case;
 import org.junit.jupiter.api.Test;
 
 /** For a longer search, or to repeat one seed: {@code -Ddifferential.firstSeed=N -Ddifferential.seeds=M}. */
@@ -28,7 +29,7 @@ class DifferentialTest {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> reached.addAll(duel(seed)));
 
         List<Enum<?>> everyOutcome = Stream.<Enum<?>[]>of(
-                        RejectReason.values(), CancelReason.values(), Liquidity.values())
+                        RejectReason.values(), CancelReason.values(), Liquidity.values(), Case.values())
                 .flatMap(Arrays::stream)
                 .filter(value -> !Set.of("SBE_UNKNOWN", "NULL_VAL").contains(value.name()))
                 .toList();

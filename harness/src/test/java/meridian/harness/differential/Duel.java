@@ -21,6 +21,7 @@ import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.reference.check.Messages;
 import meridian.reference.generate.SequenceGenerator;
+import meridian.reference.model.Case;
 import meridian.reference.model.Exchange;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -30,7 +31,7 @@ final class Duel {
     private static final int RECORDS_BETWEEN_AUDITS = 5_000;
     private static final int AUDITS_BETWEEN_RESTORES = 4;
 
-    /** Every reject reason, cancel reason and kind of liquidity that came up. */
+    /** Every reject reason, cancel reason, kind of liquidity and {@link Case} that came up. */
     final Set<Enum<?>> reached = new HashSet<>();
 
     private final long seed;
@@ -72,6 +73,9 @@ final class Duel {
         for (int audit = 1; audit * RECORDS_BETWEEN_AUDITS <= records; audit++) {
             generator.generateUpTo((long) audit * RECORDS_BETWEEN_AUDITS);
             assertThat(model.missingMoney()).as("seed %d: missing money", seed).isEmpty();
+            assertThat(model.unbackedMoney())
+                    .as("seed %d: unbacked money", seed)
+                    .isEmpty();
             assertThat(core.chain())
                     .as("seed %d: the restored core's chain", seed)
                     .isEqualTo(unbroken.chain());
@@ -81,6 +85,9 @@ final class Duel {
                 core = Core.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()), coreOutput);
             }
         }
+        Arrays.stream(Case.values())
+                .filter(turn -> model.timesReached(turn) > 0)
+                .forEach(reached::add);
     }
 
     private void onRecord(

@@ -127,6 +127,9 @@ public final class Checker implements RecordHandler, AutoCloseable {
         model.missingMoney()
                 .forEach((assetId, atoms) ->
                         violations.add(Kind.MONEY, "%d atoms of asset %d are missing", atoms, assetId));
+        model.unbackedMoney()
+                .forEach((assetId, atoms) -> violations.add(
+                        Kind.MONEY, "%d more atoms of asset %d could be withdrawn than there are", atoms, assetId));
         expected.keys(Stream.BOOKS).parallelStream().forEach(instrumentId -> {
             Spill.Cursor fingerprints = expected.cursor(Stream.BOOKS, instrumentId);
             if (fingerprints.get(fingerprints.size())

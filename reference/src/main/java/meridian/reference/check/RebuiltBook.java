@@ -102,13 +102,18 @@ final class RebuiltBook {
         return side == Side.Buy ? bids : asks;
     }
 
-    /** The three messages that change a book start with the same fields. Null for any other, and for deleveraging. */
+    /**
+     * The three messages that change a book start with the same fields. Null for any other, and for a trade of what the
+     * book never showed: an iceberg's reserve, or deleveraging.
+     */
     private static BookOrderAddedDecoder change(DirectBuffer message) {
         int template = Messages.template(message);
         if (template < BookOrderAddedDecoder.TEMPLATE_ID || template > BookTradeDecoder.TEMPLATE_ID) {
             return null;
         }
         BookOrderAddedDecoder change = Messages.read(new BookOrderAddedDecoder(), message);
-        return change.orderId() == 0 ? null : change;
+        boolean unshown =
+                template == BookTradeDecoder.TEMPLATE_ID && change.orderId() == 0 && change.levelQuantity() == 0;
+        return unshown ? null : change;
     }
 }

@@ -118,7 +118,7 @@ final class SessionJudge implements Judge {
         }
         orders.onResponse(response);
         trial.expected.executions.onReceived(response, trial.violations);
-        if (Messages.template(response) == LiquidatedDecoder.TEMPLATE_ID) {
+        if (isLiquidation(response)) {
             trial.liquidations.increment();
         }
         Pending request = pending.remove(Messages.outcomeOf(response));
@@ -133,6 +133,15 @@ final class SessionJudge implements Judge {
             long waitMillis = TimeUnit.NANOSECONDS.toMillis(timeNanos - request.sentNanos);
             trial.violations.add(Kind.LATE_OUTCOME, "%s waited %d ms for %s", name, waitMillis, response);
         }
+    }
+
+    /** The same message also tells of a shortfall that any fill has left. */
+    private static boolean isLiquidation(DirectBuffer response) {
+        if (Messages.template(response) != LiquidatedDecoder.TEMPLATE_ID) {
+            return false;
+        }
+        LiquidatedDecoder liquidated = Messages.read(new LiquidatedDecoder(), response);
+        return liquidated.quantity() > 0 || liquidated.insurancePaid() == 0;
     }
 
     private void onRejected(Pending request, RejectReason reason, long timeNanos) {

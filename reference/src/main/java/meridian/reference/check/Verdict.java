@@ -10,6 +10,7 @@ import java.util.List;
  * @param shed valid orders rejected for lateness or by a rate limit
  * @param rejected all other rejections
  * @param fills executions, each counted once
+ * @param liquidations not counting the notices that only tell of a shortfall
  */
 public record Verdict(
         List<String> violations,

@@ -35,9 +35,9 @@ final class DeepBooks {
     }
 
     void any() {
-        if (dice.oneIn(25)) {
+        if (dice.oneIn(12)) {
             cancelOverTenThousand();
-        } else if (dice.oneIn(100)) {
+        } else if (dice.oneIn(60)) {
             tooManyIcebergs();
         } else if (dice.oneIn(3)) {
             fillOrKillAtTheBound();
@@ -106,14 +106,14 @@ final class DeepBooks {
         }
         Market main = markets.get(0);
         Trader first = scenarios.openLeveraged(main, Side.Buy, 500_000);
-        Trader second = operators.openTrader(first.owner(), 0, true);
+        Trader second = operators.openTrader(first.owner(), 0, dice.oneIn(2));
         traders.logIn(second.sessionId());
         traders.pileUp(second, markets.get(1), Side.Sell, 50, false);
-        traders.pileUp(second, main, Side.Sell, dice.oneOf(9_950, 9_951, 10_100, 10_100, 20_000), false);
+        traders.pileUp(second, main, Side.Sell, dice.oneOf(9_950, 9_951, 10_100, 10_100, 10_100, 20_000), false);
         traders.pileUp(first, main, Side.Sell, 50, false);
 
         for (int count = dice.between(1, 2); count > 0; count--) {
-            switch (dice.between(0, 5)) {
+            switch (dice.between(0, 6)) {
                 case 0 -> traders.massCancel(second, dice.oneOf(0, main.id));
                 case 1 -> traders.logIn(second.sessionId());
                 case 2 -> operators.block(first.owner(), true);
@@ -125,6 +125,7 @@ final class DeepBooks {
                 }
             }
         }
+        scenarios.ticks(dice.between(0, 1));
         operators.block(first.owner(), false);
         traders.logIn(second.sessionId());
         operators.disable(second.sessionId(), false);

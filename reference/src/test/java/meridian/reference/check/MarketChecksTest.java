@@ -77,6 +77,18 @@ class MarketChecksTest extends PlantedBugs {
     }
 
     @Test
+    void aTradeThatTheBookNeverShowedIsCheckedAllTheSame() throws IOException {
+        Seen unshown = run.last(event -> event.template() == BookTradeDecoder.TEMPLATE_ID
+                && Messages.read(new BookTradeDecoder(), event.message).orderId() == 0);
+        addOne(unshown, BookTradeDecoder.quantityEncodingOffset());
+        expect(Kind.WRONG_FEED, "BookTrade");
+        expect(Kind.EXECUTION, "disagrees");
+
+        addOne(unshown, BookTradeDecoder.levelQuantityEncodingOffset());
+        expect(Kind.BOOK, "out of priority");
+    }
+
+    @Test
     void aLateJoinersSnapshotMustSpliceExactly() throws IOException {
         List<Seen> snapshot = joinLate();
         run.upTo(run.sequence.size() + 2_000);

@@ -71,14 +71,19 @@ final class Run {
         return this;
     }
 
-    /** Goes on until somebody has been liquidated, and a book has gone over to each version of the rules. */
+    /** Goes on until the fund has paid a shortfall, and a book has gone over to each version of the rules. */
     Run untilEventful() {
-        while (switchedTo.size() < 2
-                || all(event -> event.template() == LiquidatedDecoder.TEMPLATE_ID)
-                        .isEmpty()) {
+        while (switchedTo.size() < 2 || all(Run::onlyTellsOfShortfall).isEmpty()) {
             upTo(sequence.size() + 1_000);
         }
         return this;
+    }
+
+    static boolean onlyTellsOfShortfall(Seen event) {
+        LiquidatedDecoder notice = new LiquidatedDecoder();
+        return event.template() == LiquidatedDecoder.TEMPLATE_ID
+                && Messages.read(notice, event.message).quantity() == 0
+                && notice.insurancePaid() > 0;
     }
 
     List<Seen> all(Predicate<Seen> test) {

@@ -32,7 +32,9 @@ class SessionChecksTest extends PlantedBugs {
         assertThat(verdict.fills())
                 .isEqualTo(Messages.read(new OrderFilledDecoder(), lastFill.message)
                         .executionId());
-        assertThat(verdict.liquidations()).isPositive().isEqualTo(count(LiquidatedDecoder.TEMPLATE_ID));
+        int shortfalls = run.all(Run::onlyTellsOfShortfall).size();
+        assertThat(shortfalls).isPositive();
+        assertThat(verdict.liquidations()).isPositive().isEqualTo(count(LiquidatedDecoder.TEMPLATE_ID) - shortfalls);
         assertThat(verdict.shed()).isPositive().isEqualTo(count(RejectedDecoder.TEMPLATE_ID) - verdict.rejected());
     }
 

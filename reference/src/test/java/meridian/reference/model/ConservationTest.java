@@ -13,10 +13,11 @@ class ConservationTest {
     private final SequenceGenerator generator = new SequenceGenerator(1, true, exchange);
 
     @Test
-    void moneyIsConservedAllAlong() {
+    void moneyIsConservedAndTheVenueSolventAllAlong() {
         for (int records = 100; records <= 200_000; records += 100) {
             generator.generateUpTo(records);
             assertThat(exchange.missingMoney()).isEmpty();
+            assertThat(exchange.unbackedMoney()).isEmpty();
         }
     }
 
@@ -27,6 +28,17 @@ class ConservationTest {
         exchange.venue.insuranceFund++;
 
         assertThat(exchange.missingMoney()).isEqualTo(Map.of(1, -1L, 2, 1L));
+    }
+
+    @Test
+    void aProfitThatNobodyLostIsNoticed() {
+        generator.generateUpTo(10_000);
+        Venue venue = exchange.venue;
+        venue.insuranceFund += Math.max(0, -venue.cover());
+        venue.everyAccount.get(0).collateral.balance += venue.asset(1).supply;
+        venue.everyAccount.get(0).funds(2).balance += venue.asset(2).supply;
+
+        assertThat(exchange.unbackedMoney()).containsOnlyKeys(1, 2);
     }
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
