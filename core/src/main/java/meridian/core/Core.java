@@ -24,8 +24,7 @@ import org.agrona.DirectBuffer;
 /**
  * The exchange: a function from the sequence to its outputs, as docs/rules.md defines it. It belongs to one thread.
  *
- * <p>No record can make it throw, except one that needs rules which this binary lacks, or that takes a running
- * total beyond 64 bits (an {@link ArithmeticException}). After that or a
+ * <p>No record can make it throw, except one that needs rules which this binary lacks. After that or a
  * {@link DamagedStateException} it is good only for evidence.
  */
 public final class Core extends ExchangeView implements RecordHandler {
@@ -52,7 +51,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         this.state = state;
         this.chain = chain;
         this.trading = Trading.of(state, margin, output);
-        this.admin = Administration.of(state, margin, trading.cancels(), output);
+        this.admin = Administration.of(state, margin, trading, output);
         this.requests = new Requests(input, state, trading, admin, output.responses());
         this.nodeRecords = new NodeRecords(input, state, admin, trading.liquidations(), output.clearing());
     }
@@ -78,7 +77,7 @@ public final class Core extends ExchangeView implements RecordHandler {
             case LOGIN -> nodeRecords.onLogin(writerId);
             case LOGOUT -> admin.members().onLogout(writerId);
             case SERVICE -> nodeRecords.onService(writerId);
-            case TICK -> trading.delisting().onTick();
+            case TICK -> trading.onTick();
         }
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();

@@ -10,7 +10,9 @@ import meridian.core.admin.Treasury;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
+import meridian.core.state.Venue;
 import meridian.core.trading.Cancels;
+import meridian.core.trading.MassCancels;
 import meridian.core.trading.OrderEntry;
 import meridian.core.trading.Trading;
 import meridian.core.wire.CancelRequest;
@@ -23,6 +25,7 @@ import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
@@ -34,6 +37,7 @@ import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.WithdrawDecoder;
@@ -42,6 +46,8 @@ import meridian.protocol.sbe.WithdrawDecoder;
 final class Requests {
     /** Version 1 of the schema ended here. */
     private static final int DISPLAY_OFFSET = NewOrderDecoder.displayQuantityEncodingOffset();
+
+    private static final int BYTES_PER_UNIT = 64;
 
     /** @param shortestBlock the length of its version-1 fields */
     private record Template(int shortestBlock, int longestBlock, int senders, Handler handler) {}
@@ -54,6 +60,7 @@ final class Requests {
 
     private final Template[] templates = new Template[IndexPriceDecoder.TEMPLATE_ID + 1];
     private final Input input;
+    private final Venue venue;
     /** The sender, and then the order that it places or names. */
     private final Ticket ticket;
 
@@ -62,14 +69,18 @@ final class Requests {
     private final RuleSwitch ruleSwitch;
     private final ActivateDecoder activate;
 
+    /** Why the present request is rejected unless it cancels something, or null. */
+    private RejectReason barred;
+
     Requests(Input input, State state, Trading trading, Administration admin, Responses responses) {
         this.input = input;
+        this.venue = state.venue;
         this.ticket = new Ticket(state);
         this.session = ticket.session;
         this.responses = responses;
         this.ruleSwitch = admin.ruleSwitch();
         this.activate = input.bind(new ActivateDecoder()::wrap);
-        routeTraders(trading.entry(), trading.cancels());
+        routeTraders(trading.entry(), trading.cancels(), trading.massCancels());
         routeMarkets(admin.markets());
         routeMembers(admin.members());
         routeTreasury(admin.treasury());
@@ -86,12 +97,41 @@ final class Requests {
             return;
         }
         long clientOrderId = session.nextClientOrderId();
-        RejectReason refusal = dispatch(clientOrderId);
+        RejectReason refusal = admit(clientOrderId);
         if (refusal != null) {
             long detail = refusal == RejectReason.ReplicaLacksRules ? ruleSwitch.lackingNode(activate) : 0;
             responses.rejected(session, clientOrderId, refusal, detail);
         }
         session.countRequest();
+    }
+
+    /** Every request is paid for, whatever becomes of it, except that a trader can always cancel what is open. */
+    private RejectReason admit(long clientOrderId) {
+        if (session.isDisabled() || session.isLocked()) {
+            return session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.PasswordChanged;
+        }
+        barred = whyBarred();
+        boolean cancel = input.templateId() == CancelOrderDecoder.TEMPLATE_ID
+                || input.templateId() == MassCancelDecoder.TEMPLATE_ID;
+        if (barred != null && !cancel) {
+            return barred;
+        }
+        int openBefore = session.openOrders();
+        RejectReason refusal = dispatch(clientOrderId);
+        boolean usefulCancel = cancel && session.openOrders() < openBefore;
+        if (barred != null && !usefulCancel) {
+            return barred;
+        }
+        int units = Math.max(1, (input.length() + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
+        session.charge(usefulCancel ? units - 1 : units, venue.nowNanos());
+        return refusal;
+    }
+
+    private RejectReason whyBarred() {
+        if (session.account() != 0 && ticket.account.moveTo(session.account()).isBlocked()) {
+            return RejectReason.AccountBlocked;
+        }
+        return session.hasAllowance(venue.nowNanos()) ? null : RejectReason.RateLimit;
     }
 
     private RejectReason dispatch(long clientOrderId) {
@@ -114,7 +154,7 @@ final class Requests {
         return template.handler().on(clientOrderId);
     }
 
-    private void routeTraders(OrderEntry entry, Cancels cancels) {
+    private void routeTraders(OrderEntry entry, Cancels cancels, MassCancels massCancels) {
         int traders = bit(SessionKind.Trader);
         OrderRequest newOrder = input.bindRequest(OrderRequest::new);
         CancelRequest cancel = input.bindRequest(CancelRequest::new);
@@ -140,7 +180,7 @@ final class Requests {
                 MassCancelDecoder.TEMPLATE_ID,
                 MassCancelDecoder.BLOCK_LENGTH,
                 traders,
-                id -> cancels.onMassCancel(session, id, massCancel));
+                id -> massCancels.onMassCancel(session, id, massCancel, barred));
     }
 
     private void routeMarkets(Markets markets) {
@@ -172,11 +212,18 @@ final class Requests {
                 OpenSessionDecoder.BLOCK_LENGTH,
                 new OpenSessionDecoder()::wrap,
                 members::onOpenSession);
-        operator(
+        ChangeCredentialDecoder change = input.bind(new ChangeCredentialDecoder()::wrap);
+        route(
                 ChangeCredentialDecoder.TEMPLATE_ID,
                 ChangeCredentialDecoder.BLOCK_LENGTH,
-                new ChangeCredentialDecoder()::wrap,
-                members::onChangeCredential);
+                bit(SessionKind.Operator),
+                id -> members.onChangeCredential(session, id, change));
+        DisableSessionDecoder disable = input.bind(new DisableSessionDecoder()::wrap);
+        route(
+                DisableSessionDecoder.TEMPLATE_ID,
+                DisableSessionDecoder.BLOCK_LENGTH,
+                bit(SessionKind.Operator),
+                id -> members.onDisableSession(session, id, disable));
         operator(
                 BlockAccountDecoder.TEMPLATE_ID,
                 BlockAccountDecoder.BLOCK_LENGTH,
@@ -213,6 +260,11 @@ final class Requests {
                 SetWitnessDecoder.BLOCK_LENGTH,
                 new SetWitnessDecoder()::wrap,
                 control::onSetWitness);
+        operator(
+                SetCapacityDecoder.TEMPLATE_ID,
+                SetCapacityDecoder.BLOCK_LENGTH,
+                new SetCapacityDecoder()::wrap,
+                control::onSetCapacity);
     }
 
     private <D> void operator(

@@ -1,20 +1,20 @@
 package meridian.core.admin;
 
 import meridian.core.state.State;
-import meridian.core.trading.Cancels;
 import meridian.core.trading.Margin;
+import meridian.core.trading.Trading;
 import meridian.core.wire.Output;
 
 /** The ways into the rules for operators and nodes. */
 public record Administration(
         Markets markets, Members members, Treasury treasury, Control control, RuleSwitch ruleSwitch) {
-    public static Administration of(State state, Margin margin, Cancels cancels, Output output) {
-        Members members = new Members(state, cancels, output.responses());
+    public static Administration of(State state, Margin margin, Trading trading, Output output) {
+        Members members = new Members(state, trading.massCancels(), output.responses());
         return new Administration(
                 new Markets(state, output.feed()),
                 members,
                 new Treasury(state, margin),
                 new Control(state, members),
-                new RuleSwitch(state, cancels, output.feed()));
+                new RuleSwitch(state, trading.cancels(), output.feed()));
     }
 }

@@ -8,12 +8,17 @@ import meridian.core.wire.Input;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
 
 /** What the sequence says about the cluster itself. */
 public final class Control {
     private static final int MAX_WITNESSES = GenesisDecoder.witnessesLength();
+    private static final int FIRST_CAPACITY = 2_000_000;
+
+    /** With the largest quantities, two more million at one price would take its total past 64 bits. */
+    private static final int MAX_CAPACITY = 8_000_000;
 
     private final Venue venue;
     private final Nodes nodes;
@@ -30,6 +35,7 @@ public final class Control {
             return;
         }
         venue.setRules(RuleVersions.get(genesis.rules()));
+        venue.setCapacity(FIRST_CAPACITY);
         members.openFirstOperator(genesis);
         for (int index = 0; index < MAX_WITNESSES; index++) {
             if (Nodes.inRange(genesis.witnesses(index))) {
@@ -53,6 +59,14 @@ public final class Control {
             nodes.setWitness(node, witness);
             venue.noteWitnessChange();
         }
+        return null;
+    }
+
+    public RejectReason onSetCapacity(SetCapacityDecoder request) {
+        if (!Markets.within(request.maxOpenOrders(), 1, MAX_CAPACITY)) {
+            return RejectReason.InvalidField;
+        }
+        venue.setCapacity(request.maxOpenOrders());
         return null;
     }
 

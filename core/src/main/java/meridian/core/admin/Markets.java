@@ -1,10 +1,15 @@
 package meridian.core.admin;
 
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import meridian.core.state.Assets;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.State;
+import meridian.core.state.Symbols;
 import meridian.core.state.Venue;
+import meridian.core.store.DenseTable;
 import meridian.core.wire.Feed;
 import meridian.core.wire.Input;
 import meridian.protocol.sbe.InstrumentKind;
@@ -17,13 +22,9 @@ import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 /** Operators' requests about assets and instruments. Each returns null if it was carried out. */
 public final class Markets {
     private static final int MAX_DECIMALS = 12;
-    private static final int MAX_DECIMALS_BELOW_A_QUANTITY = 6;
-    private static final long MAX_AMOUNT = 1_000_000_000_000L;
-    /** Times 10,000 basis points, with a hundredth to spare, this still fits 64 bits. */
-    private static final long MAX_VALUE = 900_000_000_000_000L;
 
-    private static final int MAX_BAND_BPS = 9_000;
-    private static final int MAX_FEE_BPS = 1_000;
+    /** What all open interest could be worth at the highest prices. Losses and funding may come to several times that. */
+    private static final BigInteger BUDGET = BigInteger.valueOf(500_000_000_000_000_000L);
 
     private final Venue venue;
     private final Assets assets;
@@ -38,34 +39,36 @@ public final class Markets {
     }
 
     public RejectReason onListAsset(ListAssetDecoder request) {
-        if (!within(request.assetId(), 1, Assets.MAX_ID) || request.decimals() > MAX_DECIMALS) {
+        byte[] symbol = new byte[ListAssetDecoder.symbolLength()];
+        request.getSymbol(symbol, 0);
+        if (!within(request.assetId(), 1, Assets.MAX_ID)
+                || request.decimals() > MAX_DECIMALS
+                || !Symbols.isValid(symbol)) {
             return RejectReason.InvalidField;
         }
         if (assets.exists(request.assetId())) {
             return RejectReason.AlreadyExists;
+        }
+        if (ids(assets).anyMatch(asset -> Arrays.equals(assets.symbol(asset), symbol))) {
+            return RejectReason.DuplicateSymbol;
         }
         assets.list(request);
         return null;
     }
 
     public RejectReason onListInstrument(ListInstrumentDecoder listing) {
-        if (!within(listing.instrumentId(), 1, Instruments.MAX_ID)
-                || !Input.isValid(listing.kind(), InstrumentKind.SBE_UNKNOWN)) {
+        RejectReason refusal = checkNames(listing);
+        if (refusal != null) {
+            return refusal;
+        }
+        ListingLimits limits = new ListingLimits(listing, assets);
+        if (!limits.areMet()) {
             return RejectReason.InvalidField;
         }
-        if (instruments.exists(listing.instrumentId())) {
-            return RejectReason.AlreadyExists;
+        if (listing.kind() == InstrumentKind.Perpetual && !fitsBudget(limits.atMaxPrice(listing.maxOpenInterest()))) {
+            return RejectReason.VenueFull;
         }
-        boolean spot = listing.kind() == InstrumentKind.Spot;
-        if (!assets.exists(listing.quoteAssetId()) || spot && !assets.exists(listing.baseAssetId())) {
-            return RejectReason.UnknownAsset;
-        }
-        long multiplier =
-                tenTo(assets.decimals(listing.quoteAssetId()) - listing.priceDecimals() - listing.quantityDecimals());
-        if (!hasSoundTerms(listing, multiplier) || !(spot ? isSoundSpot(listing) : isSoundPerpetual(listing))) {
-            return RejectReason.InvalidField;
-        }
-        feed.updated(instruments.list(listing, multiplier, spot ? tenTo(decimalsBelowAQuantity(listing)) : 0, venue));
+        feed.updated(instruments.list(listing, limits.multiplier(), limits.divisor(), limits.baseAtoms(), venue));
         return null;
     }
 
@@ -85,48 +88,40 @@ public final class Markets {
         return null;
     }
 
-    private static boolean hasSoundTerms(ListInstrumentDecoder listing, long multiplier) {
-        return multiplier >= 1
-                && listing.tickSize() > 0
-                && listing.lotSize() > 0
-                && within(listing.maxPrice(), listing.tickSize(), MAX_AMOUNT)
-                && listing.maxPrice() % listing.tickSize() == 0
-                && within(listing.maxQuantity(), listing.lotSize(), MAX_AMOUNT)
-                && listing.maxPrice() <= MAX_VALUE / multiplier / listing.maxQuantity()
-                && within(listing.minNotional(), 0, listing.maxNotional())
-                && within(listing.referencePrice(), listing.tickSize(), listing.maxPrice())
-                && within(listing.bandBps(), 1, MAX_BAND_BPS)
-                && within(listing.takerFeeBps(), Math.abs(listing.makerFeeBps()), MAX_FEE_BPS);
+    private RejectReason checkNames(ListInstrumentDecoder listing) {
+        byte[] symbol = new byte[ListInstrumentDecoder.symbolLength()];
+        listing.getSymbol(symbol, 0);
+        if (!within(listing.instrumentId(), 1, Instruments.MAX_ID)
+                || !Input.isValid(listing.kind(), InstrumentKind.SBE_UNKNOWN)
+                || !Symbols.isValid(symbol)) {
+            return RejectReason.InvalidField;
+        }
+        if (instruments.exists(listing.instrumentId())) {
+            return RejectReason.AlreadyExists;
+        }
+        if (ids(instruments).anyMatch(id -> Arrays.equals(instruments.listed(id).symbol(), symbol))) {
+            return RejectReason.DuplicateSymbol;
+        }
+        boolean spot = listing.kind() == InstrumentKind.Spot;
+        return assets.exists(listing.quoteAssetId()) && (!spot || assets.exists(listing.baseAssetId()))
+                ? null
+                : RejectReason.UnknownAsset;
     }
 
-    private boolean isSoundSpot(ListInstrumentDecoder listing) {
-        return listing.baseAssetId() != listing.quoteAssetId()
-                && within(decimalsBelowAQuantity(listing), 0, MAX_DECIMALS_BELOW_A_QUANTITY);
+    private boolean fitsBudget(BigInteger more) {
+        long used = ids(instruments)
+                .mapToObj(instruments::listed)
+                .filter(instrument -> instrument.isPerpetual() && !instrument.isWoundUp())
+                .mapToLong(perpetual -> perpetual.up(perpetual.maxPrice(), perpetual.maxOpenInterest()))
+                .sum();
+        return more.add(BigInteger.valueOf(used)).compareTo(BUDGET) <= 0;
     }
 
-    private int decimalsBelowAQuantity(ListInstrumentDecoder spot) {
-        return assets.decimals(spot.baseAssetId()) - spot.quantityDecimals();
-    }
-
-    private static boolean isSoundPerpetual(ListInstrumentDecoder listing) {
-        return listing.quoteAssetId() == Assets.MARGIN_ASSET
-                && listing.maintenanceMarginBps() > 0
-                && within(listing.initialMarginBps(), listing.maintenanceMarginBps() + 1, Instrument.BPS)
-                && within(listing.liquidationFeeBps(), 0, MAX_FEE_BPS)
-                && listing.fundingIntervalSeconds() > 0
-                && listing.indexTimeoutMillis() > 0;
+    private static IntStream ids(DenseTable table) {
+        return IntStream.rangeClosed(1, table.highestRow()).filter(table::exists);
     }
 
     static boolean within(long value, long lowest, long highest) {
         return value >= lowest && value <= highest;
-    }
-
-    /** Is 0 for a negative exponent. */
-    private static long tenTo(int exponent) {
-        long power = exponent < 0 ? 0 : 1;
-        for (int step = 0; step < exponent; step++) {
-            power *= 10;
-        }
-        return power;
     }
 }

@@ -8,13 +8,14 @@ import meridian.core.state.Logins;
 import meridian.core.state.Session;
 import meridian.core.state.Sessions;
 import meridian.core.state.State;
-import meridian.core.trading.Cancels;
+import meridian.core.trading.MassCancels;
 import meridian.core.wire.Input;
 import meridian.core.wire.Responses;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
+import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LoginDecoder;
@@ -27,17 +28,18 @@ import meridian.protocol.sbe.SessionKind;
 public final class Members {
     private static final int FIRST_OPERATOR = 1;
     private static final int MAX_OPEN_ORDERS = 1_000_000;
+    private static final int MAX_ICEBERGS = 20_000;
 
     private final Accounts accounts;
     private final Sessions sessions;
     private final Logins logins;
     private final Account account;
     private final Session session;
-    private final Cancels cancels;
+    private final MassCancels cancels;
     private final Responses responses;
     private final byte[] credential = new byte[Credential.LENGTH];
 
-    public Members(State state, Cancels cancels, Responses responses) {
+    public Members(State state, MassCancels cancels, Responses responses) {
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
@@ -48,7 +50,9 @@ public final class Members {
     }
 
     public RejectReason onOpenAccount(OpenAccountDecoder request) {
-        if (!within(request.accountId(), 1, Accounts.MAX_ID) || !within(request.maxOpenOrders(), 1, MAX_OPEN_ORDERS)) {
+        if (!within(request.accountId(), 1, Accounts.MAX_ID)
+                || !within(request.maxOpenOrders(), 1, MAX_OPEN_ORDERS)
+                || !within(request.maxIcebergs(), 0, MAX_ICEBERGS)) {
             return RejectReason.InvalidField;
         }
         if (accounts.exists(request.accountId())) {
@@ -57,7 +61,7 @@ public final class Members {
         if (request.clearingSessionId() != 0 && !sessions.isClearing(request.clearingSessionId())) {
             return RejectReason.UnknownSession;
         }
-        account.open(request.accountId(), request.clearingSessionId(), request.maxOpenOrders());
+        account.open(request.accountId(), request.clearingSessionId(), request.maxOpenOrders(), request.maxIcebergs());
         return null;
     }
 
@@ -91,6 +95,9 @@ public final class Members {
                 request.burst());
         request.getCredential(credential, 0, credential.length);
         logins.setCredential(sessionId, credential);
+        if (trader) {
+            logins.addToAccount(account.firstSession(), sessionId);
+        }
         return null;
     }
 
@@ -100,12 +107,34 @@ public final class Members {
         logins.setCredential(FIRST_OPERATOR, credential);
     }
 
-    public RejectReason onChangeCredential(ChangeCredentialDecoder request) {
-        if (!sessions.exists(request.sessionId())) {
+    /** It sends the outcome itself, so that an operator who changes her own password hears it before she is logged out. */
+    public RejectReason onChangeCredential(Session sender, long clientOrderId, ChangeCredentialDecoder request) {
+        if (!session.find(request.sessionId())) {
             return RejectReason.UnknownSession;
         }
         request.getCredential(credential, 0, credential.length);
-        logins.setCredential(request.sessionId(), credential);
+        logins.setCredential(session.id(), credential);
+        session.setLocked(true);
+        responses.done(sender, clientOrderId);
+        onLogout(session.id());
+        return null;
+    }
+
+    /** So does this. */
+    public RejectReason onDisableSession(Session sender, long clientOrderId, DisableSessionDecoder request) {
+        if (!session.find(request.sessionId())) {
+            return RejectReason.UnknownSession;
+        }
+        if (!Input.isValid(request.disabled(), Flag.SBE_UNKNOWN) || session.id() == sender.id()) {
+            return RejectReason.InvalidField;
+        }
+        session.setDisabled(request.disabled() == Flag.Yes);
+        logins.noteAccessChange();
+        responses.done(sender, clientOrderId);
+        if (session.isDisabled()) {
+            cancels.ofSession(session, CancelReason.SessionDisabled);
+            logOut();
+        }
         return null;
     }
 
@@ -128,6 +157,11 @@ public final class Members {
             onLogout(sessionId);
             logins.logIn(sessionId, login.gatewayId(), login.gatewayIncarnation());
             responses.loggedIn(session, logins.epoch(sessionId), login.token());
+            session.setLocked(false);
+            // The login has been numbered, so its epoch counts even if it raced with the operator.
+            if (session.isDisabled()) {
+                onLogout(sessionId);
+            }
         }
     }
 
@@ -136,8 +170,14 @@ public final class Members {
             if (session.cancelsOnDisconnect()) {
                 cancels.ofSession(session, CancelReason.Disconnected);
             }
-            logins.logOut(sessionId);
-            responses.loggedOut(session, logins.epoch(sessionId));
+            logOut();
+        }
+    }
+
+    private void logOut() {
+        if (logins.isLoggedIn(logins.check(session.id()))) {
+            logins.logOut(session.id());
+            responses.loggedOut(session, logins.epoch(session.id()));
         }
     }
 }

@@ -1,8 +1,10 @@
 package meridian.core.admin;
 
+import java.util.function.Supplier;
 import meridian.core.state.Assets;
 import meridian.core.state.State;
 import meridian.core.trading.Margin;
+import meridian.core.trading.Shortfalls;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -22,39 +24,59 @@ public final class Treasury {
     }
 
     public RejectReason onDeposit(DepositDecoder request) {
-        if (!state.accounts.exists(request.accountId())) {
-            return RejectReason.UnknownAccount;
-        }
-        RejectReason refusal = takeIn(request.assetId(), request.amount());
-        if (refusal == null) {
-            state.balances.credit(request.accountId(), request.assetId(), request.amount());
-        }
-        return refusal;
+        return once(request.reference(), () -> deposit(request.accountId(), request.assetId(), request.amount()));
     }
 
     public RejectReason onFundInsurance(FundInsuranceDecoder request) {
-        RejectReason refusal = takeIn(Assets.MARGIN_ASSET, request.amount());
+        return once(request.reference(), () -> fundInsurance(request.amount()));
+    }
+
+    public RejectReason onWithdraw(WithdrawDecoder request) {
+        return once(request.reference(), () -> withdraw(request.accountId(), request.assetId(), request.amount()));
+    }
+
+    /** A transfer that is refused does not use up its reference. */
+    private RejectReason once(long reference, Supplier<RejectReason> transfer) {
+        if (reference <= 0) {
+            return RejectReason.InvalidField;
+        }
+        RejectReason refusal = state.transfers.remembers(reference) ? RejectReason.DuplicateReference : transfer.get();
         if (refusal == null) {
-            state.venue.addInsurance(request.amount());
+            state.transfers.remember(reference);
         }
         return refusal;
     }
 
-    public RejectReason onWithdraw(WithdrawDecoder request) {
-        int account = request.accountId();
-        int asset = request.assetId();
-        long amount = request.amount();
-        if (account != FEE_ACCOUNT && !state.accounts.exists(account)) {
-            return RejectReason.UnknownAccount;
+    private RejectReason deposit(int account, int asset, long amount) {
+        RejectReason refusal = state.accounts.exists(account) ? takeIn(asset, amount) : RejectReason.UnknownAccount;
+        if (refusal == null) {
+            state.balances.credit(account, asset, amount);
         }
-        RejectReason refusal = checkAmount(asset, amount);
+        return refusal;
+    }
+
+    private RejectReason fundInsurance(long amount) {
+        RejectReason refusal = takeIn(Assets.MARGIN_ASSET, amount);
+        if (refusal == null) {
+            state.venue.addInsurance(amount);
+        }
+        return refusal;
+    }
+
+    private RejectReason withdraw(int account, int asset, long amount) {
+        boolean fees = account == FEE_ACCOUNT;
+        RejectReason refusal =
+                fees || state.accounts.exists(account) ? checkAmount(asset, amount) : RejectReason.UnknownAccount;
         if (refusal != null) {
             return refusal;
         }
-        if (account == FEE_ACCOUNT ? amount > state.assets.fees(asset) : !margin.hasFree(account, asset, amount)) {
+        if (fees ? amount > state.assets.fees(asset) : !margin.hasFree(account, asset, amount)) {
             return RejectReason.InsufficientFunds;
         }
-        if (account == FEE_ACCOUNT) {
+        if (asset == Assets.MARGIN_ASSET && Shortfalls.cover(state, margin) < (fees ? amount : 0)) {
+            return RejectReason.VenueShortfall;
+        }
+        if (fees) {
             state.assets.addFees(asset, -amount);
         } else {
             state.balances.credit(account, asset, -amount);

@@ -13,7 +13,12 @@ public interface Rules {
     boolean allowsDisplay(long displayQuantity);
 
     RejectReason checkNewDisplay(
-            long displayQuantity, long quantity, long lotSize, boolean mayRest, int restingIcebergs);
+            long displayQuantity,
+            long quantity,
+            long lotSize,
+            boolean mayRest,
+            boolean accountHasRoom,
+            int restingIcebergs);
 
     RejectReason checkReplacedDisplay(long displayQuantity, long quantity);
 

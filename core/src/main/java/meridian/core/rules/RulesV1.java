@@ -16,7 +16,12 @@ public class RulesV1 implements Rules {
 
     @Override
     public RejectReason checkNewDisplay(
-            long displayQuantity, long quantity, long lotSize, boolean mayRest, int restingIcebergs) {
+            long displayQuantity,
+            long quantity,
+            long lotSize,
+            boolean mayRest,
+            boolean accountHasRoom,
+            int restingIcebergs) {
         return null;
     }
 

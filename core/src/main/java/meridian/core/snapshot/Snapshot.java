@@ -17,7 +17,7 @@ import meridian.core.store.Table;
  */
 public final class Snapshot {
     private static final String MAGIC = "meridian snapshot";
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     private Snapshot() {}
 
@@ -84,6 +84,7 @@ public final class Snapshot {
             }
             table.restore(key, values);
         }
+        table.finishRestoring();
     }
 
     private static String heading(Table table) {

@@ -7,19 +7,27 @@ import meridian.core.store.Layout;
 
 public final class Account extends Cursor {
     private static final int WIDTH = 8;
+    private static final int ICEBERG_BITS = 15;
+
+    /** How often a term of the estimate is rounded when it is made. The exact figure may round as often again. */
+    private static final int ROUNDINGS = 4;
+
     static final Layout LAYOUT = new Layout("account", WIDTH);
     private static final Column CLEARING_SESSION = LAYOUT.unsigned("clearingSessionId", Layout.ID_BITS);
     private static final Column FIRST_SESSION = LAYOUT.unsigned("firstSessionId", Layout.ID_BITS);
     private static final Column BLOCKED = LAYOUT.unsigned("blocked", Layout.FLAG_BITS);
     private static final Column MAX_OPEN_ORDERS = LAYOUT.unsigned("maxOpenOrders", Layout.ID_BITS);
-    private static final Column LIQUIDATIONS = LAYOUT.number("liquidationCount");
+    private static final Column LIQUIDATIONS = LAYOUT.unsigned("liquidationCount", Integer.SIZE);
+    private static final Column MAX_ICEBERGS = LAYOUT.unsigned("maxIcebergs", ICEBERG_BITS);
+    private static final Column ICEBERGS = LAYOUT.derived("icebergs", ICEBERG_BITS);
     private static final Column OPEN_ORDERS = LAYOUT.derived("openOrders", Layout.ID_BITS);
     private static final Column LAP = LAYOUT.derived("lap", 39);
     private static final Column REQUIREMENT = LAYOUT.derived("requirement", Long.SIZE);
     private static final Column SENSITIVITY = LAYOUT.derived("sensitivity", 36);
     private static final Column INDEX_BITS = LAYOUT.derived("indexBits", 5);
     private static final Column INDEX_LINE = LAYOUT.derived("indexLine", 28);
-    private static final Column INDEX_SUM = LAYOUT.derived("indexSum", Long.SIZE);
+    private static final Column INDEX_SUM = LAYOUT.derived("indexSum", Integer.SIZE);
+    private static final Column INDEX_ENTRIES = LAYOUT.derived("indexEntries", Layout.ID_BITS + 2);
 
     private final Accounts table;
 
@@ -38,10 +46,11 @@ public final class Account extends Cursor {
         return this;
     }
 
-    public void open(int id, int clearingSession, int maxOpenOrders) {
+    public void open(int id, int clearingSession, int maxOpenOrders, int maxIcebergs) {
         moveTo(table.insert(id));
         set(CLEARING_SESSION, clearingSession);
         set(MAX_OPEN_ORDERS, maxOpenOrders);
+        set(MAX_ICEBERGS, maxIcebergs);
     }
 
     public int id() {
@@ -76,12 +85,29 @@ public final class Account extends Cursor {
         return getInt(OPEN_ORDERS);
     }
 
+    void countOpenOrders(int change) {
+        add(OPEN_ORDERS, change);
+    }
+
+    public int maxIcebergs() {
+        return getInt(MAX_ICEBERGS);
+    }
+
+    public int icebergs() {
+        return getInt(ICEBERGS);
+    }
+
+    void countIcebergs(int change) {
+        add(ICEBERGS, change);
+    }
+
+    /** It wraps round, since it only has to tell one proposal from the last. */
     public long liquidationCount() {
         return get(LIQUIDATIONS);
     }
 
     public void countLiquidation() {
-        add(LIQUIDATIONS, 1);
+        set(LIQUIDATIONS, liquidationCount() + 1 & LIQUIDATIONS.ones());
     }
 
     /** An estimate of initial margin less unrealised profit. Each of its terms is valued at the mark of its own time. */
@@ -93,7 +119,6 @@ public final class Account extends Cursor {
     public long doubt(Drift drift) {
         long parts = drift.since(get(LAP));
         boolean bounded = parts <= Drift.LIMIT && get(SENSITIVITY) < SENSITIVITY.ones();
-        // A term is rounded when it is made, and again in the exact figure.
         return bounded ? get(SENSITIVITY) * (parts + 2) : Long.MAX_VALUE;
     }
 
@@ -107,7 +132,9 @@ public final class Account extends Cursor {
     /** Adds terms that, were their marks to double, would change by at most {@code swing} together. */
     public void addRequirement(long amount, long swing, int terms) {
         add(REQUIREMENT, amount);
-        set(SENSITIVITY, Math.min(get(SENSITIVITY) + (swing >> Drift.PART_BITS) + terms, SENSITIVITY.ones()));
+        set(
+                SENSITIVITY,
+                Math.min(get(SENSITIVITY) + (swing >> Drift.PART_BITS) + (long) terms * ROUNDINGS, SENSITIVITY.ones()));
     }
 
     /** Where its part of the {@link OrderIndex} lies, or 0 before its first order. */
@@ -130,13 +157,17 @@ public final class Account extends Cursor {
     }
 
     /** What the entries there must add up to, wrapping round. */
-    long indexSum() {
-        return get(INDEX_SUM);
+    int indexSum() {
+        return getInt(INDEX_SUM);
+    }
+
+    int indexEntries() {
+        return getInt(INDEX_ENTRIES);
     }
 
     /** Counts an entry in (1) or out (-1). */
-    void countIndexEntry(long entry, int change) {
-        set(OPEN_ORDERS, openOrders() + change);
-        set(INDEX_SUM, indexSum() + change * entry);
+    void countIndexEntry(int entry, int change) {
+        set(INDEX_ENTRIES, indexEntries() + change);
+        set(INDEX_SUM, Integer.toUnsignedLong(indexSum() + change * entry));
     }
 }

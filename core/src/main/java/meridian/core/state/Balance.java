@@ -40,8 +40,8 @@ public final class Balance extends AccountCursor {
         return Math.subtractExact(get(BALANCE), get(HOLDS));
     }
 
-    void credit(long amount) {
-        add(BALANCE, amount);
+    long credit(long amount) {
+        return add(BALANCE, amount);
     }
 
     public void hold(long change) {

@@ -19,8 +19,9 @@ public final class Balances extends AccountTable {
         return asked.find(account, asset).unheld();
     }
 
-    public void credit(int account, int asset, long amount) {
+    /** Returns the new balance. */
+    public long credit(int account, int asset, long amount) {
         asked.find(account, asset).addIfAbsent(account, asset);
-        asked.credit(amount);
+        return asked.credit(amount);
     }
 }

@@ -38,11 +38,17 @@ public final class Drift {
         return venue.driftLead() - lap;
     }
 
-    public void onNewMark(Instrument perpetual, long markBefore, long fundingIndexBefore) {
-        long multiplier = perpetual.notional(1, 1);
-        long funding = (Math.abs(perpetual.fundingIndex() - fundingIndexBefore) + multiplier - 1) / multiplier;
-        long move = Math.abs(perpetual.referencePrice() - markBefore) + funding;
-        long parts = Math.min(LIMIT, move * (PARTS + PARTS / 4) / markBefore) + 1;
+    public void onNewMark(Instrument perpetual, long markBefore) {
+        advance(perpetual, Math.abs(perpetual.referencePrice() - markBefore) * Arithmetic.MILLION, markBefore);
+    }
+
+    public void onFunding(Instrument perpetual, long fundingIndexBefore) {
+        advance(perpetual, Math.abs(perpetual.fundingIndex() - fundingIndexBefore), perpetual.referencePrice());
+    }
+
+    /** @param move in millionths of a price unit */
+    private void advance(Instrument perpetual, long move, long mark) {
+        long parts = Math.min(LIMIT, Arithmetic.floor(move, PARTS + PARTS / 4, mark * Arithmetic.MILLION)) + 1;
         perpetual.setDrift(Math.max(perpetual.drift(), lap()) + parts);
         long lead = Math.max(venue.driftLead(), perpetual.drift());
         boolean endsLap = ++marksInLap >= instruments.highestRow() || lead - lap() > LONGEST_LAP;

@@ -1,20 +1,25 @@
 package meridian.core.state;
 
+import meridian.protocol.sbe.Side;
+
 /** The execution being settled. One object serves them all. */
 public final class Execution {
     private final Venue venue;
     private long id;
     private long price;
     private long quantity;
+    private long notional;
 
     public Execution(Venue venue) {
         this.venue = venue;
     }
 
-    public void begin(long price, long quantity) {
+    /** @param maker the side in whose favour the notional is rounded */
+    public void begin(Instrument instrument, long price, long quantity, Side maker) {
         this.id = venue.nextExecutionId();
         this.price = price;
         this.quantity = quantity;
+        this.notional = maker == Side.Buy ? instrument.down(price, quantity) : instrument.up(price, quantity);
     }
 
     public long id() {
@@ -23,6 +28,10 @@ public final class Execution {
 
     public long price() {
         return price;
+    }
+
+    public long notional() {
+        return notional;
     }
 
     public long quantity() {

@@ -16,7 +16,7 @@ final class HoldingsPrefetch {
 
     HoldingsPrefetch(State state, int capacity) {
         this.state = state;
-        balanceKeys = new Numbers(3 * capacity);
+        balanceKeys = new Numbers(4 * capacity);
         positionKeys = new Numbers(capacity);
         entryKeys = new Numbers(capacity);
         balances = new Numbers(capacity);
@@ -36,12 +36,8 @@ final class HoldingsPrefetch {
         int perpetual = perpetual(instrument);
         positions.addIf(perpetual, holding);
         balances.addIf(1 - perpetual, holding);
+        balanceKeys.addIf(perpetual, AccountTable.key(account, Assets.MARGIN_ASSET));
         entryKeys.addIf(perpetual, AccountTable.key(account, instrument.id()));
-    }
-
-    /** For an order whose holding is expected already. */
-    void expectRiskCheck(int account, Instrument instrument) {
-        balanceKeys.addIf(perpetual(instrument), AccountTable.key(account, Assets.MARGIN_ASSET));
     }
 
     void expectTrade(int account, Instrument instrument) {

@@ -12,24 +12,15 @@ import meridian.protocol.sbe.Side;
 
 /** One instrument's terms and prices. */
 public final class Instrument extends Cursor {
-    public static final long BPS = 10_000;
+    /** An atom of notional and an atom of fee, for each of the most executions that one order can have. */
+    private static final long FRACTIONAL_SLACK = 3_000;
 
     private final Instruments table;
-    private final Funding funding;
 
     Instrument(Instruments table, int id) {
         super(table, Instruments.WIDTH);
         moveTo(id, Instruments.WIDTH);
         this.table = table;
-        this.funding = new Funding(table, id);
-    }
-
-    public static long fee(long notional, long bps) {
-        return notional * bps / BPS;
-    }
-
-    public static long ceilBps(long value, long bps) {
-        return (value * bps + BPS - 1) / BPS;
     }
 
     public int id() {
@@ -57,9 +48,9 @@ public final class Instrument extends Cursor {
         return (int) get(QUOTE_ASSET);
     }
 
-    /** What an order on this side of a spot book sets aside. */
+    /** What an order on this side sets aside. */
     public int heldAsset(Side side) {
-        return side == Side.Buy ? quoteAsset() : baseAsset();
+        return side == Side.Buy || isPerpetual() ? quoteAsset() : baseAsset();
     }
 
     public long tickSize() {
@@ -110,8 +101,37 @@ public final class Instrument extends Cursor {
         return (int) get(LIQUIDATION_FEE_BPS);
     }
 
-    public long notional(long price, long quantity) {
-        return price * quantity * get(MULTIPLIER);
+    public long tierQuantity() {
+        return get(TIER_QUANTITY);
+    }
+
+    public long maxOpenInterest() {
+        return get(MAX_OPEN_INTEREST);
+    }
+
+    /** What a quantity is worth at a price, in quote atoms, rounded down. */
+    public long down(long price, long quantity) {
+        long divisor = get(DIVISOR);
+        return divisor == 1 ? price * quantity * get(MULTIPLIER) : Arithmetic.floor(price, quantity, divisor);
+    }
+
+    public long up(long price, long quantity) {
+        return -down(price, -quantity);
+    }
+
+    /** The price at which a quantity is worth this amount, rounded down. */
+    public long priceOf(long amount, long quantity) {
+        return Arithmetic.floor(amount, get(DIVISOR), quantity * get(MULTIPLIER));
+    }
+
+    /** The funding that a position owes once the funding index has risen by this much. */
+    long fundingOwed(long size, long rise) {
+        return Arithmetic.ceil(size * get(MULTIPLIER), rise, get(DIVISOR) * Arithmetic.MILLION);
+    }
+
+    /** The most that rounding can cost one incoming order. */
+    public long slack() {
+        return get(DIVISOR) == 1 ? 0 : FRACTIONAL_SLACK;
     }
 
     public long baseAtoms(long quantity) {
@@ -158,11 +178,17 @@ public final class Instrument extends Cursor {
     }
 
     public void setReferencePrice(long price) {
-        long tick = tickSize();
-        long reach = price * bandBps() / BPS;
         set(REFERENCE_PRICE, price);
-        set(LOWER_EDGE, clampPrice((price - reach + tick - 1) / tick * tick));
-        set(UPPER_EDGE, clampPrice((price + reach) / tick * tick));
+        set(LOWER_EDGE, edge(Side.Sell, bandBps()));
+        set(UPPER_EDGE, edge(Side.Buy, bandBps()));
+    }
+
+    /** The most aggressive price within this distance of the reference. */
+    public long edge(Side side, int distanceBps) {
+        long tick = tickSize();
+        long reach = Arithmetic.bps(referencePrice(), distanceBps);
+        long price = side == Side.Buy ? referencePrice() + reach : referencePrice() - reach + tick - 1;
+        return clampPrice(price / tick * tick);
     }
 
     /** The most aggressive price that an order on this side may have. */
@@ -179,16 +205,43 @@ public final class Instrument extends Cursor {
         set(INDEX_TIME, nowNanos);
     }
 
-    public boolean hasStaleIndex(long nowNanos) {
-        return isPerpetual() && nowNanos - get(INDEX_TIME) > get(INDEX_TIMEOUT) * 1_000_000;
+    public long indexTimeNanos() {
+        return get(INDEX_TIME);
     }
 
-    public Funding funding() {
-        return funding;
+    public int indexTimeoutMillis() {
+        return (int) get(INDEX_TIMEOUT);
     }
 
+    /** A price that was too far from the index to be believed on its own, or 0. */
+    public long suspectPrice() {
+        return get(SUSPECT_PRICE);
+    }
+
+    public void setSuspectPrice(long price) {
+        set(SUSPECT_PRICE, price);
+    }
+
+    /** Spot trading needs no index. */
+    public boolean trustsIndex(long nowNanos) {
+        return !isPerpetual() || suspectPrice() == 0 && nowNanos - indexTimeNanos() <= get(INDEX_TIMEOUT) * 1_000_000;
+    }
+
+    /** In millionths of a price unit. */
     public long fundingIndex() {
         return get(FUNDING_INDEX);
+    }
+
+    public void setFundingIndex(long index) {
+        set(FUNDING_INDEX, index);
+    }
+
+    public long openInterest() {
+        return get(OPEN_INTEREST);
+    }
+
+    public void addOpenInterest(long change) {
+        add(OPEN_INTEREST, change);
     }
 
     /** Is 0 if that side is empty. */
@@ -227,7 +280,11 @@ public final class Instrument extends Cursor {
     }
 
     public boolean isWindingUp() {
-        return status() == InstrumentStatus.Delisted && get(WOUND_UP) == 0;
+        return status() == InstrumentStatus.Delisted && !isWoundUp();
+    }
+
+    public boolean isWoundUp() {
+        return is(WOUND_UP);
     }
 
     /** Delisting has closed the positions of the accounts up to this ID. */
@@ -243,11 +300,16 @@ public final class Instrument extends Cursor {
         set(WOUND_UP, 1);
     }
 
-    public Listing listing() {
+    public byte[] symbol() {
+        return table.getBytes(id(), SYMBOL);
+    }
+
+    public Listing listing(int quoteDecimals) {
+        table.pricing.check(id());
         return new Listing(
                 id(),
                 InstrumentKind.get((short) get(KIND)),
-                Symbols.text(table.getBytes(id(), SYMBOL)),
+                Symbols.text(symbol()),
                 baseAsset(),
                 quoteAsset(),
                 (int) get(PRICE_DECIMALS),
@@ -265,8 +327,12 @@ public final class Instrument extends Cursor {
                 initialMarginBps(),
                 maintenanceMarginBps(),
                 liquidationFeeBps(),
-                (int) get(FUNDING_INTERVAL),
-                (int) get(INDEX_TIMEOUT),
-                get(MULTIPLIER));
+                table.pricing.fundingIntervalSeconds(id()),
+                indexTimeoutMillis(),
+                table.pricing.indexStepBps(id()),
+                tierQuantity(),
+                maxOpenInterest(),
+                table.pricing.impactNotional(id()),
+                quoteDecimals);
     }
 }

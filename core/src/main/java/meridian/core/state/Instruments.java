@@ -27,6 +27,7 @@ public final class Instruments extends DenseTable {
     static final Column MIN_NOTIONAL = LAYOUT.number("minNotional");
     static final Column MAX_NOTIONAL = LAYOUT.number("maxNotional");
     static final Column MULTIPLIER = LAYOUT.unsigned("multiplier", Layout.AMOUNT_BITS);
+    static final Column DIVISOR = LAYOUT.unsigned("divisor", 20);
     static final Column BASE_ATOMS = LAYOUT.unsigned("baseAtoms", 20);
     static final Column BASE_ASSET = LAYOUT.signed("baseAssetId", Short.SIZE);
     static final Column QUOTE_ASSET = LAYOUT.unsigned("quoteAssetId", Layout.SHORT_ID_BITS);
@@ -38,7 +39,8 @@ public final class Instruments extends DenseTable {
     static final Column INITIAL_MARGIN_BPS = LAYOUT.signed("initialMarginBps", Short.SIZE);
     static final Column MAINTENANCE_MARGIN_BPS = LAYOUT.signed("maintenanceMarginBps", Short.SIZE);
     static final Column LIQUIDATION_FEE_BPS = LAYOUT.signed("liquidationFeeBps", Short.SIZE);
-    static final Column FUNDING_INTERVAL = LAYOUT.signed("fundingIntervalSeconds", Integer.SIZE);
+    static final Column TIER_QUANTITY = LAYOUT.number("tierQuantity");
+    static final Column MAX_OPEN_INTEREST = LAYOUT.number("maxOpenInterest");
     static final Column INDEX_TIMEOUT = LAYOUT.signed("indexTimeoutMillis", Integer.SIZE);
     static final Column[] SYMBOL = LAYOUT.numbers("symbol", ListInstrumentDecoder.symbolLength() / Long.BYTES);
 
@@ -49,15 +51,11 @@ public final class Instruments extends DenseTable {
     static final Column REFERENCE_PRICE = LAYOUT.unsigned("referencePrice", Layout.AMOUNT_BITS);
     static final Column INDEX_PRICE = LAYOUT.unsigned("indexPrice", Layout.AMOUNT_BITS);
     static final Column INDEX_TIME = LAYOUT.number("indexTimeNanos");
+    static final Column SUSPECT_PRICE = LAYOUT.unsigned("suspectPrice", Layout.AMOUNT_BITS);
+    static final Column FUNDING_INDEX = LAYOUT.number("fundingIndex");
+    static final Column OPEN_INTEREST = LAYOUT.number("openInterest");
     static final Column SETTLED_ACCOUNTS = LAYOUT.unsigned("settledAccounts", Layout.ID_BITS);
     static final Column WOUND_UP = LAYOUT.unsigned("woundUp", Layout.FLAG_BITS);
-
-    // Funding.
-    static final Column PREMIUM = LAYOUT.signed("premium", Layout.AMOUNT_BITS);
-    static final Column SAMPLE_SUM = LAYOUT.number("sampleSum");
-    static final Column SAMPLE_COUNT = LAYOUT.number("sampleCount");
-    static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
-    static final Column FUNDING_INDEX = LAYOUT.number("fundingIndex");
 
     static final Column LOWER_EDGE = LAYOUT.derived("lowerEdge", Layout.AMOUNT_BITS);
     static final Column UPPER_EDGE = LAYOUT.derived("upperEdge", Layout.AMOUNT_BITS);
@@ -66,10 +64,13 @@ public final class Instruments extends DenseTable {
     static final Column DRIFT = LAYOUT.derived("drift", Long.SIZE);
     static final Column FIRST_ICEBERG = LAYOUT.derived("firstIceberg", Layout.ROW_BITS);
 
+    final Pricing pricing;
+
     private final Instrument[] byId = new Instrument[MAX_ID + 1];
 
-    Instruments(Store store) {
+    Instruments(Store store, Pricing pricing) {
         super(store, LAYOUT);
+        this.pricing = pricing;
     }
 
     /** Returns the checked instrument, or null if that ID is not listed. */
@@ -102,7 +103,8 @@ public final class Instruments extends DenseTable {
         touched = sum;
     }
 
-    public Instrument list(ListInstrumentDecoder listing, long multiplier, long baseAtoms, Venue venue) {
+    /** The rules' {@code m} is the multiplier over the divisor, one of which is 1. */
+    public Instrument list(ListInstrumentDecoder listing, long multiplier, long divisor, long baseAtoms, Venue venue) {
         int id = insert(listing.instrumentId());
         byte[] symbol = new byte[ListInstrumentDecoder.symbolLength()];
         listing.getSymbol(symbol, 0);
@@ -116,6 +118,7 @@ public final class Instruments extends DenseTable {
         set(id, MIN_NOTIONAL, listing.minNotional());
         set(id, MAX_NOTIONAL, listing.maxNotional());
         set(id, MULTIPLIER, multiplier);
+        set(id, DIVISOR, divisor);
         set(id, BASE_ATOMS, baseAtoms);
         set(id, BASE_ASSET, listing.baseAssetId());
         set(id, QUOTE_ASSET, listing.quoteAssetId());
@@ -127,7 +130,8 @@ public final class Instruments extends DenseTable {
         set(id, INITIAL_MARGIN_BPS, listing.initialMarginBps());
         set(id, MAINTENANCE_MARGIN_BPS, listing.maintenanceMarginBps());
         set(id, LIQUIDATION_FEE_BPS, listing.liquidationFeeBps());
-        set(id, FUNDING_INTERVAL, listing.fundingIntervalSeconds());
+        set(id, TIER_QUANTITY, listing.tierQuantity());
+        set(id, MAX_OPEN_INTEREST, listing.maxOpenInterest());
         set(id, INDEX_TIMEOUT, listing.indexTimeoutMillis());
         set(id, STATUS, InstrumentStatus.Open.value());
         set(id, RULES, venue.rules());
@@ -135,8 +139,9 @@ public final class Instruments extends DenseTable {
         set(id, INDEX_PRICE, listing.referencePrice());
         set(id, INDEX_TIME, venue.nowNanos());
         derive(id);
+        pricing.list(listing);
         if (byId[id].isPerpetual()) {
-            byId[id].funding().startInterval(venue.nowNanos());
+            pricing.startInterval(id, venue.nowNanos(), 0);
         }
         return byId[id];
     }

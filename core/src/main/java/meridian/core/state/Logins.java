@@ -14,6 +14,8 @@ public final class Logins extends DenseTable {
     private static final Column EPOCH = LAYOUT.signed("epoch", Integer.SIZE);
     private static final Column GATEWAY = LAYOUT.signed("gatewayId", Short.SIZE);
     private static final Column GATEWAY_INCARNATION = LAYOUT.signed("gatewayIncarnation", Integer.SIZE);
+    private static final Column NEXT_OF_ACCOUNT = LAYOUT.unsigned("nextSessionId", Layout.ID_BITS);
+    private static final Column LAST_OF_ACCOUNT = LAYOUT.unsigned("lastSessionId", Layout.ID_BITS);
     private static final Column REPORTS = LAYOUT.number("clearingReports");
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
 
@@ -28,6 +30,24 @@ public final class Logins extends DenseTable {
         set(insert(session), OPENED, true);
         setBytes(session, CREDENTIAL, credential);
         credentialsSet++;
+    }
+
+    /** Whether the session may log in has changed in some other way. */
+    public void noteAccessChange() {
+        credentialsSet++;
+    }
+
+    /** Puts a session last among its account's, the first of which keeps track of the end. */
+    public void addToAccount(int firstSession, int session) {
+        if (session != firstSession) {
+            set(check(getInt(check(firstSession), LAST_OF_ACCOUNT)), NEXT_OF_ACCOUNT, session);
+        }
+        set(firstSession, LAST_OF_ACCOUNT, session);
+    }
+
+    /** The session that was opened next for the same account, or 0. */
+    public int nextOfAccount(int session) {
+        return getInt(check(session), NEXT_OF_ACCOUNT);
     }
 
     public long credentialsSet() {

@@ -26,6 +26,7 @@ public final class Order extends Cursor {
 
     // What relinking a neighbour or reading ahead needs comes first, on the cache line of the seal.
     static final Links QUEUE = Links.named("queue");
+    static final Links OF_SESSION = Links.named("session");
     static final Column LEVEL = LAYOUT.derived("level", Layout.ROW_BITS);
     static final Column HOLDING = LAYOUT.derived("holding", Layout.ROW_BITS);
 
@@ -35,6 +36,7 @@ public final class Order extends Cursor {
     private static final Column SHOWN = LAYOUT.unsigned("shownQuantity", Layout.AMOUNT_BITS);
     private static final Column DISPLAY = LAYOUT.unsigned("displayQuantity", Layout.AMOUNT_BITS);
     private static final Column FILLED = LAYOUT.unsigned("filledQuantity", Layout.AMOUNT_BITS);
+    private static final Column RESERVED_MARK = LAYOUT.unsigned("reservedMark", Layout.AMOUNT_BITS);
     private static final Column FILLED_VALUE = LAYOUT.number("filledValue");
     private static final Column JOINED = LAYOUT.number("joinedAtFeedNumber");
     static final Column SESSION = LAYOUT.unsigned("sessionId", Layout.ID_BITS);
@@ -47,6 +49,7 @@ public final class Order extends Cursor {
 
     private static final Column ENROLLED = LAYOUT.derived("enrolled", Layout.FLAG_BITS);
     static final Links ICEBERGS = Links.named("iceberg");
+    static final Links REDUCING = Links.named("reduceOnly");
 
     private static final TimeInForce[] TIMES_IN_FORCE = IntStream.range(0, 1 << Layout.ENUM_BITS)
             .mapToObj(value -> TimeInForce.get((short) value))
@@ -96,6 +99,7 @@ public final class Order extends Cursor {
         long weight = weigh(ORDER_REF)
                 + weigh(PRICE)
                 + weigh(DISPLAY)
+                + weigh(RESERVED_MARK)
                 + weigh(FILLED)
                 + weigh(FILLED_VALUE)
                 + weigh(JOINED)
@@ -157,6 +161,20 @@ public final class Order extends Cursor {
         set(PRICE, price);
     }
 
+    /** For a perpetual: the worst mark against which the order's loss is held. */
+    public long reservedMark() {
+        return get(RESERVED_MARK);
+    }
+
+    public void setReservedMark(long mark) {
+        set(RESERVED_MARK, mark);
+    }
+
+    /** Whether the venue made it, to close a position. */
+    public boolean isImposed() {
+        return session() == 0;
+    }
+
     public long open() {
         return get(OPEN);
     }
@@ -173,9 +191,9 @@ public final class Order extends Cursor {
         return get(FILLED_VALUE);
     }
 
-    public void addFill(long price, long quantity) {
+    public void addFill(long quantity, long notional) {
         add(FILLED, quantity);
-        add(FILLED_VALUE, price * quantity);
+        add(FILLED_VALUE, notional);
     }
 
     public long shown() {
@@ -187,7 +205,7 @@ public final class Order extends Cursor {
     }
 
     /** The number of the feed message that added the order to its level. It puts queue order into the state hash. */
-    long joined() {
+    public long joined() {
         return get(JOINED);
     }
 
@@ -208,7 +226,7 @@ public final class Order extends Cursor {
         return getInt(QUEUE.previous());
     }
 
-    int behind() {
+    public int behind() {
         return getInt(QUEUE.next());
     }
 

@@ -7,18 +7,20 @@ import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
 /**
- * Each account's open orders, in a small hash table of its own. One entry serves a cancel, which names the order, and
- * every kind of mass cancel, which reads the table from end to end. So an order comes and goes without touching another.
+ * A small hash table for each account, which leads to its open orders: to each by its session and reference, and to the
+ * oldest of each of its {@link OrderRings}.
  *
- * <p>An entry is a word: the top of the hash of session and reference, the instrument, and the order's row. A table is at
- * most a third full, and a collision moves on to the next slot. The account's sealed row holds the sum of its entries.
+ * <p>An entry is a word: a <i>key</i>, which is the top of a hash and a tag that says which kind of ring it is for, if
+ * any, and then the order's row. Two orders can share a key, so the caller checks each that it is led to. A table is at
+ * most a third full, and a collision moves on to the next slot. The account's sealed row holds a sum of its entries.
  */
 final class OrderIndex {
-    static final int ALL_INSTRUMENTS = 0;
+    static final int NO_SLOT = -1;
 
-    private static final int HASH_SHIFT = Layout.ROW_BITS + Layout.SHORT_ID_BITS;
-    private static final int FEWEST_SLOTS_PER_ORDER = 3;
-    private static final int MOST_SLOTS_PER_ORDER = 32;
+    private static final int KEY_SHIFT = 30;
+    private static final int HASH_SHIFT = KEY_SHIFT + Layout.SHORT_ID_BITS + 1;
+    private static final int FEWEST_SLOTS_PER_ENTRY = 3;
+    private static final int MOST_SLOTS_PER_ENTRY = 32;
     private static final String WHOLE = "an index loses no entry";
 
     final Blocks blocks;
@@ -27,76 +29,83 @@ final class OrderIndex {
         blocks = new Blocks(store);
     }
 
-    static long hash(int session, long orderRef) {
+    static long orderKey(int session, long orderRef) {
         return (session * 0xD6E8FEB86659FD93L + orderRef) * 0x9E3779B97F4A7C15L & -1L << HASH_SHIFT;
     }
 
-    /** Moves the cursor to the order, if it is open. */
-    boolean find(Account account, int session, long orderRef, Order order) {
-        long block = account.indexBlock();
-        long hash = hash(session, orderRef);
-        for (int slot = home(block, hash); blocks.getLong(place(block, slot)) != 0; slot++) {
-            long entry = blocks.getLong(place(block, slot));
-            if ((entry ^ hash) >>> HASH_SHIFT == 0) {
-                if (order.moveTo(row(entry)).orderRef() == orderRef && order.session() == session) {
-                    return true;
-                }
-                invariant(entry(order) == entry, "an index leads to the record that it names");
-            }
-        }
-        return false;
+    static long ringKey(int session, int instrument) {
+        long tag = (session == 0 ? 1 << Layout.SHORT_ID_BITS : 0) | instrument & Instruments.MAX_ID;
+        return orderKey(session, -instrument) | tag << KEY_SHIFT;
     }
 
-    void add(Account account, Order order) {
+    /** The first slot whose entry has this key, or {@link #NO_SLOT}. */
+    int first(Account account, long key) {
+        return search(account.indexBlock(), key, home(account.indexBlock(), key));
+    }
+
+    int next(Account account, long key, int slot) {
+        return search(account.indexBlock(), key, slot + 1);
+    }
+
+    int row(Account account, int slot) {
+        return row(blocks.getLong(place(account.indexBlock(), slot)));
+    }
+
+    void add(Account account, long key, int row) {
         int bits = Blocks.bits(account.indexBlock());
-        if (FEWEST_SLOTS_PER_ORDER * (account.openOrders() + 1) > 1 << bits) {
+        if (FEWEST_SLOTS_PER_ENTRY * (account.indexEntries() + 1) > 1 << bits) {
             resize(account, Math.max(Blocks.SMALLEST_BITS, bits + 1));
         }
-        long entry = entry(order);
-        put(account.indexBlock(), entry);
-        account.countIndexEntry(entry, 1);
+        put(account.indexBlock(), key | row);
+        account.countIndexEntry(fold(key | row), 1);
     }
 
-    void remove(Account account, Order order) {
+    void remove(Account account, long key, int row) {
         long block = account.indexBlock();
-        long entry = entry(order);
-        int slot = home(block, entry);
-        for (; blocks.getLong(place(block, slot)) != entry; slot++) {
-            invariant(blocks.getLong(place(block, slot)) != 0, WHOLE);
-        }
-        closeGap(block, slot);
-        account.countIndexEntry(entry, -1);
-        if (MOST_SLOTS_PER_ORDER * (account.openOrders() + 1) < 1 << Blocks.bits(block)) {
+        closeGap(block, slotOf(block, key | row));
+        account.countIndexEntry(fold(key | row), -1);
+        if (MOST_SLOTS_PER_ENTRY * (account.indexEntries() + 1) < 1 << Blocks.bits(block)) {
             resize(account, Blocks.bits(block) - 1);
         }
     }
 
-    /** Offers the account's orders on one instrument, or on {@link #ALL_INSTRUMENTS}, in no order that means anything. */
-    void select(Account account, int instrument, Selection selection) {
+    /** Makes an entry lead to another row. */
+    void move(Account account, long key, int from, int to) {
         long block = account.indexBlock();
-        long sum = 0;
-        for (int place = Blocks.start(block); place < Blocks.end(block); place++) {
-            long entry = blocks.getLong(place);
-            sum += entry;
-            if (instrument == ALL_INSTRUMENTS ? entry != 0 : instrument(entry) == instrument) {
-                selection.offer(row(entry));
-            }
-        }
-        invariant(sum == account.indexSum(), WHOLE);
+        blocks.setLong(place(block, slotOf(block, key | from)), key | to);
+        account.countIndexEntry(fold(key | from), -1);
+        account.countIndexEntry(fold(key | to), 1);
     }
 
     /** For reading ahead: the entry in the slot where a search starts. */
-    long peekHome(long block, long hash) {
-        return blocks.getLong(place(block, home(block, hash)));
+    long peekHome(long block, long key) {
+        return blocks.getLong(place(block, home(block, key)));
     }
 
-    /** For reading ahead: a guess at the row of the order with this hash. */
-    int peekRow(long block, long hash, long homeEntry) {
+    /** For reading ahead: a guess at the row that this key leads to. */
+    int peekRow(long block, long key, long homeEntry) {
         long entry = homeEntry;
-        for (int step = 1; (entry ^ hash) >>> HASH_SHIFT != 0 && entry != 0 && step < 4; step++) {
-            entry = blocks.getLong(place(block, home(block, hash) + step));
+        for (int step = 1; (entry ^ key) >>> KEY_SHIFT != 0 && entry != 0 && step < 4; step++) {
+            entry = blocks.getLong(place(block, home(block, key) + step));
         }
         return row(entry);
+    }
+
+    private int search(long block, long key, int from) {
+        for (int slot = from; blocks.getLong(place(block, slot)) != 0; slot++) {
+            if ((blocks.getLong(place(block, slot)) ^ key) >>> KEY_SHIFT == 0) {
+                return slot & lastSlot(block);
+            }
+        }
+        return NO_SLOT;
+    }
+
+    private int slotOf(long block, long entry) {
+        int slot = home(block, entry);
+        for (; blocks.getLong(place(block, slot)) != entry; slot++) {
+            invariant(blocks.getLong(place(block, slot)) != 0, WHOLE);
+        }
+        return slot;
     }
 
     private void put(long block, long entry) {
@@ -127,9 +136,9 @@ final class OrderIndex {
         if (old == 0) {
             return;
         }
-        long sum = 0;
+        int sum = 0;
         for (int place = Blocks.start(old); place < Blocks.end(old); place++) {
-            sum += blocks.getLong(place);
+            sum += fold(blocks.getLong(place));
             if (blocks.getLong(place) != 0) {
                 put(block, blocks.getLong(place));
             }
@@ -138,20 +147,16 @@ final class OrderIndex {
         blocks.give(old);
     }
 
-    private static long entry(Order order) {
-        return hash(order.session(), order.orderRef()) | (long) order.instrument() << Layout.ROW_BITS | order.row();
-    }
-
-    private static int instrument(long entry) {
-        return (int) (entry >>> Layout.ROW_BITS) & Instruments.MAX_ID;
+    private static int fold(long entry) {
+        return Long.hashCode(entry);
     }
 
     private static int row(long entry) {
-        return (int) entry & Integer.MAX_VALUE;
+        return (int) entry & (1 << KEY_SHIFT) - 1;
     }
 
-    private static int home(long block, long hash) {
-        return (int) (hash >>> -Blocks.bits(block));
+    private static int home(long block, long key) {
+        return (int) (key >>> -Blocks.bits(block));
     }
 
     /** Slots wrap round. */

@@ -37,7 +37,23 @@ public final class Orders extends PooledTable {
         }
         restored.restore(row);
         state.books.enqueue(restored.instrument(), restored.order);
-        state.openOrders.add(restored);
+    }
+
+    /** A snapshot has each book's orders together and in priority, but {@link OpenOrders} needs them oldest first. */
+    @Override
+    public void finishRestoring() {
+        Selection book = new Selection(state);
+        for (int row = 1; row <= highestRow(); ) {
+            long instrument = get(row, Order.INSTRUMENT);
+            book.of(order -> true);
+            while (row <= highestRow() && get(row, Order.INSTRUMENT) == instrument) {
+                book.offer(row++);
+            }
+            for (int left = book.close(); left > 0; left--) {
+                restored.pickUp(book.takeOldest());
+                state.openOrders.add(restored);
+            }
+        }
     }
 
     @Override

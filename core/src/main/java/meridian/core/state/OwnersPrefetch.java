@@ -8,7 +8,7 @@ final class OwnersPrefetch {
     private final OrderIndex index;
     private final Numbers sessions;
     private final Numbers accounts;
-    private final long[] hashes;
+    private final long[] keys;
     private final long[] blocks;
     private final long[] entries;
 
@@ -17,14 +17,23 @@ final class OwnersPrefetch {
         index = state.openOrders.index;
         sessions = new Numbers(capacity);
         accounts = new Numbers(capacity);
-        hashes = new long[capacity];
+        keys = new long[capacity];
         blocks = new long[capacity];
         entries = new long[capacity];
     }
 
     /** Returns the place under which to ask for what {@link #run} finds. */
     int expect(int session, long orderRef) {
-        hashes[sessions.size] = OrderIndex.hash(session, orderRef);
+        return expectKey(session, OrderIndex.orderKey(session, orderRef));
+    }
+
+    /** As {@link #expect}, for the oldest of the session's orders on a book. */
+    int expectRing(int session, int instrument) {
+        return expectKey(session, OrderIndex.ringKey(session, instrument));
+    }
+
+    private int expectKey(int session, long key) {
+        keys[sessions.size] = key;
         sessions.add(session);
         return sessions.size - 1;
     }
@@ -38,7 +47,7 @@ final class OwnersPrefetch {
             blocks[place] = Account.peekIndexBlock(state.accounts, accounts.values[place]);
         }
         for (int place = 0; place < count; place++) {
-            entries[place] = index.peekHome(blocks[place], hashes[place]);
+            entries[place] = index.peekHome(blocks[place], keys[place]);
         }
     }
 
@@ -47,7 +56,7 @@ final class OwnersPrefetch {
     }
 
     int order(int place) {
-        return index.peekRow(blocks[place], hashes[place], entries[place]);
+        return index.peekRow(blocks[place], keys[place], entries[place]);
     }
 
     void clear() {

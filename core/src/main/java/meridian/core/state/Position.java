@@ -57,23 +57,40 @@ public final class Position extends AccountCursor {
     }
 
     /** The open quantity of reduce-only orders: positive for buys and negative for sells. They are never mixed. */
-    public long reduceOnly() {
+    private long reduceOnly() {
         return get(REDUCE_ONLY);
     }
 
-    /** The largest size that the open orders, and so much more on either side, could lead to. */
-    public long exposure(long moreBuys, long moreSells) {
-        long size = size();
-        return Math.max(Math.abs(size + buys() + moreBuys), Math.abs(size - sells() - moreSells));
+    /** The position and the open orders on one side, which no fill or cancel can raise. */
+    public long exposure(Side side) {
+        return open(side) + Math.max(0, Sides.signed(side, size()));
     }
 
-    public long fundingOwed(long fundingIndex) {
-        return Math.multiplyExact(size(), Math.subtractExact(fundingIndex, paidFundingIndex()));
+    public long exposure() {
+        return Math.max(exposure(Side.Buy), exposure(Side.Sell));
+    }
+
+    public long open(Side side) {
+        return side == Side.Buy ? buys() : sells();
+    }
+
+    /** The part of that which is reduce-only. */
+    public long reducing(Side side) {
+        return Math.max(0, Sides.signed(side, reduceOnly()));
+    }
+
+    /** How much an order on this side could close. */
+    public long opposite(Side side) {
+        return Math.max(0, -Sides.signed(side, size()));
+    }
+
+    public long fundingOwed(Instrument perpetual) {
+        long rise = perpetual.fundingIndex() - paidFundingIndex();
+        return rise == 0 ? 0 : perpetual.fundingOwed(size(), rise);
     }
 
     public long unrealised(Instrument perpetual) {
-        long value = perpetual.notional(perpetual.referencePrice(), size());
-        return Math.subtractExact(value - cost(), fundingOwed(perpetual.fundingIndex()));
+        return perpetual.down(perpetual.referencePrice(), size()) - cost() - fundingOwed(perpetual);
     }
 
     public void addOpen(Side side, long change, boolean reduceOnly) {

@@ -19,6 +19,7 @@ public final class Prefetch {
     private final Orders orders;
     private final Levels levels;
     private final OwnersPrefetch owners;
+    private final OwnersPrefetch rings;
     private final HoldingsPrefetch holdings;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
@@ -44,6 +45,7 @@ public final class Prefetch {
         orders = state.orders;
         levels = state.levels;
         owners = new OwnersPrefetch(state, capacity);
+        rings = new OwnersPrefetch(state, requests + capacity);
         holdings = new HoldingsPrefetch(state, requests + capacity);
         prices = new long[requests];
         sells = new int[requests];
@@ -54,11 +56,12 @@ public final class Prefetch {
         restingLevels = new Numbers(requests);
         takenLevels = new Numbers(requests);
         leftLevels = new Numbers(capacity);
-        neighbours = new Numbers(2 * capacity);
+        neighbours = new Numbers(4 * capacity);
     }
 
     public void expectOrder(int session, long orderRef, int instrument, boolean selling, long price) {
         int place = owners.expect(session, orderRef);
+        rings.expectRing(session, instrument);
         placing.add(place);
         books.add(instrument);
         sells[place] = selling ? 1 : 0;
@@ -85,10 +88,12 @@ public final class Prefetch {
             touchAroundChanged();
             listChanges();
             owners.run();
+            rings.run();
             touchQueueEnds();
             holdings.run();
         }
         owners.clear();
+        rings.clear();
         placing.clear();
         changing.clear();
         books.clear();
@@ -145,6 +150,8 @@ public final class Prefetch {
             leftLevels.add((int) orders.peek(order, Order.LEVEL));
             neighbours.add((int) orders.peek(order, Order.QUEUE.previous()));
             neighbours.add((int) orders.peek(order, Order.QUEUE.next()));
+            neighbours.add((int) orders.peek(order, Order.OF_SESSION.previous()));
+            neighbours.add((int) orders.peek(order, Order.OF_SESSION.next()));
         }
         instruments.touchWhole(books);
         orders.touch(neighbours, 0);
@@ -162,12 +169,12 @@ public final class Prefetch {
             }
             int account = (int) orders.peek(order, Order.ACCOUNT);
             holdings.expectRelease(account, instrument, (int) orders.peek(order, Order.HOLDING));
+            rings.expectRing((int) orders.peek(order, Order.SESSION), instrument.id());
             if (index >= changing.size) {
                 owners.expect((int) orders.peek(order, Order.SESSION), orders.peek(order, Order.ORDER_REF));
                 holdings.expectTrade(account, instrument);
             } else if (prices[changing.values[index]] != 0) {
                 int sells = (int) orders.peek(order, Order.SELLS);
-                holdings.expectRiskCheck(account, instrument);
                 restingLevels.add(Chains.hash(Ladder.rung(instrument, sells, prices[changing.values[index]])));
             }
         }
@@ -177,6 +184,9 @@ public final class Prefetch {
         levels.chains().touchRows(restingLevels);
         for (int index = 0; index < restingLevels.size; index++) {
             neighbours.add((int) levels.peek(restingLevels.values[index], Level.LAST));
+        }
+        for (int index = 0; index < placing.size; index++) {
+            neighbours.add(rings.order(index));
         }
         orders.touch(neighbours, 0);
         neighbours.clear();

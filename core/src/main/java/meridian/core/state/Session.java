@@ -12,11 +12,14 @@ public final class Session extends Cursor {
     private static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
     static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
     private static final Column CANCEL_ON_DISCONNECT = LAYOUT.unsigned("cancelOnDisconnect", Layout.FLAG_BITS);
+    private static final Column DISABLED = LAYOUT.unsigned("disabled", Layout.FLAG_BITS);
+    private static final Column LOCKED = LAYOUT.unsigned("locked", Layout.FLAG_BITS);
     private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
     private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
     private static final Column DUE = LAYOUT.number("dueNanos");
     private static final Column REQUESTS = LAYOUT.number("requests");
     private static final Column RESPONSES = LAYOUT.number("responses");
+    private static final Column OPEN_ORDERS = LAYOUT.derived("openOrders", Layout.ID_BITS);
 
     private final Sessions table;
 
@@ -69,19 +72,44 @@ public final class Session extends Cursor {
         return getInt(BURST);
     }
 
-    /** Takes one order from the session's allowance, if there is one left. */
-    public boolean takeAllowance(long nowNanos) {
-        int ordersPerSecond = ordersPerSecond();
-        if (ordersPerSecond == 0) {
-            return true;
+    public boolean isDisabled() {
+        return is(DISABLED);
+    }
+
+    public void setDisabled(boolean disabled) {
+        set(DISABLED, disabled);
+    }
+
+    /** Whether its password has changed since it last logged in. */
+    public boolean isLocked() {
+        return is(LOCKED);
+    }
+
+    public void setLocked(boolean locked) {
+        set(LOCKED, locked);
+    }
+
+    public int openOrders() {
+        return getInt(OPEN_ORDERS);
+    }
+
+    void countOpenOrders(int change) {
+        add(OPEN_ORDERS, change);
+    }
+
+    public boolean hasAllowance(long nowNanos) {
+        return get(DUE) <= nowNanos || get(DUE) - nowNanos <= (burst() - 1) * intervalNanos();
+    }
+
+    /** A costly request may overdraw the allowance, which the session then waits off. */
+    public void charge(int units, long nowNanos) {
+        if (units != 0 && ordersPerSecond() != 0) {
+            set(DUE, Math.max(get(DUE), nowNanos) + units * intervalNanos());
         }
-        long intervalNanos = 1_000_000_000 / ordersPerSecond;
-        long dueNanos = Math.max(get(DUE), nowNanos) + intervalNanos;
-        if (dueNanos - nowNanos > burst() * intervalNanos) {
-            return false;
-        }
-        set(DUE, dueNanos);
-        return true;
+    }
+
+    private long intervalNanos() {
+        return 1_000_000_000 / ordersPerSecond();
     }
 
     public long nextClientOrderId() {

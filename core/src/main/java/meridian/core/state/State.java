@@ -9,7 +9,9 @@ public final class State {
     public final Nodes nodes = store.add(new Nodes(store));
     public final Fences fences = store.add(new Fences(store));
     public final Assets assets = store.add(new Assets(store));
-    public final Instruments instruments = store.add(new Instruments(store));
+    public final Transfers transfers = store.add(new Transfers(store, venue));
+    public final Pricing pricing = store.add(new Pricing(store));
+    public final Instruments instruments = store.add(new Instruments(store, pricing));
     public final Drift drift = new Drift(venue, instruments);
     public final Accounts accounts = store.add(new Accounts(store));
     public final Sessions sessions = store.add(new Sessions(store));
@@ -18,6 +20,7 @@ public final class State {
     public final Positions positions = store.add(new Positions(store, accounts));
     final Levels levels = store.add(new Levels(store));
     public final Orders orders = store.add(new Orders(this));
+    public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
     public final Books books = new Books(this);
     public final OpenOrders openOrders = new OpenOrders(store, orders);
 }

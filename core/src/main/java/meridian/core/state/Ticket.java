@@ -6,7 +6,7 @@ import meridian.protocol.sbe.Side;
 
 /**
  * An order in hand, with all that stands behind it: its session, its account, and its <i>holding</i>, which is the
- * position that it counts in or the balance that it holds some of. Each is found and checked once, when it is picked up.
+ * position that it counts in, or for spot the balance that it holds some of. Each is found and checked once, when it is picked up.
  */
 public final class Ticket {
     public final Order order;
@@ -16,7 +16,7 @@ public final class Ticket {
     public final Account account;
     /** Only for a perpetual. */
     public final Position position;
-    /** Only for a spot book. */
+    /** The balance that it holds some of. */
     public final Balance held;
 
     private final State state;
@@ -49,7 +49,7 @@ public final class Ticket {
 
     /** With the session and account in hand, picks up the order that the session calls so, if it is open. */
     public boolean pickUpOwn(long orderRef) {
-        if (!state.openOrders.index.find(account, session.id(), orderRef, order)) {
+        if (!state.openOrders.find(account, session.id(), orderRef, order)) {
             return false;
         }
         pickUpHolding(state.instruments.listed(order.instrument()));
@@ -61,9 +61,8 @@ public final class Ticket {
         this.instrument = instrument;
         if (instrument.isPerpetual()) {
             position.find(account.id(), instrument.id());
-        } else {
-            held.find(account.id(), instrument.heldAsset(side));
         }
+        held.find(account.id(), instrument.heldAsset(side));
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
@@ -71,11 +70,12 @@ public final class Ticket {
         order.create(state.venue.sequence(), account.id(), instrument.id(), side, price, addHolding(side));
     }
 
-    /** Makes an order of the venue's own for an account. The account's first session hears of it. */
-    public void impose(int accountId, Instrument perpetual, Side side, long price) {
+    /** Makes an order of the venue's own for an account, which reserves nothing. The account's first session hears of it. */
+    public void impose(int accountId, Instrument perpetual, Side side, long price, long quantity) {
         session.moveTo(account.moveTo(accountId).firstSession());
         prepare(perpetual, side);
         create(side, price);
+        order.setOpen(quantity);
     }
 
     /** Removes an order that has nothing open, and its position if that leaves it flat. */
@@ -97,11 +97,11 @@ public final class Ticket {
     }
 
     private int addHolding(Side side) {
+        held.addIfAbsent(account.id(), instrument.heldAsset(side));
         if (instrument.isPerpetual()) {
             position.addIfAbsent(account.id(), instrument.id());
             return position.row();
         }
-        held.addIfAbsent(account.id(), instrument.heldAsset(side));
         return held.row();
     }
 
@@ -115,6 +115,7 @@ public final class Ticket {
         this.instrument = instrument;
         if (instrument.isPerpetual()) {
             position.moveTo(order.holding());
+            held.find(account.id(), Assets.MARGIN_ASSET);
         } else {
             held.moveTo(order.holding());
         }

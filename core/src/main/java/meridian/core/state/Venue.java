@@ -24,6 +24,9 @@ public final class Venue extends Cursor {
     private static final Column LAST_SWITCH = LAYOUT.number("lastSwitchSequence");
     private static final Column LAST_SWITCH_RULES = LAYOUT.unsigned("lastSwitchRules", Byte.SIZE);
     private static final Column FENCES = LAYOUT.unsigned("fences", 48);
+    private static final Column TRANSFERS = LAYOUT.number("transfers");
+    private static final Column UNMATCHED = LAYOUT.number("unmatched");
+    private static final Column CAPACITY = LAYOUT.unsigned("capacity", Integer.SIZE);
     private static final Column DRIFT_LAP = LAYOUT.derived("driftLap", Long.SIZE);
     private static final Column DRIFT_LEAD = LAYOUT.derived("driftLead", Long.SIZE);
 
@@ -119,6 +122,31 @@ public final class Venue extends Cursor {
 
     public void addInsurance(long amount) {
         add(INSURANCE_FUND, amount);
+    }
+
+    /**
+     * What has been taken from balances for funding, or to settle a delisted position, and not yet paid to the other
+     * side, which is settled at another time. What rounding leaves over stays here for good.
+     */
+    public long unmatched() {
+        return get(UNMATCHED);
+    }
+
+    public void addUnmatched(long amount) {
+        add(UNMATCHED, amount);
+    }
+
+    long nextTransferNumber() {
+        return add(TRANSFERS, 1);
+    }
+
+    /** The most orders that may be open. */
+    public int capacity() {
+        return getInt(CAPACITY);
+    }
+
+    public void setCapacity(int orders) {
+        set(CAPACITY, orders);
     }
 
     public long witnessesChangedAt() {

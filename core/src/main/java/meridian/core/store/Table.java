@@ -48,6 +48,9 @@ public abstract class Table extends Rows {
     /** Rebuilds what follows from a restored record. */
     protected void derive(int row) {}
 
+    /** Rebuilds what follows from all the restored records together. */
+    public void finishRestoring() {}
+
     public final long get(int row, Column column) {
         return column.read(slab(row, column.width()), start(row, column.width()));
     }

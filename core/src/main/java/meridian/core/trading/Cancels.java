@@ -1,17 +1,14 @@
 package meridian.core.trading;
 
-import static meridian.core.state.OpenOrders.ALL_INSTRUMENTS;
-
 import java.util.function.Predicate;
 import meridian.core.rules.Rules;
 import meridian.core.state.Account;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
-import meridian.core.state.Instruments;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
+import meridian.core.state.Position;
 import meridian.core.state.Selection;
-import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.wire.CancelRequest;
@@ -19,40 +16,31 @@ import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
-import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
 
-/** Ends orders, one or many. */
+/** Ends orders. */
 public final class Cancels {
-    private final Instruments instruments;
+    private static final Predicate<Order> EVERY_ORDER = order -> true;
+
     private final OpenOrders openOrders;
     private final Books books;
     private final Risk risk;
     private final Output output;
-
-    private final Account owner;
     private final Ticket selected;
     private final Selection selection;
-    private final Predicate<Order> everyOrder = order -> true;
-    private final Predicate<Order> restingReduceOnly = order -> order.isReduceOnly() && order.isResting();
-    private final Predicate<Order> fromSession;
-    private int selectedSession;
 
     Cancels(State state, Risk risk, Output output) {
-        this.instruments = state.instruments;
         this.openOrders = state.openOrders;
         this.books = state.books;
         this.risk = risk;
         this.output = output;
-        this.owner = new Account(state.accounts);
         this.selected = new Ticket(state);
         this.selection = new Selection(state);
-        this.fromSession = order -> order.session() == selectedSession;
     }
 
-    /** The ticket holds only the sender's session so far. */
+    /** The ticket holds only the sender's session and account so far. */
     public RejectReason onCancel(Ticket ticket, long clientOrderId, CancelRequest request) {
-        ticket.account.moveTo(ticket.session.account());
         if (!ticket.pickUpOwn(request.orderRef())) {
             return RejectReason.UnknownOrder;
         }
@@ -63,31 +51,13 @@ public final class Cancels {
         return null;
     }
 
-    public RejectReason onMassCancel(Session session, long clientOrderId, MassCancelDecoder request) {
-        if (request.instrumentId() != ALL_INSTRUMENTS) {
-            Instrument instrument = instruments.find(request.instrumentId());
-            if (instrument == null) {
-                return RejectReason.UnknownInstrument;
-            }
-            if (instrument.status() == InstrumentStatus.Halted) {
-                return RejectReason.InstrumentNotOpen;
-            }
+    /** Cancels a session's oldest orders on one book, up to a limit, and returns how many. */
+    int oldest(Account account, int session, int instrument, long belowId, int limit, CancelReason reason) {
+        int count = openOrders.selectOfSession(account, session, instrument, belowId, limit, selection.of(EVERY_ORDER));
+        if (count > 0) {
+            cancelSelection(reason);
         }
-        int count = ofSession(session, request.instrumentId(), CancelReason.MassCancel);
-        output.responses().massCancelled(session, clientOrderId, count);
-        return null;
-    }
-
-    public void ofSession(Session session, CancelReason reason) {
-        ofSession(session, ALL_INSTRUMENTS, reason);
-    }
-
-    public void ofAccount(int account, CancelReason reason) {
-        ofAccount(account, ALL_INSTRUMENTS, reason);
-    }
-
-    void ofAccount(int account, int instrument, CancelReason reason) {
-        cancelOwned(account, instrument, everyOrder, reason);
+        return count;
     }
 
     /** Cancels the orders that would have no meaning under those rules. */
@@ -96,10 +66,23 @@ public final class Cancels {
         cancelSelection(CancelReason.RulesChanged);
     }
 
-    /** Follows a fill of the ticket's order, which may be finished by now. */
-    void trim(Ticket filled) {
-        if (Risk.needsTrimming(filled.position)) {
-            cancelOwned(filled.account.id(), filled.instrument().id(), restingReduceOnly, CancelReason.ReduceOnly);
+    /** Makes way for an order that is about to be matched. */
+    void trim(Ticket incoming) {
+        if (incoming.instrument().isPerpetual()) {
+            trim(
+                    incoming.account,
+                    incoming.instrument(),
+                    incoming.position,
+                    incoming.order.side(),
+                    CancelReason.ReduceOnly);
+        }
+    }
+
+    /** Reduce-only orders may rest only while all the orders on their side together could do no more than close. */
+    void trim(Account account, Instrument perpetual, Position position, Side side, CancelReason reason) {
+        if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
+            openOrders.selectReduceOnly(account, perpetual.id(), selection.of(EVERY_ORDER));
+            cancelSelection(reason);
         }
     }
 
@@ -114,7 +97,8 @@ public final class Cancels {
         if (ticket.order.isResting()) {
             withdraw(ticket, ticket.order.shown());
         }
-        discard(ticket);
+        risk.setOpen(ticket, 0);
+        ticket.finish();
     }
 
     /** Takes some or all of what an order shows off the book. */
@@ -123,30 +107,9 @@ public final class Cancels {
         output.feed().reduced(ticket.instrument(), ticket.order, quantity, levelQuantity);
     }
 
-    /** Ends an order that is not on the book, without a word. */
-    void discard(Ticket ticket) {
-        risk.setOpen(ticket, 0);
-        ticket.finish();
-    }
-
-    private int ofSession(Session session, int instrument, CancelReason reason) {
-        selectedSession = session.id();
-        return cancelOwned(session.account(), instrument, fromSession, reason);
-    }
-
-    private int cancelOwned(int account, int instrument, Predicate<Order> wanted, CancelReason reason) {
-        // A session that is no trader's has no account.
-        if (owner.find(account)) {
-            openOrders.selectOwned(owner, instrument, selection.of(wanted));
-        }
-        return cancelSelection(reason);
-    }
-
-    private int cancelSelection(CancelReason reason) {
-        int count = selection.close();
-        for (int left = count; left > 0; left--) {
+    private void cancelSelection(CancelReason reason) {
+        for (int left = selection.close(); left > 0; left--) {
             cancel(selection.takeOldest(), reason);
         }
-        return count;
     }
 }

@@ -27,7 +27,7 @@ public final class Delisting {
         this.execution = new Execution(state.venue);
     }
 
-    public void onTick() {
+    void onTick() {
         for (int id = 1; id <= state.instruments.highestRow(); id++) {
             Instrument instrument = state.instruments.find(id);
             if (instrument != null && instrument.isWindingUp()) {
@@ -65,8 +65,10 @@ public final class Delisting {
         for (int account = perpetual.settledAccounts() + 1; account <= last; account++) {
             long size = state.positions.size(account, perpetual.id());
             if (size != 0) {
-                execution.begin(perpetual.referencePrice(), Math.abs(size));
-                settlement.impose(perpetual, account, Sides.closing(size), execution, Liquidity.Settlement);
+                Side side = Sides.closing(size);
+                execution.begin(perpetual, perpetual.referencePrice(), Math.abs(size), Sides.opposite(side));
+                state.venue.addUnmatched(Sides.signed(side, execution.notional()));
+                settlement.impose(perpetual, account, side, execution, Liquidity.Settlement);
             }
         }
         perpetual.setSettledAccounts(last);

@@ -1,8 +1,9 @@
 package meridian.core.trading;
 
-import meridian.core.state.Drift;
+import meridian.core.state.Arithmetic;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
+import meridian.core.state.Pricing;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
@@ -10,17 +11,22 @@ import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 
-/** Takes the outside world's prices. */
+/** Takes the outside world's prices, but believes a jump only once a second message has confirmed it. */
 public final class IndexPrices {
+    /** Marks stand still beyond this debt, so that no run of bankruptcies can take an amount past 64 bits. */
+    private static final long LOWEST_FUND = -100_000_000_000_000_000L;
+
     private final Venue venue;
     private final Instruments instruments;
-    private final Drift drift;
+    private final Pricing pricing;
+    private final MarkPrices marks;
     private final Feed feed;
 
-    IndexPrices(State state, Feed feed) {
+    IndexPrices(State state, MarkPrices marks, Feed feed) {
         this.venue = state.venue;
         this.instruments = state.instruments;
-        this.drift = state.drift;
+        this.pricing = state.pricing;
+        this.marks = marks;
         this.feed = feed;
     }
 
@@ -36,16 +42,47 @@ public final class IndexPrices {
         if (instrument.clampPrice(price) != price) {
             return RejectReason.InvalidPrice;
         }
-        instrument.setIndexPrice(price, venue.nowNanos());
+        if (instrument.isPerpetual() && venue.insuranceFund() < LOWEST_FUND) {
+            return RejectReason.VenueShortfall;
+        }
+        pricing.check(instrument.id());
+        long believed = believe(instrument, price);
+        instrument.setSuspectPrice(believed == price ? 0 : price);
+        if (believed == 0) {
+            pricing.countSuspectPrice(instrument.id());
+            return RejectReason.SuspectIndex;
+        }
+        setIndex(instrument, believed);
+        return null;
+    }
+
+    /** Returns the new index, or 0 if nothing bears this price out. */
+    private long believe(Instrument instrument, long price) {
+        long index = instrument.indexPrice();
+        long suspect = instrument.suspectPrice();
+        if (isNear(instrument, price, index)) {
+            return price;
+        }
+        if (suspect == 0 || suspect > index != price > index) {
+            return 0;
+        }
+        long confirmed = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
+        return isNear(instrument, price, confirmed) ? price : confirmed;
+    }
+
+    private boolean isNear(Instrument instrument, long price, long other) {
+        long step = Arithmetic.bps(other, pricing.indexStepBps(instrument.id()));
+        return Math.abs(price - other) <= Math.max(instrument.tickSize(), step);
+    }
+
+    private void setIndex(Instrument instrument, long index) {
+        long elapsedMillis = venue.nowNanos() / 1_000_000 - instrument.indexTimeNanos() / 1_000_000;
+        instrument.setIndexPrice(index, venue.nowNanos());
         if (instrument.isPerpetual()) {
-            long markBefore = instrument.referencePrice();
-            long fundingIndexBefore = instrument.fundingIndex();
-            instrument.funding().onIndexPrice(instrument, venue.nowNanos());
-            drift.onNewMark(instrument, markBefore, fundingIndexBefore);
+            marks.onNewIndex(instrument, elapsedMillis);
         } else {
-            instrument.setReferencePrice(price);
+            instrument.setReferencePrice(index);
         }
         feed.updated(instrument);
-        return null;
     }
 }

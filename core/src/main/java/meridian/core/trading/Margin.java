@@ -33,36 +33,6 @@ public final class Margin {
     private final Drift drift;
     private final Totals totals = new Totals();
 
-    /** An account's exact figures. Valid until the next call to {@link Margin}. */
-    public static final class Totals {
-        private long cash;
-        private long unrealised;
-        private long initial;
-        private long maintenance;
-        private long gross;
-        private int positions;
-
-        public long equity() {
-            return Math.addExact(cash, unrealised);
-        }
-
-        public long initial() {
-            return initial;
-        }
-
-        public long maintenance() {
-            return maintenance;
-        }
-
-        public long gross() {
-            return gross;
-        }
-
-        public long free() {
-            return Math.min(cash, Math.subtractExact(equity(), initial));
-        }
-    }
-
     public Margin(State state) {
         this.asked = new Account(state.accounts);
         this.visited = new Position(state.positions);
@@ -72,29 +42,37 @@ public final class Margin {
         this.drift = state.drift;
     }
 
+    /** Valid until the next call to this class. */
     public Totals exact(int account) {
         Numbers ids = positions.ids(account);
-        totals.cash = cash(account);
-        totals.unrealised = 0;
-        totals.initial = 0;
-        totals.maintenance = 0;
-        totals.gross = 0;
-        totals.positions = ids.size;
+        totals.clear();
+        totals.setCash(cash(account));
         for (int index = 0; index < ids.size; index++) {
             int id = ids.values[index];
-            Instrument perpetual = instruments.listed(id);
-            Position position = visited.find(account, id);
-            long value = perpetual.notional(perpetual.referencePrice(), Math.abs(position.size()));
-            totals.unrealised = Math.addExact(totals.unrealised, position.unrealised(perpetual));
-            totals.initial += initial(perpetual, position.exposure(0, 0));
-            totals.maintenance += Instrument.ceilBps(value, perpetual.maintenanceMarginBps());
-            totals.gross += value;
+            totals.count(instruments.listed(id), visited.find(account, id), 1);
         }
         return totals;
     }
 
-    public boolean isBelowMaintenance(Account account) {
-        return !surelyCovers(account, cash(account.id())) && renew(account).equity() < totals.maintenance();
+    public boolean isHealthy(Account account) {
+        return meetsMaintenance(account, 0);
+    }
+
+    /** Whether it would, with this much less equity. */
+    boolean meetsMaintenance(Account account, long cost) {
+        return surelyCovers(account, cash(account.id()) - cost)
+                || renew(account).equity() - cost >= totals.maintenance();
+    }
+
+    boolean meetsInitial(Account account, long cost) {
+        return covers(account, cash(account.id()) - cost);
+    }
+
+    /** How far its equity is below zero, if at all. */
+    long deficit(Account account) {
+        return surelyCovers(account, cash(account.id()))
+                ? 0
+                : Math.max(0, -renew(account).equity());
     }
 
     /** Whether at least this much of the asset is free. */
@@ -106,37 +84,26 @@ public final class Margin {
         return amount <= unheld && (asset != Assets.MARGIN_ASSET || covers(account, unheld - amount));
     }
 
-    /** Whether the account can afford an order that takes its exposure from one figure to another, and a loss at once. */
-    boolean affords(Account account, Instrument perpetual, long exposureBefore, long exposureAfter, long loss) {
-        // An order that adds no exposure needs only equity, so the margin for this position at least may be left out.
-        long moreExposure = exposureAfter > exposureBefore ? exposureAfter - exposureBefore : -exposureBefore;
-        long cash = Math.subtractExact(cash(account.id()), loss);
-        if (surelyCovers(account, Math.subtractExact(cash, roughInitial(perpetual, moreExposure) + 1))) {
-            return true;
-        }
-        return moreExposure > 0
-                ? covers(account, cash - initial(perpetual, exposureAfter) + initial(perpetual, exposureBefore))
-                : renew(account).equity() >= loss;
-    }
-
     void addOpen(Ticket ticket, Side side, long change, boolean reduceOnly) {
         Position position = ticket.position;
-        long exposureBefore = position.exposure(0, 0);
+        long exposureBefore = position.exposure();
         position.addOpen(side, change, reduceOnly);
-        long moreMargin = roughInitial(ticket.instrument(), position.exposure(0, 0) - exposureBefore);
-        ticket.account.addRequirement(moreMargin, Math.abs(moreMargin), 1);
+        if (position.exposure() != exposureBefore) {
+            long moreMargin = moreInitial(ticket.instrument(), exposureBefore, position.exposure());
+            ticket.account.addRequirement(moreMargin, Math.abs(moreMargin), 1);
+        }
     }
 
     void move(Ticket ticket, long size, long cost) {
         Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
-        long traded = perpetual.notional(perpetual.referencePrice(), Math.abs(size - position.size()));
-        long exposureBefore = position.exposure(0, 0);
+        long traded = perpetual.up(perpetual.referencePrice(), Math.abs(size - position.size()));
+        long exposureBefore = position.exposure();
         long unrealisedBefore = position.unrealised(perpetual);
         position.move(size, cost, perpetual.fundingIndex());
-        long moreMargin = roughInitial(perpetual, position.exposure(0, 0) - exposureBefore);
-        long moreUnrealised = Math.subtractExact(position.unrealised(perpetual), unrealisedBefore);
-        ticket.account.addRequirement(Math.subtractExact(moreMargin, moreUnrealised), Math.abs(moreMargin) + traded, 1);
+        long moreMargin = moreInitial(perpetual, exposureBefore, position.exposure());
+        long moreUnrealised = position.unrealised(perpetual) - unrealisedBefore;
+        ticket.account.addRequirement(moreMargin - moreUnrealised, Math.abs(moreMargin) + traded, 1);
     }
 
     private long cash(int account) {
@@ -161,20 +128,14 @@ public final class Margin {
 
     private Totals renew(Account account) {
         exact(account.id());
-        long requirement = Math.subtractExact(totals.initial, totals.unrealised);
+        long requirement = Math.subtractExact(totals.initial(), totals.unrealised());
         invariant(Math.abs(surplus(account, requirement)) <= account.doubt(drift), "an estimate is within its doubt");
         account.clearRequirement(drift);
-        account.addRequirement(requirement, totals.initial + totals.gross, totals.positions);
+        account.addRequirement(requirement, totals.initial() + totals.gross(), totals.positions());
         return totals;
     }
 
-    /** For an exposure of either sign. It is out by less than an atom. */
-    private static long roughInitial(Instrument perpetual, long exposure) {
-        return Instrument.fee(perpetual.notional(perpetual.referencePrice(), exposure), perpetual.initialMarginBps());
-    }
-
-    private static long initial(Instrument perpetual, long exposure) {
-        return Instrument.ceilBps(
-                perpetual.notional(perpetual.referencePrice(), exposure), perpetual.initialMarginBps());
+    private static long moreInitial(Instrument perpetual, long exposureBefore, long exposureAfter) {
+        return MarginRates.initial(perpetual, exposureAfter) - MarginRates.initial(perpetual, exposureBefore);
     }
 }

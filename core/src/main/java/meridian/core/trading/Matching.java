@@ -1,7 +1,6 @@
 package meridian.core.trading;
 
-import static meridian.core.store.Table.NONE;
-
+import java.util.function.LongUnaryOperator;
 import meridian.core.state.Books;
 import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
@@ -21,7 +20,9 @@ import meridian.protocol.sbe.TimeInForce;
 /** An incoming order meets the resting ones. */
 final class Matching {
     /** Bounds the work of one record. */
-    private static final int MAX_MEETINGS = 1_000;
+    static final int MAX_MEETINGS = 1_000;
+
+    private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
 
     private final OpenOrders openOrders;
     private final Books books;
@@ -47,7 +48,8 @@ final class Matching {
 
     /** Trades what it can of a trader's order, and rests or cancels the remainder. */
     void match(Ticket incoming) {
-        CancelReason stopped = sweep(incoming, Liquidity.Taker);
+        cancels.trim(incoming);
+        CancelReason stopped = sweep(incoming, ALL_OF_IT);
         if (incoming.order.open() == 0) {
             incoming.finish();
         } else if (stopped == null && mayRest(incoming.order.timeInForce())) {
@@ -57,71 +59,77 @@ final class Matching {
         }
     }
 
-    /** Returns why the order must be cancelled, or null if it is filled or no longer crosses. */
-    CancelReason sweep(Ticket incoming, Liquidity liquidity) {
+    /**
+     * Returns why the order must be cancelled, or null if it is filled, wants no more or no longer crosses.
+     *
+     * @param wanted the most that the order may take next at a price
+     */
+    CancelReason sweep(Ticket incoming, LongUnaryOperator wanted) {
         Instrument instrument = incoming.instrument();
         Side side = incoming.order.side();
         long limit = incoming.order.price();
+        long firstFeedNumber = instrument.lastFeedNumber() + 1;
         for (int met = 0; books.crosses(instrument, side, limit) && incoming.order.open() > 0; met++) {
-            if (met == MAX_MEETINGS && incoming.order.timeInForce() != TimeInForce.FillOrKill) {
+            if (met == MAX_MEETINGS) {
                 return CancelReason.MatchLimit;
             }
             resting.pickUp(instrument, books.first(instrument, Sides.opposite(side)));
-            if (resting.order.account() != incoming.order.account()) {
-                execute(incoming, liquidity);
-                continue;
+            if (takes(incoming, wanted) == 0) {
+                break;
             }
-            SelfTradeRule rule = incoming.order.selfTradeRule();
-            if (rule != SelfTradeRule.CancelIncoming) {
-                cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.SelfTrade);
-            }
-            if (rule != SelfTradeRule.CancelResting) {
+            if (Risk.hasLapsed(instrument, resting.order)) {
+                cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
+            } else if (resting.order.account() != incoming.order.account()) {
+                trade(incoming, wanted, resting.order.joined() >= firstFeedNumber);
+            } else if (preventSelfTrade(incoming.order.selfTradeRule())) {
                 return CancelReason.SelfTrade;
             }
         }
         return null;
     }
 
-    /** Counts only what is sure to be there: trimming may take reduce-only orders away in the middle of a sweep. */
-    boolean wouldFill(Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule) {
-        Order order = resting.order;
-        long found = 0;
-        int row = books.first(instrument, Sides.opposite(side));
-        for (int met = 0;
-                met < MAX_MEETINGS
-                        && row != NONE
-                        && Sides.reaches(side, limit, order.moveTo(row).price());
-                met++) {
-            boolean own = order.account() == account;
-            if (own && rule != SelfTradeRule.CancelResting) {
-                return false;
-            }
-            found += own || order.isReduceOnly() ? 0 : order.shown();
-            if (found >= quantity) {
-                return true;
-            }
-            row = books.behind(order);
+    /** Returns whether the incoming order is to be cancelled. */
+    private boolean preventSelfTrade(SelfTradeRule rule) {
+        if (rule != SelfTradeRule.CancelIncoming) {
+            cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.SelfTrade);
         }
-        return false;
+        return rule != SelfTradeRule.CancelResting;
     }
 
-    private void execute(Ticket incoming, Liquidity liquidity) {
+    /** @param metBefore then it is an iceberg, and all else at its price has had its turn, so its reserve may trade too */
+    private void trade(Ticket incoming, LongUnaryOperator wanted, boolean metBefore) {
         Instrument instrument = incoming.instrument();
-        execution.begin(resting.order.price(), Math.min(incoming.order.open(), resting.order.shown()));
-        long levelQuantity = books.reduce(instrument, resting.order, execution.quantity());
-        feed.traded(instrument, execution, resting.order.id(), resting.order.side(), levelQuantity);
-        settlement.settle(resting, execution, Liquidity.Maker);
-        settlement.settle(incoming, execution, liquidity);
-
-        if (resting.order.open() == 0) {
+        Order maker = resting.order;
+        long shown = Math.min(takes(incoming, wanted), maker.shown());
+        execute(incoming, shown, maker.id(), books.reduce(instrument, maker, shown));
+        long reserve = metBefore && !maker.isResting() ? Math.min(takes(incoming, wanted), maker.open()) : 0;
+        if (reserve > 0) {
+            execute(incoming, reserve, Feed.NO_ORDER, 0);
+        }
+        if (maker.open() == 0) {
             resting.finish();
-        } else if (!resting.order.isResting()) {
+        } else if (!maker.isResting()) {
             rest(resting);
         }
-        if (instrument.isPerpetual()) {
-            cancels.trim(resting);
-            cancels.trim(incoming);
-        } else if (execution.price() != instrument.referencePrice()) {
+    }
+
+    private long takes(Ticket incoming, LongUnaryOperator wanted) {
+        return Math.min(incoming.order.open(), wanted.applyAsLong(resting.order.price()));
+    }
+
+    private void execute(Ticket incoming, long quantity, long orderIdInFeed, long levelQuantity) {
+        Instrument instrument = incoming.instrument();
+        execution.begin(instrument, resting.order.price(), quantity, resting.order.side());
+        feed.traded(instrument, execution, orderIdInFeed, resting.order.side(), levelQuantity);
+        if (incoming.order.isImposed()) {
+            // A liquidation pays no fee from which a rebate could come.
+            settlement.settle(resting, execution, Liquidity.Maker, Math.max(0, instrument.makerFeeBps()));
+            settlement.settleLiquidated(incoming, execution, Liquidity.Liquidation);
+        } else {
+            settlement.settle(resting, execution, Liquidity.Maker, instrument.makerFeeBps());
+            settlement.settle(incoming, execution, Liquidity.Taker, instrument.takerFeeBps());
+        }
+        if (!instrument.isPerpetual() && execution.price() != instrument.referencePrice()) {
             instrument.setReferencePrice(execution.price());
         }
     }

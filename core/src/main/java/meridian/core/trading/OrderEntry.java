@@ -25,12 +25,21 @@ import meridian.protocol.sbe.TimeInForce;
 
 /** Checks new orders and replaces, in the order of docs/rules.md. A check or a handler returns null if all is well. */
 public final class OrderEntry {
+    /** On one position. It bounds the work of trimming them. */
+    private static final int MAX_REDUCE_ONLY = 100;
+
+    private static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
+
+    /** A fill-or-kill that walks this far and takes nothing costs about as much as an order. */
+    private static final int MEETINGS_PER_UNIT = 16;
+
     private final Venue venue;
     private final Instruments instruments;
     private final OpenOrders openOrders;
     private final Books books;
     private final Risk risk;
     private final Matching matching;
+    private final FillOrKill fillOrKill;
     private final Cancels cancels;
     private final Responses responses;
 
@@ -41,24 +50,26 @@ public final class OrderEntry {
         this.books = state.books;
         this.risk = risk;
         this.matching = matching;
+        this.fillOrKill = new FillOrKill(state);
         this.cancels = cancels;
         this.responses = responses;
     }
 
-    /** As for a replace, the ticket holds only the sender's session so far. */
+    /** As for a replace, the ticket holds only the sender's session and account so far. */
     public RejectReason onNewOrder(Ticket ticket, long clientOrderId, OrderRequest request) {
-        RejectReason refusal = admit(ticket, request.deadline());
-        if (refusal != null) {
-            return refusal;
+        if (isLate(request.deadline())) {
+            return RejectReason.DeadlinePassed;
         }
         Instrument instrument = instruments.find(request.instrumentId());
-        refusal = checkFields(instrument, request);
+        RejectReason refusal = checkFields(instrument, request);
         if (refusal != null) {
             return refusal;
         }
         Side side = request.side();
-        long price = request.orderType() == OrderType.Market ? instrument.bandEdge(side) : request.price();
         ticket.prepare(instrument, side);
+        long price = request.orderType() == OrderType.Market
+                ? marketPrice(ticket, side, request.quantity())
+                : request.price();
         refusal = checkOrder(ticket, side, price, request);
         if (refusal != null) {
             return refusal;
@@ -66,23 +77,22 @@ public final class OrderEntry {
         ticket.create(side, price);
         ticket.order.setOrigin(ticket.session.id(), clientOrderId, request.timeInForce(), request.selfTradeRule());
         ticket.order.setConditions(request.reduceOnly() == Flag.Yes, request.displayQuantity());
-        risk.setOpen(ticket, request.quantity());
+        risk.reserve(ticket, request.quantity());
         responses.accepted(ticket);
         matching.match(ticket);
         return null;
     }
 
     public RejectReason onReplace(Ticket ticket, long clientOrderId, ReplaceRequest request) {
-        RejectReason refusal = admit(ticket, request.deadline());
-        if (refusal != null) {
-            return refusal;
+        if (isLate(request.deadline())) {
+            return RejectReason.DeadlinePassed;
         }
         if (!ticket.pickUpOwn(request.orderRef())) {
             return RejectReason.UnknownOrder;
         }
         Order order = ticket.order;
         long price = request.price();
-        refusal = checkReplacement(ticket.instrument(), order, price, request.quantity());
+        RejectReason refusal = checkReplacement(ticket.instrument(), order, price, request.quantity());
         if (refusal != null) {
             return refusal;
         }
@@ -115,7 +125,7 @@ public final class OrderEntry {
         long openBefore = order.open();
         Side side = order.side();
         risk.setOpen(ticket, 0); // Risk judges the new order as if the old one were gone.
-        RejectReason refusal = risk.check(ticket, side, price, open, order.isReduceOnly());
+        RejectReason refusal = risk.check(ticket, side, price, open, order.isReduceOnly(), true);
         if (refusal == null) {
             refusal = checkPostOnly(ticket.instrument(), side, price, order.timeInForce());
         }
@@ -125,20 +135,22 @@ public final class OrderEntry {
         }
         cancels.withdraw(ticket, order.shown());
         order.setPrice(price);
-        risk.setOpen(ticket, open);
+        risk.reserve(ticket, open);
         responses.replaced(ticket, clientOrderId, false);
         matching.match(ticket);
         return null;
     }
 
-    private RejectReason admit(Ticket ticket, long deadlineNanos) {
-        if (deadlineNanos != 0 && venue.nowNanos() > deadlineNanos) {
-            return RejectReason.DeadlinePassed;
-        }
-        if (!ticket.session.takeAllowance(venue.nowNanos())) {
-            return RejectReason.RateLimit;
-        }
-        return ticket.account.moveTo(ticket.session.account()).isBlocked() ? RejectReason.AccountBlocked : null;
+    private boolean isLate(long deadlineNanos) {
+        return deadlineNanos != 0 && venue.nowNanos() > deadlineNanos;
+    }
+
+    /** A closing order stays near the mark, so that any healthy account can afford it. */
+    private static long marketPrice(Ticket ticket, Side side, long quantity) {
+        Instrument instrument = ticket.instrument();
+        return instrument.isPerpetual() && Risk.isClosing(ticket.position, side, quantity)
+                ? instrument.edge(side, Math.min(instrument.bandBps(), instrument.maintenanceMarginBps() / 2))
+                : instrument.bandEdge(side);
     }
 
     private static RejectReason checkFields(Instrument instrument, OrderRequest request) {
@@ -175,23 +187,38 @@ public final class OrderEntry {
             refusal = instrument
                     .rules()
                     .checkNewDisplay(
-                            request.displayQuantity(), quantity, instrument.lotSize(), mayRest, openOrders.icebergs());
+                            request.displayQuantity(),
+                            quantity,
+                            instrument.lotSize(),
+                            mayRest,
+                            account.icebergs() < account.maxIcebergs(),
+                            openOrders.icebergs());
         }
-        if (refusal == null && mayRest && account.openOrders() >= account.maxOpenOrders()) {
-            refusal = RejectReason.TooManyOpenOrders;
+        if (refusal == null && mayRest) {
+            refusal = checkRoom(account, instrument, reduceOnly);
         }
         if (refusal == null) {
-            refusal = risk.check(ticket, side, price, quantity, reduceOnly);
+            refusal = risk.check(ticket, side, price, quantity, reduceOnly, mayRest);
         }
         if (refusal == null) {
             refusal = checkPostOnly(instrument, side, price, timeInForce);
         }
         if (refusal == null
                 && timeInForce == TimeInForce.FillOrKill
-                && !matching.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule())) {
+                && !fillOrKill.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule())) {
+            ticket.session.charge(fillOrKill.meetings() / MEETINGS_PER_UNIT, venue.nowNanos());
             refusal = RejectReason.WouldNotFill;
         }
         return refusal;
+    }
+
+    private RejectReason checkRoom(Account account, Instrument instrument, boolean reduceOnly) {
+        if (account.openOrders() >= account.maxOpenOrders()
+                || reduceOnly && openOrders.selectReduceOnly(account, instrument.id(), null) >= MAX_REDUCE_ONLY) {
+            return RejectReason.TooManyOpenOrders;
+        }
+        int places = account.openOrders() < ORDERS_OF_A_LARGE_ACCOUNT ? venue.capacity() : venue.capacity() * 3 / 4;
+        return openOrders.count() < places ? null : RejectReason.VenueFull;
     }
 
     private RejectReason checkReplacement(Instrument instrument, Order order, long price, long total) {
@@ -210,7 +237,7 @@ public final class OrderEntry {
         if (quantity <= 0 || quantity > instrument.maxQuantity() || quantity % instrument.lotSize() != 0) {
             return RejectReason.InvalidQuantity;
         }
-        long notional = instrument.notional(price, quantity);
+        long notional = instrument.down(price, quantity);
         if (notional < instrument.minNotional() && !reduceOnly) {
             return RejectReason.NotionalTooSmall;
         }

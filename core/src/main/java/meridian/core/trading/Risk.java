@@ -1,5 +1,8 @@
 package meridian.core.trading;
 
+import static meridian.core.state.Arithmetic.bps;
+
+import meridian.core.state.Books;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
@@ -10,78 +13,120 @@ import meridian.core.state.Venue;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 
-/** Whether an account may take on an order, and what it sets aside while the order is open. */
+/**
+ * Whether an account may take on an order, and what it sets aside while the order is open. That is all that the order can
+ * cost, so no fill has to ask the account again. docs/solvency.md has the argument.
+ */
 final class Risk {
     private final Venue venue;
+    private final Books books;
     private final Margin margin;
 
     Risk(State state, Margin margin) {
         this.venue = state.venue;
+        this.books = state.books;
         this.margin = margin;
     }
 
     /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
-    RejectReason check(Ticket ticket, Side side, long price, long quantity, boolean reduceOnly) {
+    RejectReason check(Ticket ticket, Side side, long price, long quantity, boolean reduceOnly, boolean mayRest) {
         Instrument instrument = ticket.instrument();
-        if (instrument.isPerpetual()) {
-            return checkPerpetual(ticket, side, price, quantity, reduceOnly);
+        long hold = hold(instrument, side, price, reservedMark(instrument, side, price), quantity);
+        if (!instrument.isPerpetual()) {
+            long needed = hold + (side == Side.Buy ? instrument.slack() : 0);
+            boolean funded = margin.hasFree(ticket.account, instrument.heldAsset(side), ticket.held.unheld(), needed);
+            return funded ? null : RejectReason.InsufficientFunds;
         }
-        long hold = hold(instrument, side, price, quantity);
-        boolean funded = margin.hasFree(ticket.account, instrument.heldAsset(side), ticket.held.unheld(), hold);
-        return funded ? null : RejectReason.InsufficientFunds;
+        Position position = ticket.position;
+        if (reduceOnly && quantity + (mayRest ? position.open(side) : 0) > position.opposite(side)) {
+            return RejectReason.WouldNotReduce;
+        }
+        return isClosing(position, side, quantity)
+                ? checkClosing(ticket, quantity, hold, mayRest)
+                : checkOpening(ticket, side, price, quantity, hold);
     }
 
-    /** The only way in which an order's open quantity changes, so that holds and exposure always follow it. */
+    /** Whether the order only closes, even if the account's others on that side fill first. Reduce-only ones give way. */
+    static boolean isClosing(Position position, Side side, long quantity) {
+        return quantity > 0 && quantity <= position.opposite(side) - (position.open(side) - position.reducing(side));
+    }
+
+    /** Whether the mark has moved so far against a resting order that neither its hold nor its margin covers the loss. */
+    static boolean hasLapsed(Instrument instrument, Order order) {
+        long mark = instrument.referencePrice();
+        return instrument.isPerpetual()
+                && Sides.signed(order.side(), order.reservedMark() - mark)
+                        > bps(mark, instrument.maintenanceMarginBps() / 2);
+    }
+
+    /** Opens an order that has its price and nothing open, at the present mark. */
+    void reserve(Ticket ticket, long quantity) {
+        Order order = ticket.order;
+        if (ticket.instrument().isPerpetual()) {
+            order.setReservedMark(reservedMark(ticket.instrument(), order.side(), order.price()));
+        }
+        setOpen(ticket, quantity);
+    }
+
+    /** The only way in which a trader's open quantity changes, so that holds and exposure always follow it. */
     void setOpen(Ticket ticket, long quantity) {
         Instrument instrument = ticket.instrument();
         Order order = ticket.order;
         Side side = order.side();
         long before = order.open();
         order.setOpen(quantity);
+        if (order.isImposed()) {
+            return;
+        }
+        ticket.held.hold(hold(instrument, side, order.price(), order.reservedMark(), quantity)
+                - hold(instrument, side, order.price(), order.reservedMark(), before));
         if (instrument.isPerpetual()) {
             margin.addOpen(ticket, side, quantity - before, order.isReduceOnly());
-        } else {
-            long price = order.price();
-            ticket.held.hold(hold(instrument, side, price, quantity) - hold(instrument, side, price, before));
         }
     }
 
-    /** Whether the account's reduce-only orders could now do more than close its position. */
-    static boolean needsTrimming(Position position) {
-        long reduceOnly = position.reduceOnly();
-        return reduceOnly != 0 && !reduces(reduceOnly, position.size());
-    }
-
-    private RejectReason checkPerpetual(Ticket ticket, Side side, long price, long quantity, boolean reduceOnly) {
+    private RejectReason checkOpening(Ticket ticket, Side side, long price, long quantity, long hold) {
         Instrument perpetual = ticket.instrument();
-        Position position = ticket.position;
-        if (!reduceOnly && perpetual.hasStaleIndex(venue.nowNanos())) {
+        if (!perpetual.trustsIndex(venue.nowNanos())) {
             return RejectReason.StaleIndex;
         }
-        long size = position.size();
-        long sameSide = side == Side.Buy ? position.buys() : position.sells();
-        if (Sides.signed(side, size) + sameSide + quantity > perpetual.maxQuantity()) {
+        long exposure = ticket.position.exposure(side) + quantity;
+        if (exposure > perpetual.maxQuantity()) {
             return RejectReason.PositionLimit;
         }
-        if (reduceOnly) {
-            long total = Math.abs(position.reduceOnly()) + quantity;
-            return reduces(Sides.signed(side, total), size) ? null : RejectReason.WouldNotReduce;
+        if (perpetual.openInterest() + quantity > perpetual.maxOpenInterest()
+                && books.crosses(perpetual, side, price)) {
+            return RejectReason.OpenInterestLimit;
         }
-        long loss = perpetual.notional(Math.max(0, Sides.signed(side, price - perpetual.referencePrice())), quantity);
-        long exposure = side == Side.Buy ? position.exposure(quantity, 0) : position.exposure(0, quantity);
-        boolean affordable = margin.affords(ticket.account, perpetual, position.exposure(0, 0), exposure, loss);
+        long before = ticket.position.exposure();
+        long moreMargin = exposure <= before
+                ? 0
+                : MarginRates.initial(perpetual, exposure) - MarginRates.initial(perpetual, before);
+        return margin.meetsInitial(ticket.account, hold + perpetual.slack() + moreMargin)
+                ? null
+                : RejectReason.InsufficientMargin;
+    }
+
+    /** Below initial margin, an order may cost no more than the maintenance margin that it frees. */
+    private RejectReason checkClosing(Ticket ticket, long quantity, long hold, boolean mayRest) {
+        Instrument perpetual = ticket.instrument();
+        boolean affordable = margin.meetsInitial(ticket.account, hold + perpetual.slack())
+                || hold <= MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
+                        && margin.meetsMaintenance(ticket.account, perpetual.slack() + (mayRest ? hold : 0));
         return affordable ? null : RejectReason.InsufficientMargin;
     }
 
-    private static boolean reduces(long change, long size) {
-        return Long.signum(change) == -Long.signum(size) && Math.abs(change) <= Math.abs(size);
+    private static long reservedMark(Instrument instrument, Side side, long price) {
+        long mark = instrument.referencePrice();
+        return side == Side.Buy ? Math.min(price, mark) : Math.max(price, mark);
     }
 
-    private static long hold(Instrument spot, Side side, long price, long quantity) {
-        if (side == Side.Sell) {
-            return spot.baseAtoms(quantity);
+    private static long hold(Instrument instrument, Side side, long price, long reservedMark, long quantity) {
+        if (side == Side.Sell && !instrument.isPerpetual()) {
+            return instrument.baseAtoms(quantity);
         }
-        long notional = spot.notional(price, quantity);
-        return notional + Instrument.fee(notional, spot.takerFeeBps());
+        long notional = instrument.up(price, quantity);
+        long cost = instrument.isPerpetual() ? instrument.up(Math.abs(price - reservedMark), quantity) : notional;
+        return cost + bps(notional, instrument.takerFeeBps());
     }
 }

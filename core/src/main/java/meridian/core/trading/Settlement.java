@@ -1,8 +1,7 @@
 package meridian.core.trading;
 
-import meridian.core.state.Account;
+import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
-import meridian.core.state.Balances;
 import meridian.core.state.Execution;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
@@ -16,76 +15,94 @@ import meridian.protocol.sbe.Side;
 
 /** Moves the money for one side of an execution, and reports the fill. */
 final class Settlement {
-    private final Assets assets;
-    private final Balances balances;
+    private final State state;
     private final Margin margin;
     private final Risk risk;
+    private final Shortfalls shortfalls;
     private final Output output;
     private final Ticket imposed;
 
-    Settlement(State state, Margin margin, Risk risk, Output output) {
-        this.assets = state.assets;
-        this.balances = state.balances;
+    Settlement(State state, Margin margin, Risk risk, Shortfalls shortfalls, Output output) {
+        this.state = state;
         this.margin = margin;
         this.risk = risk;
+        this.shortfalls = shortfalls;
         this.output = output;
         this.imposed = new Ticket(state);
     }
 
-    void settle(Ticket ticket, Execution execution, Liquidity liquidity) {
-        Instrument instrument = ticket.instrument();
-        Order order = ticket.order;
-        Account account = ticket.account;
-        long quantity = Sides.signed(order.side(), execution.quantity());
-        long fee = Instrument.fee(
-                instrument.notional(execution.price(), execution.quantity()), feeBps(instrument, liquidity));
-        long proceeds = instrument.isPerpetual()
-                ? movePosition(ticket, execution.price(), quantity)
-                : deliver(account.id(), instrument, execution.price(), quantity);
-        balances.credit(account.id(), instrument.quoteAsset(), Math.subtractExact(proceeds, fee));
-        assets.addFees(instrument.quoteAsset(), fee);
-        risk.setOpen(ticket, order.open() - execution.quantity());
-        order.addFill(execution.price(), execution.quantity());
-
-        output.responses().filled(ticket.session, order, execution, liquidity, fee);
-        if (account.clearingSession() != 0) {
-            output.clearing().filled(account.clearingSession(), order, execution, liquidity, fee);
+    void settle(Ticket ticket, Execution execution, Liquidity liquidity, int feeBps) {
+        long balance = fill(ticket, execution, liquidity, feeBps);
+        if (balance < 0 && ticket.instrument().quoteAsset() == Assets.MARGIN_ASSET) {
+            shortfalls.afterFill(ticket);
         }
+    }
+
+    /** For the account being liquidated, whose shortfall is dealt with at the end. */
+    void settleLiquidated(Ticket ticket, Execution execution, Liquidity liquidity) {
+        fill(ticket, execution, liquidity, 0);
     }
 
     /** Settles an execution that the account did not ask for, reported as a whole order of the venue's making. */
     void impose(Instrument perpetual, int account, Side side, Execution execution, Liquidity liquidity) {
-        imposed.impose(account, perpetual, side, execution.price());
-        risk.setOpen(imposed, execution.quantity());
-        settle(imposed, execution, liquidity);
+        imposed.impose(account, perpetual, side, execution.price(), execution.quantity());
+        settle(imposed, execution, liquidity, 0);
         imposed.finish();
     }
 
-    /** The quantity is negative for a sale. Returns the change in the quote asset. */
-    private long deliver(int account, Instrument spot, long price, long quantity) {
-        balances.credit(account, spot.baseAsset(), spot.baseAtoms(quantity));
-        return -spot.notional(price, quantity);
+    /** Returns the new balance in the quote asset. */
+    private long fill(Ticket ticket, Execution execution, Liquidity liquidity, int feeBps) {
+        Instrument instrument = ticket.instrument();
+        Order order = ticket.order;
+        long fee = Arithmetic.bps(execution.notional(), feeBps);
+        long proceeds = instrument.isPerpetual() ? movePosition(ticket, execution) : deliver(ticket, execution);
+        long balance = state.balances.credit(order.account(), instrument.quoteAsset(), proceeds - fee);
+        state.assets.addFees(instrument.quoteAsset(), fee);
+        risk.setOpen(ticket, order.open() - execution.quantity());
+        order.addFill(execution.quantity(), execution.notional());
+
+        output.responses().filled(ticket.session, order, execution, liquidity, fee);
+        if (ticket.account.clearingSession() != 0) {
+            output.clearing().filled(ticket.account.clearingSession(), order, execution, liquidity, fee);
+        }
+        return balance;
     }
 
-    /** The quantity is negative for a sale. Returns the profit realised, less the funding owed. */
-    private long movePosition(Ticket ticket, long price, long quantity) {
+    /** Returns the change in the quote asset. */
+    private long deliver(Ticket ticket, Execution execution) {
+        Instrument spot = ticket.instrument();
+        Side side = ticket.order.side();
+        state.balances.credit(
+                ticket.account.id(), spot.baseAsset(), Sides.signed(side, spot.baseAtoms(execution.quantity())));
+        return -Sides.signed(side, execution.notional());
+    }
+
+    /** Returns the profit realised, less the funding owed. */
+    private long movePosition(Ticket ticket, Execution execution) {
         Instrument perpetual = ticket.instrument();
         Position position = ticket.position;
+        Side side = ticket.order.side();
         long size = position.size();
-        long cost = position.cost();
-        long funding = position.fundingOwed(perpetual.fundingIndex());
-        long closed = Long.signum(size) == -Long.signum(quantity) ? Math.min(Math.abs(size), Math.abs(quantity)) : 0;
-        long released = closed == Math.abs(size) ? cost : cost / Math.abs(size) * closed;
-        long signedClosed = Long.signum(size) * closed;
-        long opened = quantity + signedClosed;
-        margin.move(ticket, size + quantity, cost - released + perpetual.notional(price, opened));
-        return Math.subtractExact(perpetual.notional(price, signedClosed) - released, funding);
+        long quantity = execution.quantity();
+        long closed = Math.min(position.opposite(side), quantity);
+        long released = part(position.cost(), closed, Math.abs(size));
+        long opened = part(execution.notional(), quantity - closed, quantity);
+        long funding = position.fundingOwed(perpetual);
+        if (funding != 0) {
+            state.venue.addUnmatched(funding);
+        }
+
+        long newSize = size + Sides.signed(side, quantity);
+        perpetual.addOpenInterest(Math.max(0, newSize) - Math.max(0, size));
+        margin.move(ticket, newSize, position.cost() - released + Sides.signed(side, opened));
+        return -Sides.signed(side, execution.notional() - opened) - released - funding;
     }
 
-    private static int feeBps(Instrument instrument, Liquidity liquidity) {
-        if (liquidity == Liquidity.Maker) {
-            return instrument.makerFeeBps();
+    /** Most fills take all or nothing, and are spared the division. */
+    private static long part(long amount, long quantity, long whole) {
+        if (quantity == 0) {
+            return 0;
         }
-        return liquidity == Liquidity.Taker ? instrument.takerFeeBps() : 0;
+        return quantity == whole ? amount : Arithmetic.truncate(amount, quantity, whole);
     }
 }

@@ -5,17 +5,33 @@ import meridian.core.wire.Output;
 
 /** The ways into the trading rules. */
 public record Trading(
-        OrderEntry entry, Cancels cancels, IndexPrices indexPrices, Liquidations liquidations, Delisting delisting) {
+        OrderEntry entry,
+        Cancels cancels,
+        MassCancels massCancels,
+        IndexPrices indexPrices,
+        Liquidations liquidations,
+        Delisting delisting) {
+
     public static Trading of(State state, Margin margin, Output output) {
         Risk risk = new Risk(state, margin);
-        Settlement settlement = new Settlement(state, margin, risk, output);
+        Shortfalls shortfalls = new Shortfalls(state, output.responses());
+        Settlement settlement = new Settlement(state, margin, risk, shortfalls, output);
         Cancels cancels = new Cancels(state, risk, output);
+        MassCancels massCancels = new MassCancels(state, cancels, output.responses());
         Matching matching = new Matching(state, settlement, cancels, output.feed());
+        Deleveraging deleveraging = new Deleveraging(state, margin, settlement, cancels, output.feed());
         return new Trading(
                 new OrderEntry(state, risk, matching, cancels, output.responses()),
                 cancels,
-                new IndexPrices(state, output.feed()),
-                new Liquidations(state, margin, risk, matching, settlement, cancels, output),
+                massCancels,
+                new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
+                new Liquidations(state, margin, massCancels, matching, deleveraging, shortfalls, output.responses()),
                 new Delisting(state, cancels, settlement));
+    }
+
+    /** Carries on with whatever was too large for one record. */
+    public void onTick() {
+        massCancels.onTick();
+        delisting.onTick();
     }
 }

@@ -10,6 +10,7 @@ public record AccountView(
         boolean blocked,
         int openOrders,
         int maxOpenOrders,
+        int maxIcebergs,
         long liquidationCount,
         MarginView margin,
         List<BalanceView> balances,

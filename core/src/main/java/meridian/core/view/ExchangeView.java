@@ -17,6 +17,7 @@ import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Symbols;
 import meridian.core.trading.Margin;
+import meridian.core.trading.Totals;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.Side;
 
@@ -30,6 +31,7 @@ public abstract class ExchangeView {
 
     private final State state;
     private final Margin margin;
+    private final Audit audit;
     private final ControlView control;
     private final Session session;
     private final Account account;
@@ -39,6 +41,7 @@ public abstract class ExchangeView {
     protected ExchangeView(State state, Margin margin) {
         this.state = state;
         this.margin = margin;
+        this.audit = new Audit(state, margin);
         this.control = new ControlView(state);
         this.session = new Session(state.sessions);
         this.account = new Account(state.accounts);
@@ -68,7 +71,7 @@ public abstract class ExchangeView {
         };
     }
 
-    /** Grows whenever this copy of the core sets a credential. It means nothing to any other copy. */
+    /** Grows whenever this copy of the core sets a credential, or disables or enables a session. It means nothing to any other copy. */
     public final long credentialsSet() {
         return state.logins.credentialsSet();
     }
@@ -91,7 +94,8 @@ public abstract class ExchangeView {
                 session.nextClientOrderId(),
                 session.cancelsOnDisconnect(),
                 session.ordersPerSecond(),
-                session.burst());
+                session.burst(),
+                session.isDisabled());
     }
 
     public final AccountView account(int id) {
@@ -105,6 +109,7 @@ public abstract class ExchangeView {
                 account.isBlocked(),
                 account.openOrders(),
                 account.maxOpenOrders(),
+                account.maxIcebergs(),
                 account.liquidationCount(),
                 margin(id),
                 balances(id),
@@ -115,13 +120,13 @@ public abstract class ExchangeView {
         if (!state.accounts.exists(accountId)) {
             return null;
         }
-        Margin.Totals totals = margin.exact(accountId);
+        Totals totals = margin.exact(accountId);
         return new MarginView(totals.equity(), totals.initial(), totals.maintenance(), totals.free(), totals.gross());
     }
 
     /** Allocates nothing, and for an account with margin to spare visits no position. */
     public final boolean belowMaintenance(int accountId) {
-        return account.find(accountId) && margin.isBelowMaintenance(account);
+        return account.find(accountId) && !margin.isHealthy(account);
     }
 
     public final long positionSize(int accountId, int instrumentId) {
@@ -155,20 +160,43 @@ public abstract class ExchangeView {
         return state.venue.checked().insuranceFund();
     }
 
+    /** What the venue could pay towards a bankruptcy beyond those that it has. It visits every account. */
+    public final long cover() {
+        return audit.cover();
+    }
+
+    public final int openOrders() {
+        return state.openOrders.count();
+    }
+
+    /** The most orders that may be open. */
+    public final int capacity() {
+        return state.venue.checked().capacity();
+    }
+
+    /** How many index prices have ever been refused as suspect. */
+    public final long suspectPrices() {
+        long[] count = {0};
+        state.pricing.forEach(id -> count[0] += state.pricing.suspectPrices(id));
+        return count[0];
+    }
+
     public final InstrumentView instrument(int id) {
         Instrument instrument = state.instruments.find(id);
         if (instrument == null) {
             return null;
         }
         return new InstrumentView(
-                instrument.listing(),
+                instrument.listing(state.assets.decimals(state.assets.check(instrument.quoteAsset()))),
                 instrument.status(),
                 instrument.rules().version(),
                 instrument.indexPrice(),
                 instrument.markPrice(),
                 instrument.referencePrice(),
                 instrument.fundingIndex(),
-                instrument.hasStaleIndex(state.venue.checked().lastTimeNanos()));
+                !instrument.trustsIndex(state.venue.checked().lastTimeNanos()),
+                instrument.openInterest(),
+                state.pricing.suspectPrices(id));
     }
 
     /** 0 unless the instrument is a perpetual. */
@@ -220,22 +248,12 @@ public abstract class ExchangeView {
 
     /** Visits every account, and for the margin asset every position. */
     public final Conservation conservation(int assetId) {
-        if (!state.assets.exists(assetId)) {
-            return null;
-        }
-        boolean marginAsset = assetId == Assets.MARGIN_ASSET;
-        long balances = 0;
-        long unrealised = 0;
-        for (int account = 1; account <= highestAccountId(); account++) {
-            balances += state.balances.balance(account, assetId);
-            unrealised += marginAsset ? margin.exact(account).equity() - state.balances.unheld(account, assetId) : 0;
-        }
-        return new Conservation(
-                state.assets.supply(assetId),
-                balances,
-                state.assets.fees(assetId),
-                marginAsset ? insuranceFund() : 0,
-                unrealised);
+        return state.assets.exists(assetId) ? audit.conservation(assetId) : null;
+    }
+
+    /** It costs as much. */
+    public final Solvency solvency(int assetId) {
+        return state.assets.exists(assetId) ? audit.solvency(assetId) : null;
     }
 
     private boolean findPosition(int accountId, int instrumentId) {

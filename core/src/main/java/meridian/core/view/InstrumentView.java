@@ -2,7 +2,11 @@ package meridian.core.view;
 
 import meridian.protocol.sbe.InstrumentStatus;
 
-/** @param referencePrice the middle of the price band */
+/**
+ * @param referencePrice the middle of the price band
+ * @param staleIndex whether the index is too old, or a price is suspect
+ * @param suspectPrices how many index prices have ever been refused as suspect
+ */
 public record InstrumentView(
         Listing listing,
         InstrumentStatus status,
@@ -11,4 +15,6 @@ public record InstrumentView(
         long markPrice,
         long referencePrice,
         long fundingIndex,
-        boolean staleIndex) {}
+        boolean staleIndex,
+        long openInterest,
+        long suspectPrices) {}

@@ -26,4 +26,8 @@ public record Listing(
         int liquidationFeeBps,
         int fundingIntervalSeconds,
         int indexTimeoutMillis,
-        long multiplier) {}
+        int indexStepBps,
+        long tierQuantity,
+        long maxOpenInterest,
+        long impactNotional,
+        int quoteDecimals) {}

@@ -14,4 +14,5 @@ public record SessionView(
         long nextClientOrderId,
         boolean cancelOnDisconnect,
         int ordersPerSecond,
-        int burst) {}
+        int burst,
+        boolean disabled) {}

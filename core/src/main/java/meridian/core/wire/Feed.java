@@ -13,6 +13,9 @@ import meridian.protocol.sbe.Side;
 
 /** What the market is told. */
 public final class Feed {
+    /** The order ID of a trade in something that was never shown, which leaves the book as it is. */
+    public static final long NO_ORDER = 0;
+
     private final Venue venue;
     private final Outlet<InstrumentUpdateEncoder> updated;
     private final Outlet<BookOrderAddedEncoder> added;

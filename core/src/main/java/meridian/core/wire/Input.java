@@ -38,6 +38,11 @@ public final class Input {
                 && header.blockLength() == blockLength;
     }
 
+    public int length() {
+        return MessageHeaderDecoder.ENCODED_LENGTH + blockLength;
+    }
+
+    /** Means nothing unless the record is well framed. */
     public int templateId() {
         return header.templateId();
     }

@@ -1,7 +1,6 @@
 package meridian.core.wire;
 
 import meridian.core.state.Execution;
-import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Session;
 import meridian.core.state.State;
@@ -131,13 +130,14 @@ public final class Responses {
         send(replaced, ticket.session);
     }
 
-    public void massCancelled(Session session, long clientOrderId, int count) {
+    public void massCancelled(Session session, long clientOrderId, int count, boolean unfinished) {
         massCancelled
                 .encoder
                 .sequence(venue.sequence())
                 .time(venue.nowNanos())
                 .clientOrderId(clientOrderId)
-                .count(count);
+                .count(count)
+                .unfinished(unfinished ? Flag.Yes : Flag.No);
         send(massCancelled, session);
     }
 
@@ -146,12 +146,12 @@ public final class Responses {
         send(done, session);
     }
 
-    public void liquidated(Session session, Instrument perpetual, long quantity, long penalty, long insurancePaid) {
+    public void liquidated(Session session, int instrument, long quantity, long penalty, long insurancePaid) {
         liquidated
                 .encoder
                 .sequence(venue.sequence())
                 .time(venue.nowNanos())
-                .instrumentId((short) perpetual.id())
+                .instrumentId((short) instrument)
                 .quantity(quantity)
                 .penalty(penalty)
                 .insurancePaid(insurancePaid);

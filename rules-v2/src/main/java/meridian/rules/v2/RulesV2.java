@@ -22,7 +22,12 @@ public class RulesV2 extends RulesV1 {
 
     @Override
     public RejectReason checkNewDisplay(
-            long displayQuantity, long quantity, long lotSize, boolean mayRest, int restingIcebergs) {
+            long displayQuantity,
+            long quantity,
+            long lotSize,
+            boolean mayRest,
+            boolean accountHasRoom,
+            int restingIcebergs) {
         if (displayQuantity == 0) {
             return null;
         }
@@ -34,7 +39,7 @@ public class RulesV2 extends RulesV1 {
         if (!valid) {
             return RejectReason.InvalidDisplayQuantity;
         }
-        return restingIcebergs < MAX_ICEBERGS ? null : RejectReason.TooManyIcebergs;
+        return accountHasRoom && restingIcebergs < MAX_ICEBERGS ? null : RejectReason.TooManyIcebergs;
     }
 
     @Override

@@ -1,0 +1,80 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.DenseTable;
+import meridian.core.store.Layout;
+import meridian.core.store.Store;
+import meridian.protocol.sbe.ListInstrumentDecoder;
+
+/** The part of each instrument that only its index prices need. Its rows are the instruments' IDs. */
+public final class Pricing extends DenseTable {
+    private static final Layout LAYOUT = new Layout("pricing", 16);
+    private static final Column INDEX_STEP_BPS = LAYOUT.signed("indexStepBps", Short.SIZE);
+    private static final Column FUNDING_INTERVAL = LAYOUT.signed("fundingIntervalSeconds", Integer.SIZE);
+    private static final Column IMPACT_NOTIONAL = LAYOUT.number("impactNotional");
+    private static final Column SUSPECT_PRICES = LAYOUT.number("suspectPrices");
+    private static final Column PREMIUM = LAYOUT.number("premiumPpm");
+    private static final Column ACCRUED = LAYOUT.number("accrued");
+    private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
+    private static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
+
+    Pricing(Store store) {
+        super(store, LAYOUT);
+    }
+
+    void list(ListInstrumentDecoder listing) {
+        int id = insert(listing.instrumentId());
+        set(id, INDEX_STEP_BPS, listing.indexStepBps());
+        set(id, FUNDING_INTERVAL, listing.fundingIntervalSeconds());
+        set(id, IMPACT_NOTIONAL, listing.impactNotional());
+    }
+
+    public int indexStepBps(int id) {
+        return getInt(id, INDEX_STEP_BPS);
+    }
+
+    public int fundingIntervalSeconds(int id) {
+        return getInt(id, FUNDING_INTERVAL);
+    }
+
+    public long impactNotional(int id) {
+        return get(id, IMPACT_NOTIONAL);
+    }
+
+    public long suspectPrices(int id) {
+        return get(id, SUSPECT_PRICES);
+    }
+
+    public void countSuspectPrice(int id) {
+        add(id, SUSPECT_PRICES, 1);
+    }
+
+    public long premiumPpm(int id) {
+        return get(id, PREMIUM);
+    }
+
+    public void addPremium(int id, long ppm) {
+        add(id, PREMIUM, ppm);
+    }
+
+    /** Adds a rate times the milliseconds for which it held, and returns this interval's total. */
+    public long accrue(int id, long ppmMillis) {
+        return add(id, ACCRUED, ppmMillis);
+    }
+
+    /** What was too little to move the funding index last time. */
+    public long remainder(int id) {
+        return get(id, REMAINDER);
+    }
+
+    public long nextFundingNanos(int id) {
+        return get(id, NEXT_FUNDING);
+    }
+
+    public void startInterval(int id, long nowNanos, long remainder) {
+        long intervalNanos = fundingIntervalSeconds(id) * 1_000_000_000L;
+        set(id, NEXT_FUNDING, (nowNanos / intervalNanos + 1) * intervalNanos);
+        set(id, ACCRUED, 0);
+        set(id, REMAINDER, remainder);
+    }
+}

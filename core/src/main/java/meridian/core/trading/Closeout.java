@@ -1,0 +1,131 @@
+package meridian.core.trading;
+
+import static meridian.core.state.Arithmetic.BPS;
+import static meridian.core.state.Arithmetic.bps;
+import static meridian.core.state.Arithmetic.ceil;
+import static meridian.core.state.Arithmetic.floor;
+
+import java.util.function.LongUnaryOperator;
+import meridian.core.state.Instrument;
+import meridian.core.state.Order;
+import meridian.core.state.Sides;
+import meridian.core.state.State;
+import meridian.core.state.Ticket;
+import meridian.protocol.sbe.Side;
+
+/** The venue's order for one position of an account in liquidation: its limit, how much it needs, and the penalty. */
+final class Closeout {
+    final Ticket ticket;
+    final LongUnaryOperator wanted = this::wantedAt;
+
+    private final State state;
+
+    /** The account's other positions, which no fill of this order changes. */
+    private final Totals others = new Totals();
+
+    private final Totals totals = new Totals();
+    private long room;
+
+    Closeout(State state) {
+        this.state = state;
+        this.ticket = new Ticket(state);
+    }
+
+    /** @param exact the figures of the account, which has no orders */
+    void begin(int account, Instrument perpetual, Totals exact) {
+        long size = state.positions.size(account, perpetual.id());
+        Side side = Sides.closing(size);
+        ticket.impose(account, perpetual, side, 0, Math.abs(size));
+        others.copy(exact);
+        others.count(perpetual, ticket.position, -1);
+        room = room(perpetual, exact);
+        ticket.order.setPrice(perpetual.clampPrice(perpetual.referencePrice() + Sides.signed(side, room)));
+    }
+
+    void end() {
+        ticket.order.setOpen(0);
+        ticket.finish();
+    }
+
+    /** How far from the mark the other side must close, in the account's favour, for the fund to be enough. */
+    long concession() {
+        return Math.max(0, -room);
+    }
+
+    /** Whether waiting for the book any longer would put the fund at risk. */
+    boolean isUrgent() {
+        Totals now = totals();
+        return now.equity() < 0 || 2 * now.equity() < now.maintenance();
+    }
+
+    /** It is paid out of what the fills gained over the limit, so that it never leaves the account worse margined. */
+    long penalty() {
+        Instrument perpetual = ticket.instrument();
+        Order order = ticket.order;
+        long gained = order.side() == Side.Sell
+                ? order.filledValue() - perpetual.up(order.price(), order.filled())
+                : perpetual.down(order.price(), order.filled()) - order.filledValue();
+        return Math.max(0, Math.min(fee(), Math.min(gained, totals().equity())));
+    }
+
+    /** Just enough to bring the account a quarter of the way from maintenance to initial margin, if it trades at this price. */
+    long wantedAt(long price) {
+        Instrument perpetual = ticket.instrument();
+        Totals now = totals();
+        long size = ticket.order.open();
+        long missing = target(now.maintenance(), now.initial()) + fee() - now.equity();
+        if (missing <= 0 || size == 0) {
+            return 0;
+        }
+        if (now.equity() < 0) {
+            return size;
+        }
+        long mark = perpetual.referencePrice();
+        long givenBps = ceil(BPS, Sides.signed(ticket.order.side(), price - mark), mark);
+        long reliefBps = target(MarginRates.maintenanceBps(perpetual, size), MarginRates.initialBps(perpetual, size))
+                - givenBps
+                - perpetual.liquidationFeeBps();
+        long freed = bps(perpetual.down(mark, size), Math.max(0, Math.min(BPS, reliefBps)));
+        long lot = perpetual.lotSize();
+        long quantity = freed <= missing ? size : ceil(ceil(size, missing, freed), 1, lot) * lot;
+        // The rates fall at the next tier, which may be enough.
+        return Math.min(quantity, size - MarginRates.tier(perpetual, size) * perpetual.tierQuantity());
+    }
+
+    /** What the order may give away on each unit, against the mark. It is negative if the fund cannot pay the shortfall. */
+    private long room(Instrument perpetual, Totals exact) {
+        long equity = exact.equity();
+        long withFund = equity + Math.max(0, state.venue.insuranceFund());
+        if (equity >= 0) {
+            return share(perpetual, exact, Math.max(0, equity - perpetual.slack()), BPS);
+        }
+        if (withFund >= 0) {
+            return share(perpetual, exact, withFund, perpetual.maintenanceMarginBps() / 5);
+        }
+        long loss = Math.max(0, -ticket.position.unrealised(perpetual));
+        long unpaid = loss == 0 ? 0 : floor(Math.min(exact.losses(), -withFund), loss, exact.losses());
+        return Math.max(-perpetual.maxPrice(), perpetual.priceOf(-unpaid, ticket.order.open()));
+    }
+
+    /** Money is shared among the positions as their maintenance margin is, so that closing one leaves the rest no worse off. */
+    private static long share(Instrument perpetual, Totals exact, long money, long mostBps) {
+        long shareBps =
+                floor(Math.min(money, exact.maintenance()), perpetual.maintenanceMarginBps(), exact.maintenance());
+        return bps(perpetual.referencePrice(), Math.min(shareBps, Math.min(mostBps, perpetual.bandBps())));
+    }
+
+    private long fee() {
+        return bps(ticket.order.filledValue(), ticket.instrument().liquidationFeeBps());
+    }
+
+    private Totals totals() {
+        totals.copy(others);
+        totals.setCash(ticket.held.unheld());
+        totals.count(ticket.instrument(), ticket.position, 1);
+        return totals;
+    }
+
+    private static long target(long maintenance, long initial) {
+        return (3 * maintenance + initial) / 4;
+    }
+}

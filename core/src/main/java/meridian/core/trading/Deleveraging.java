@@ -1,0 +1,72 @@
+package meridian.core.trading;
+
+import meridian.core.state.Account;
+import meridian.core.state.Execution;
+import meridian.core.state.Instrument;
+import meridian.core.state.Position;
+import meridian.core.state.Sides;
+import meridian.core.state.State;
+import meridian.core.wire.Feed;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.LiquidateDecoder;
+import meridian.protocol.sbe.Liquidity;
+import meridian.protocol.sbe.Side;
+
+/** Closes a position that the book will not take against those who hold the other side. */
+final class Deleveraging {
+    private final Margin margin;
+    private final Settlement settlement;
+    private final Cancels cancels;
+    private final Feed feed;
+    private final Execution execution;
+    private final Account counterparty;
+    private final Position position;
+
+    Deleveraging(State state, Margin margin, Settlement settlement, Cancels cancels, Feed feed) {
+        this.margin = margin;
+        this.settlement = settlement;
+        this.cancels = cancels;
+        this.feed = feed;
+        this.execution = new Execution(state.venue);
+        this.counterparty = new Account(state.accounts);
+        this.position = new Position(state.positions);
+    }
+
+    void close(Closeout closeout, LiquidateDecoder proposal) {
+        Instrument perpetual = closeout.ticket.instrument();
+        Side side = Sides.opposite(closeout.ticket.order.side());
+        for (int index = 0; index < LiquidateDecoder.counterpartiesLength(); index++) {
+            if (counterparty.find(proposal.counterparties(index))) {
+                long held = position.find(counterparty.id(), perpetual.id()).opposite(side);
+                long quantity = Math.min(held, closeout.wantedAt(perpetual.referencePrice()));
+                if (quantity > 0) {
+                    execute(closeout, side, quantity);
+                }
+            }
+        }
+    }
+
+    private void execute(Closeout closeout, Side side, long quantity) {
+        Instrument perpetual = closeout.ticket.instrument();
+        long concession = affordable(closeout.concession(), perpetual, quantity);
+        long price = perpetual.clampPrice(perpetual.referencePrice() + Sides.signed(side, concession));
+        execution.begin(perpetual, price, quantity, side);
+        feed.traded(perpetual, execution, Feed.NO_ORDER, side, 0);
+        settlement.impose(perpetual, counterparty.id(), side, execution, Liquidity.Deleveraging);
+        settlement.settleLiquidated(closeout.ticket, execution, Liquidity.Deleveraging);
+        position.find(counterparty.id(), perpetual.id());
+        cancels.trim(counterparty, perpetual, position, side, CancelReason.Deleveraging);
+    }
+
+    /** A counterparty gives up no more than its profit on this book, and no more than leaves it healthy. */
+    private long affordable(long concession, Instrument perpetual, long quantity) {
+        if (concession == 0) {
+            return 0;
+        }
+        long profit = Math.max(0, position.unrealised(perpetual));
+        long most = Math.min(concession, perpetual.priceOf(profit, Math.abs(position.size())));
+        Totals totals = margin.exact(counterparty.id());
+        long spare = Math.max(0, totals.equity() - totals.maintenance());
+        return perpetual.up(most, quantity) <= spare ? most : perpetual.priceOf(spare, quantity);
+    }
+}

@@ -1,0 +1,70 @@
+package meridian.core.trading;
+
+import static meridian.core.store.Table.NONE;
+
+import meridian.core.state.Books;
+import meridian.core.state.Instrument;
+import meridian.core.state.Order;
+import meridian.core.state.Sides;
+import meridian.core.state.State;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.Side;
+
+/** Walks a book as {@link Matching} would, and changes nothing. Resting orders have reserved all they need, so it is exact. */
+final class FillOrKill {
+    private final Books books;
+    private final Order resting;
+    private long missing;
+    private int meetings;
+
+    FillOrKill(State state) {
+        this.books = state.books;
+        this.resting = new Order(state.orders);
+    }
+
+    boolean wouldFill(Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule) {
+        missing = quantity;
+        meetings = 0;
+        int first = books.first(instrument, Sides.opposite(side));
+        while (first != NONE && Sides.reaches(side, limit, resting.moveTo(first).price())) {
+            if (!passesShown(instrument, first, account, rule) || !passesReserves(instrument, first, account)) {
+                break;
+            }
+            first = books.firstBehindLevelOf(resting);
+        }
+        return missing <= 0;
+    }
+
+    /** Of the last walk. */
+    int meetings() {
+        return meetings;
+    }
+
+    /** Returns whether the walk goes on. */
+    private boolean passesShown(Instrument instrument, int first, int account, SelfTradeRule rule) {
+        for (int row = first; row != NONE; row = resting.behind()) {
+            boolean lapsed = Risk.hasLapsed(instrument, resting.moveTo(row));
+            boolean own = !lapsed && resting.account() == account;
+            if (!meet(lapsed || own ? 0 : resting.shown()) || own && rule != SelfTradeRule.CancelResting) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The icebergs have been refilled by now, in the same order, and each gives all that it has left. */
+    private boolean passesReserves(Instrument instrument, int first, int account) {
+        for (int row = first; row != NONE; row = resting.behind()) {
+            long reserve = resting.moveTo(row).open() - resting.shown();
+            if (reserve > 0 && resting.account() != account && !Risk.hasLapsed(instrument, resting) && !meet(reserve)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean meet(long quantity) {
+        missing -= quantity;
+        return ++meetings < Matching.MAX_MEETINGS && missing > 0;
+    }
+}

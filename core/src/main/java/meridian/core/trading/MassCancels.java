@@ -1,0 +1,124 @@
+package meridian.core.trading;
+
+import static meridian.core.store.Table.NONE;
+
+import meridian.core.state.Account;
+import meridian.core.state.CancelJobs;
+import meridian.core.state.Instrument;
+import meridian.core.state.Session;
+import meridian.core.state.State;
+import meridian.core.wire.Responses;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.RejectReason;
+
+/** Cancels all the orders of a session or an account. What is too much for one record is left to the ticks. */
+public final class MassCancels {
+    private static final int ORDERS_PER_RECORD = 10_000;
+    private static final int ALL_SESSIONS = 0;
+    private static final int ALL_INSTRUMENTS = 0;
+
+    private final State state;
+    private final Cancels cancels;
+    private final Responses responses;
+    private final Account account;
+    private final Session session;
+
+    /** How many more this record may cancel. */
+    private int budget;
+
+    MassCancels(State state, Cancels cancels, Responses responses) {
+        this.state = state;
+        this.cancels = cancels;
+        this.responses = responses;
+        this.account = new Account(state.accounts);
+        this.session = new Session(state.sessions);
+    }
+
+    /** @param ifNothing the reason to reject a request that finds nothing to cancel, or null to answer it */
+    public RejectReason onMassCancel(
+            Session sender, long clientOrderId, MassCancelDecoder request, RejectReason ifNothing) {
+        if (request.instrumentId() != ALL_INSTRUMENTS) {
+            Instrument instrument = state.instruments.find(request.instrumentId());
+            if (instrument == null) {
+                return RejectReason.UnknownInstrument;
+            }
+            if (instrument.status() == InstrumentStatus.Halted) {
+                return RejectReason.InstrumentNotOpen;
+            }
+        }
+        boolean finished = begin(sender.account(), sender.id(), request.instrumentId(), CancelReason.MassCancel);
+        int count = ORDERS_PER_RECORD - budget;
+        if (count == 0 && ifNothing != null) {
+            return ifNothing;
+        }
+        responses.massCancelled(sender, clientOrderId, count, !finished);
+        return null;
+    }
+
+    public void ofSession(Session owner, CancelReason reason) {
+        begin(owner.account(), owner.id(), ALL_INSTRUMENTS, reason);
+    }
+
+    public void ofAccount(int accountId, CancelReason reason) {
+        begin(accountId, ALL_SESSIONS, ALL_INSTRUMENTS, reason);
+    }
+
+    /** Returns whether none is left. There is no job, since the account is proposed again while it is not healthy. */
+    boolean forLiquidation(int accountId) {
+        budget = ORDERS_PER_RECORD;
+        return work(accountId, ALL_SESSIONS, ALL_INSTRUMENTS, state.venue.sequence(), CancelReason.Liquidation);
+    }
+
+    void onTick() {
+        CancelJobs jobs = state.cancelJobs;
+        budget = ORDERS_PER_RECORD;
+        for (int job = jobs.oldest(); job != NONE; job = jobs.oldest()) {
+            if (!work(jobs.account(job), jobs.session(job), jobs.instrument(job), jobs.key(job), jobs.reason(job))) {
+                return;
+            }
+            jobs.removeOldest();
+        }
+    }
+
+    private boolean begin(int accountId, int sessionId, int instrument, CancelReason reason) {
+        budget = ORDERS_PER_RECORD;
+        boolean finished = work(accountId, sessionId, instrument, state.venue.sequence(), reason);
+        if (!finished) {
+            state.cancelJobs.add(state.venue.sequence(), accountId, sessionId, instrument, reason);
+        }
+        return finished;
+    }
+
+    /** Returns whether it finished within the budget. */
+    private boolean work(int accountId, int sessionId, int instrument, long belowId, CancelReason reason) {
+        // A session that is no trader's has no account.
+        if (!account.find(accountId)) {
+            return true;
+        }
+        if (sessionId != ALL_SESSIONS) {
+            return workOnSession(sessionId, instrument, belowId, reason);
+        }
+        for (int id = account.firstSession();
+                id != 0 && account.openOrders() > 0;
+                id = state.logins.nextOfAccount(id)) {
+            if (!workOnSession(id, instrument, belowId, reason)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean workOnSession(int sessionId, int instrument, long belowId, CancelReason reason) {
+        session.moveTo(sessionId);
+        int last = instrument == ALL_INSTRUMENTS ? state.instruments.highestRow() : instrument;
+        for (int book = Math.max(1, instrument); book <= last && session.openOrders() > 0; book++) {
+            budget -= cancels.oldest(account, sessionId, book, belowId, budget, reason);
+            if (budget == 0 && state.openOrders.selectOfSession(account, sessionId, book, belowId, 1, null) > 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,80 @@
+package meridian.core.trading;
+
+import meridian.core.state.Instrument;
+import meridian.core.state.Position;
+
+/** An account's exact figures, over the positions that have been counted in. */
+public final class Totals {
+    private long cash;
+    private long unrealised;
+    private long losses;
+    private long initial;
+    private long maintenance;
+    private long gross;
+    private int positions;
+
+    Totals() {}
+
+    void clear() {
+        cash = unrealised = losses = initial = maintenance = gross = positions = 0;
+    }
+
+    /** @param cash the balance less holds */
+    void setCash(long cash) {
+        this.cash = cash;
+    }
+
+    /** Counts a position in (1) or out (-1). */
+    void count(Instrument perpetual, Position position, int sign) {
+        long profit = position.unrealised(perpetual);
+        unrealised += sign * profit;
+        losses += sign * Math.max(0, -profit);
+        initial += sign * MarginRates.initial(perpetual, position.exposure());
+        maintenance += sign * MarginRates.maintenance(perpetual, position.exposure());
+        gross += sign * perpetual.up(perpetual.referencePrice(), Math.abs(position.size()));
+        positions += sign;
+    }
+
+    void copy(Totals other) {
+        cash = other.cash;
+        unrealised = other.unrealised;
+        losses = other.losses;
+        initial = other.initial;
+        maintenance = other.maintenance;
+        gross = other.gross;
+        positions = other.positions;
+    }
+
+    public long equity() {
+        return Math.addExact(cash, unrealised);
+    }
+
+    public long initial() {
+        return initial;
+    }
+
+    public long maintenance() {
+        return maintenance;
+    }
+
+    public long gross() {
+        return gross;
+    }
+
+    public long free() {
+        return Math.min(cash, Math.subtractExact(equity(), initial));
+    }
+
+    long unrealised() {
+        return unrealised;
+    }
+
+    /** Of the positions that have lost. */
+    long losses() {
+        return losses;
+    }
+
+    int positions() {
+        return positions;
+    }
+}
