@@ -148,7 +148,7 @@ final class OrderIndex {
     }
 
     private static int fold(long entry) {
-        return Long.hashCode(entry);
+        return (int) (entry ^ entry >>> Integer.SIZE);
     }
 
     private static int row(long entry) {

@@ -20,13 +20,14 @@ class OrderIndexTest {
 
     private final State state = new State();
     private final OrderIndex index = state.openOrders.index;
+    private final OrderRings rings = new OrderRings(state.orders, index, Order.OF_SESSION, true);
     private final Account account = new Account(state.accounts);
     private final Order order = new Order(state.orders);
     /** Rows by order ID, from which the session, the reference and the book follow. */
     private final TreeMap<Long, Integer> plain = new TreeMap<>();
 
     OrderIndexTest() {
-        account.open(1, 0, 1_000_000);
+        account.open(1, 0, 1_000_000, 0);
     }
 
     @Test
@@ -42,50 +43,50 @@ class OrderIndexTest {
                     long id = plain.ceilingKey(random.nextLong(plain.lastKey() + 1));
                     assertThat(find(id)).isTrue();
                     assertThat(order.row()).isEqualTo(plain.remove(id));
-                    index.remove(account, order);
+                    index.remove(account, OrderIndex.orderKey(session(id), id / SESSIONS), order.row());
+                    rings.remove(account, order);
                     order.remove();
                     assertThat(find(id)).isFalse();
                 }
             }
-            assertThat(select(OrderIndex.ALL_INSTRUMENTS)).isEqualTo(List.copyOf(plain.values()));
-            assertThat(select(2))
+            plain.forEach((id, row) -> assertThat(find(id) ? order.row() : 0).isEqualTo(row));
+            assertThat(ring(1, 2))
                     .isEqualTo(plain.keySet().stream()
-                            .filter(id -> book(id) == 2)
+                            .filter(id -> session(id) == 1 && book(id) == 2)
                             .map(plain::get)
                             .toList());
-            assertThat(1 << Blocks.bits(account.indexBlock())).isLessThanOrEqualTo(32 * (target + 1));
+            assertThat(1 << Blocks.bits(account.indexBlock()))
+                    .isLessThanOrEqualTo(32 * (target + Math.min(target, SESSIONS * BOOKS) + 1));
         }
     }
 
     @Test
-    void noFlippedBitLetsAMassCancelOverlookAnOrder() {
-        for (long id = 1; id <= 10; id++) {
-            add(id);
-        }
-        for (int place = Blocks.start(account.indexBlock()); place < Blocks.end(account.indexBlock()); place++) {
-            long entry = index.blocks.getLong(place);
-            for (int bit = 0; bit < Long.SIZE; bit++) {
-                index.blocks.setLong(place, entry ^ 1L << bit);
-                assertThatThrownBy(() -> select(2)).isInstanceOf(DamagedStateException.class);
-            }
-            index.blocks.setLong(place, entry);
+    void noFlippedBitSurvivesTheTablesGrowth() {
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            OrderIndexTest fresh = new OrderIndexTest();
+            fresh.add(1);
+            int place = Blocks.start(fresh.account.indexBlock()) + bit % 8;
+            fresh.index.blocks.setLong(place, fresh.index.blocks.getLong(place) ^ 1L << bit);
+
+            assertThatThrownBy(() -> fresh.add(2)).isInstanceOf(DamagedStateException.class);
         }
     }
 
     private void add(long id) {
         order.create(id, account.id(), book(id), Side.Buy, 100, 0);
         order.setOrigin(session(id), id / SESSIONS, TimeInForce.GoodTillCancel, SelfTradeRule.CancelResting);
-        index.add(account, order);
+        index.add(account, OrderIndex.orderKey(session(id), id / SESSIONS), order.row());
+        rings.add(account, order);
         plain.put(id, order.row());
     }
 
     private boolean find(long id) {
-        return index.find(account, session(id), id / SESSIONS, order);
+        return state.openOrders.find(account, session(id), id / SESSIONS, order);
     }
 
-    private List<Integer> select(int book) {
+    private List<Integer> ring(int session, int book) {
         Selection selection = new Selection(state).of(offered -> true);
-        index.select(account, book, selection);
+        rings.select(account, session, book, Long.MAX_VALUE, Integer.MAX_VALUE, selection);
         List<Integer> rows = new ArrayList<>();
         for (int left = selection.close(); left > 0; left--) {
             rows.add(selection.takeOldest());

@@ -5,13 +5,15 @@ import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
 import meridian.core.view.InstrumentView;
+import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
 import meridian.protocol.sbe.InstrumentStatus;
 
 /**
  * Decides what to try next for an account below its maintenance margin. Its largest position goes first: to the book,
- * and then, if some is left and the account is bankrupt, to the deleveraging queue. A position that would not shrink is
- * passed over until all have been tried, and each such round is followed by a longer rest.
+ * and then, if the account is still below half of that margin, to the deleveraging queue. A position that would not
+ * shrink is passed over until all have been tried, and each such round is followed by a longer rest. With no position
+ * to close, the proposal names instrument 0, and only cancels the account's orders.
  */
 final class DistressedAccount {
     private static final long CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -55,7 +57,7 @@ final class DistressedAccount {
             }
             int instrumentId = last.instrumentId();
             long size = core.positionSize(id, instrumentId);
-            if (size != 0 && account.margin().equity() < 0 && last.counterparties().length == 0) {
+            if (size != 0 && isUrgent(account.margin()) && last.counterparties().length == 0) {
                 int[] counterparties = deleveraging.firstOpposing(instrumentId, size);
                 if (counterparties == null) {
                     return null;
@@ -73,13 +75,17 @@ final class DistressedAccount {
         }
 
         int largest = largestPosition(account);
-        if (largest != 0) {
+        if (largest != 0 || account.openOrders() > 0) {
             return propose(account, largest, NOBODY, nowNanos);
         }
         passedOver.clear();
         dueAtNanos = nowNanos + restNanos;
         restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
         return null;
+    }
+
+    private static boolean isUrgent(MarginView margin) {
+        return margin.equity() < (margin.maintenance() + 1) / 2;
     }
 
     private Proposal propose(AccountView account, int instrumentId, int[] counterparties, long nowNanos) {
@@ -98,9 +104,7 @@ final class DistressedAccount {
                 continue;
             }
             InstrumentView instrument = core.instrument(position.instrumentId());
-            long value = Math.abs(position.size())
-                    * instrument.markPrice()
-                    * instrument.listing().multiplier();
+            long value = Math.max(1, Math.abs(position.cost() + position.unrealised()));
             if (value > largestValue && instrument.status() == InstrumentStatus.Open && !instrument.staleIndex()) {
                 largest = position.instrumentId();
                 largestValue = value;
