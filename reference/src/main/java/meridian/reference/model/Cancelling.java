@@ -1,7 +1,6 @@
 package meridian.reference.model;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -96,9 +95,10 @@ final class Cancelling {
     /** Returns whether the job has nothing left. */
     private boolean workOn(Job job) {
         for (Session session : job.sessions) {
-            List<Order> orders = new ArrayList<>(session.ordersOn(job.instrumentId));
-            orders.removeIf(order -> order.id >= job.begunBy);
-            orders.sort(BY_INSTRUMENT_THEN_ID);
+            List<Order> orders = session.ordersOn(job.instrumentId)
+                    .filter(order -> order.id < job.begunBy)
+                    .sorted(BY_INSTRUMENT_THEN_ID)
+                    .toList();
             for (Order order : orders) {
                 if (cancelledInRecord == MAX_PER_RECORD) {
                     return false;

@@ -93,6 +93,6 @@ final class Requests {
             return trading.target(session, cancel).open > 0;
         }
         return request instanceof MassCancelDecoder massCancel
-                && !session.ordersOn(trading.target(massCancel)).isEmpty();
+                && session.ordersOn(trading.target(massCancel)).findAny().isPresent();
     }
 }

@@ -1,6 +1,6 @@
 package meridian.reference.model;
 
-import java.util.List;
+import java.util.stream.Stream;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -50,9 +50,8 @@ final class Session {
     }
 
     /** In no particular order. */
-    List<Order> ordersOn(int instrumentId) {
+    Stream<Order> ordersOn(int instrumentId) {
         return ordersByRef.values().stream()
-                .filter(order -> instrumentId == Cancelling.ALL_INSTRUMENTS || order.instrument.id == instrumentId)
-                .toList();
+                .filter(order -> instrumentId == Cancelling.ALL_INSTRUMENTS || order.instrument.id == instrumentId);
     }
 }
