@@ -566,6 +566,7 @@
     <field name="initialMargin" id="7" type="int64"/>
     <field name="maintenanceMargin" id="8" type="int64"/>
     <field name="free" id="9" type="int64"/>
+    <field name="maxIcebergs" id="10" type="int32"/>
   </sbe:message>
   <sbe:message name="BalanceReport" id="243">
     <field name="assetId" id="1" type="int16"/>
@@ -626,6 +627,8 @@
     <field name="insuranceFund" id="3" type="int64"/>
     <field name="highestAccountId" id="4" type="int32"/>
     <field name="highestSessionId" id="5" type="int32"/>
+    <field name="openOrders" id="6" type="int32"/>
+    <field name="capacity" id="7" type="int32"/>
   </sbe:message>
   <sbe:message name="NodeReport" id="248">
     <field name="nodeId" id="1" type="int16"/>

@@ -22,12 +22,15 @@ public final class Risk implements RoleFactory {
     @Override
     public Role open(ReplicaContext replica) {
         return new RiskRole(
-                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, QueryConnection::new), new Liquidator(replica));
+                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, QueryConnection::new),
+                new Liquidator(replica),
+                new VenueWatch(replica));
     }
 
-    private record RiskRole(ClientServer queries, Liquidator liquidator) implements Role {
+    private record RiskRole(ClientServer queries, Liquidator liquidator, VenueWatch watch) implements Role {
         @Override
         public int poll(long nowNanos) {
+            watch.poll(nowNanos);
             return liquidator.poll(nowNanos) + queries.poll(nowNanos);
         }
 

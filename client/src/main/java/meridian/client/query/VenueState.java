@@ -15,6 +15,8 @@ public record VenueState(
         long insuranceFund,
         int highestAccountId,
         int highestSessionId,
+        int openOrders,
+        int capacity,
         List<NodeState> nodes) {
     public record NodeState(int id, boolean live, int oldestRules, int newestRules, long lastAliveNanos) {
         static NodeState of(NodeReportDecoder node) {
@@ -38,6 +40,8 @@ public record VenueState(
                 venue.insuranceFund(),
                 venue.highestAccountId(),
                 venue.highestSessionId(),
+                venue.openOrders(),
+                venue.capacity(),
                 replies.all(new NodeReportDecoder(), NodeState::of));
     }
 }

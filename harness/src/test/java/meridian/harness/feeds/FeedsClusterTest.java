@@ -153,6 +153,7 @@ class FeedsClusterTest {
             whale.place(Order.limit(3, Side.Sell, MID, 100)).join();
             alice.place(Order.limit(3, Side.Buy, MID, 100)).join();
             whale.place(Order.limit(3, Side.Buy, 9_290, 1_000)).join();
+            assertThatThrownBy(() -> operator.indexPrice(3, 9_300).join()).hasMessageContaining("SuspectIndex");
             operator.indexPrice(3, 9_300).join();
             await("the liquidation", () -> filled.size() == 2);
             await(
@@ -162,7 +163,7 @@ class FeedsClusterTest {
 
             queries.atLeast(operator.indexPrice(3, 9_300).join().sequence());
             assertThat(queries.account(0).liquidationCount()).isEqualTo(1);
-            assertThat(queries.account(0).positions()).allMatch(position -> position.size() == 0);
+            assertThat(queries.account(0).positions()).singleElement().matches(position -> position.size() == 65);
             assertThatThrownBy(() -> queries.account(31)).hasMessageContaining("NotPermitted");
         }
     }

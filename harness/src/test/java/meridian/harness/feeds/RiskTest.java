@@ -26,6 +26,8 @@ class RiskTest {
     private static final int ALICE = 10;
     private static final int WHALE = 11;
     private static final long RICH = 1_000_000_000;
+    /** Alice then lacks 18,125 of the margin that a liquidation restores, and selling one at 9,290 frees about 525. */
+    private static final long LEFT_AT_9_300 = 100 - 35;
 
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private List<InetSocketAddress> replicas;
@@ -91,6 +93,14 @@ class RiskTest {
         assertThat(reference.assets()).containsExactly(new ReferenceData.Asset(USD, "USD", 2));
         assertThat(reference.instruments()).hasSize(2);
         assertThat(reference.instrument("PERP-2").orElseThrow().makerFeeBps()).isEqualTo(-2);
+        ReferenceData.Instrument traded = reference.instrument("PERP-1").orElseThrow();
+        assertThat(traded.indexStepBps()).isEqualTo(250);
+        assertThat(List.of(
+                        traded.tierQuantity(),
+                        traded.maxOpenInterest(),
+                        traded.impactNotional(),
+                        traded.openInterest()))
+                .containsExactly(100_000_000L, 1_000_000_000L, 100 * MID, 100L);
     }
 
     @Test
@@ -109,12 +119,12 @@ class RiskTest {
     @Test
     void twoReplicasLiquidateOnce() {
         venue.place(WHALE, 1, Side.Buy, 9_290, 1_000);
-        venue.indexPrice(1, 9_300);
+        venue.jumpIndex(1, 9_300);
         venue.run(3_000);
 
         assertThat(venue.replicas).allMatch(replica -> replica.submitted == 1);
         assertThat(venue.core.account(ALICE).liquidationCount()).isEqualTo(1);
-        assertThat(venue.core.positionSize(ALICE, 1)).isZero();
+        assertThat(venue.core.positionSize(ALICE, 1)).isEqualTo(LEFT_AT_9_300);
     }
 
     @Test
@@ -124,10 +134,10 @@ class RiskTest {
         venue.trade(12, WHALE, 2, MID, 90);
         venue.place(WHALE, 1, Side.Buy, MID - 10, 1_000);
         venue.place(WHALE, 2, Side.Buy, 9_190, 1_000);
-        venue.indexPrice(2, 9_200);
+        venue.jumpIndex(2, 9_200);
         venue.run(1_000);
 
-        assertThat(venue.core.positionSize(12, 2)).isZero();
+        assertThat(venue.core.positionSize(12, 2)).isEqualTo(90 - 39);
         assertThat(venue.core.positionSize(12, 1)).isEqualTo(10);
     }
 
@@ -136,7 +146,7 @@ class RiskTest {
         venue.openTrader(12, 0, 200_000);
         venue.openTrader(13, 0, RICH);
         venue.trade(13, 12, 1, MID, 70);
-        venue.indexPrice(1, 8_500);
+        venue.jumpIndex(1, 8_500);
         venue.run(1_000);
 
         assertThat(venue.core.positionSize(ALICE, 1)).isZero();
@@ -146,14 +156,14 @@ class RiskTest {
 
     @Test
     void anAccountThatCannotBeClosedIsTriedSeldomButNotForgotten() {
-        venue.indexPrice(1, 9_300);
+        venue.jumpIndex(1, 9_300);
         venue.run(10_000);
         assertThat(venue.replicas).allMatch(replica -> replica.submitted <= 10);
         assertThat(venue.core.positionSize(ALICE, 1)).isEqualTo(100);
 
         venue.place(WHALE, 1, Side.Buy, 9_290, 1_000);
         venue.run(2_200);
-        assertThat(venue.core.positionSize(ALICE, 1)).isZero();
+        assertThat(venue.core.positionSize(ALICE, 1)).isEqualTo(LEFT_AT_9_300);
     }
 
     @Test
@@ -163,12 +173,12 @@ class RiskTest {
             venue.trade(id, WHALE, 1, MID, 10);
         }
         venue.place(WHALE, 1, Side.Buy, 9_290, 100_000);
-        venue.indexPrice(1, 9_300);
+        venue.jumpIndex(1, 9_300);
         venue.run(500);
         assertThat(venue.replicas).allMatch(replica -> replica.submitted > 0 && replica.submitted <= 1_000);
 
         venue.run(2_500);
-        assertThat(IntStream.range(100, 3_100)).allMatch(id -> venue.core.positionSize(id, 1) == 0);
+        assertThat(IntStream.range(100, 3_100)).allMatch(id -> venue.core.positionSize(id, 1) == 10 - 4);
     }
 
     private QueryClient as(int sessionId) {

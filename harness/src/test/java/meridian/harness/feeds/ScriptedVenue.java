@@ -178,6 +178,12 @@ final class ScriptedVenue implements Clock, Network {
                         .price(price));
     }
 
+    /** One message alone would only be suspect. */
+    void jumpIndex(int instrumentId, long price) {
+        indexPrice(instrumentId, price);
+        indexPrice(instrumentId, price);
+    }
+
     /** Orders that rest, trade and are cancelled, from traders 10 and 11. */
     void churn(int requests, int instruments) {
         for (int count = 0; count < requests; count++) {

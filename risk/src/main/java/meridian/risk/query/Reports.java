@@ -32,7 +32,8 @@ record Reports(Core core, Answer answer) {
                 .equity(account.margin().equity())
                 .initialMargin(account.margin().initial())
                 .maintenanceMargin(account.margin().maintenance())
-                .free(account.margin().free());
+                .free(account.margin().free())
+                .maxIcebergs(account.maxIcebergs());
         for (BalanceView balance : account.balances()) {
             answer.add(new BalanceReportEncoder())
                     .assetId((short) balance.assetId())
@@ -73,7 +74,9 @@ record Reports(Core core, Answer answer) {
                 .rules((short) core.control().rules())
                 .insuranceFund(core.insuranceFund())
                 .highestAccountId(core.highestAccountId())
-                .highestSessionId(core.highestSessionId());
+                .highestSessionId(core.highestSessionId())
+                .openOrders(core.openOrders())
+                .capacity(core.capacity());
         int[] witnesses = core.control().witnesses();
         for (int place = 0; place < witnesses.length; place++) {
             report.witnesses(place, (short) witnesses[place]);
@@ -121,7 +124,12 @@ record Reports(Core core, Answer answer) {
                 .indexPrice(instrument.indexPrice())
                 .markPrice(instrument.markPrice())
                 .fundingIndex(instrument.fundingIndex())
-                .staleIndex(flag(instrument.staleIndex()));
+                .staleIndex(flag(instrument.staleIndex()))
+                .indexStepBps((short) listing.indexStepBps())
+                .tierQuantity(listing.tierQuantity())
+                .maxOpenInterest(listing.maxOpenInterest())
+                .impactNotional(listing.impactNotional())
+                .openInterest(instrument.openInterest());
     }
 
     private static Flag flag(boolean value) {

@@ -53,6 +53,8 @@ public final class BookCommand extends TraderCommand {
     private void printLadder(Instrument instrument, LocalBook book) {
         String mark = instrument.kind() == InstrumentKind.Perpetual
                 ? ", mark " + Catalogue.price(instrument, book.markPrice())
+                        + (instrument.staleIndex() ? " (the index is not trusted)" : "") + ", open interest "
+                        + Catalogue.quantity(instrument, instrument.openInterest())
                 : "";
         out().printf("%s: %s%s, as of sequence %d%n", instrument.symbol(), book.status(), mark, book.sequence());
         Table ladder = new Table(">BID", ">PRICE", ">ASK");
