@@ -64,6 +64,21 @@ public final class StatusCommand extends ClusterCommand {
         table.print(out);
         long ready = statuses.stream().filter(NodeStatus::ready).count();
         out.printf("%n%d of %d nodes are ready.%n", ready, statuses.size());
+        warnOfSmallHeaps(statuses, out);
+    }
+
+    private static void warnOfSmallHeaps(List<NodeStatus> statuses, PrintWriter out) {
+        List<NodeStatus> small = statuses.stream()
+                .filter(status -> status.number("heap_needed_bytes") > status.number("heap_max_bytes"))
+                .toList();
+        if (!small.isEmpty()) {
+            out.printf(
+                    "Warning: the venue's capacity of %d open orders could take a heap of %d MB, which is more than %s can have.%n"
+                            + "See docs/runbooks/venue-near-capacity.md.%n",
+                    small.get(0).number("capacity"),
+                    small.get(0).number("heap_needed_bytes") >> 20,
+                    String.join(", ", small.stream().map(NodeStatus::name).toList()));
+        }
     }
 
     private static String notes(NodeStatus status) {
