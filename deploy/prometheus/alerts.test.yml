@@ -105,6 +105,45 @@ tests:
       - {eval_time: 30m, expr: *firing, exp_samples: []}
       - {eval_time: 36m, expr: *firing, exp_samples: [{labels: '{alertname="StorageTrouble",node="a"}', value: 1}]}
 
+  - name: both risk replicas restart, and later a price is suspect
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_suspect_prices{node="a"}', values: 3x19 stale _x9 3x19 4x29}
+      - {series: 'meridian_suspect_prices{node="b"}', values: 3x19 stale _x9 3x19 4x29}
+    promql_expr_test:
+      - {eval_time: 31m, expr: *firing, exp_samples: []}
+      - {eval_time: 40m, expr: *firing, exp_samples: []}
+      - {eval_time: 51m, expr: *firing, exp_samples: [{labels: '{alertname="SuspectIndexPrice"}', value: 1}]}
+      - {eval_time: 67m, expr: *firing, exp_samples: []}
+
+  - name: the fund is spent, and is made good
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_insurance_fund{node="a"}', values: 50-10x9 0x9}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing, exp_samples: []}
+      - {eval_time: 6m, expr: *firing, exp_samples: [{labels: '{alertname="InsuranceFundNegative"}', value: 1}]}
+      - {eval_time: 11m, expr: *firing, exp_samples: []}
+
+  - name: the books fill up, and the capacity is raised beyond one heap
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_open_orders{node="a"}', values: 60+1x30}
+      - {series: 'meridian_capacity{node="a"}', values: 100x9 200x20}
+      - {series: 'meridian_open_orders{node="starting"}', values: 0x30}
+      - {series: 'meridian_capacity{node="starting"}', values: 0x30}
+      - {series: 'meridian_heap_needed_bytes{node="a"}', values: 3x9 6x20}
+      - {series: 'meridian_heap_max_bytes{node="a"}', values: 4x30}
+      - {series: 'meridian_heap_needed_bytes{node="b"}', values: 3x9 6x20}
+      - {series: 'meridian_heap_max_bytes{node="b"}', values: 8x30}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing, exp_samples: []}
+      - {eval_time: 8m, expr: *firing, exp_samples: [{labels: '{alertname="VenueNearCapacity"}', value: 1}]}
+      - {eval_time: 16m, expr: *firing, exp_samples: [{labels: '{alertname="HeapTooSmallForCapacity",node="a"}', value: 1}]}
+
   - name: one machine is neglected
     interval: 1m
     input_series:

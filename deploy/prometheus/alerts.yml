@@ -39,6 +39,36 @@ groups:
           summary: More than 1% of requests take over 50 ms at {{ $labels.node }}
           runbook: monitoring.md
 
+  - name: meridian-venue
+    rules:
+      - alert: SuspectIndexPrice
+        # The count is the venue's, not a process's: a replica that starts again has not seen a new price.
+        expr: max(meridian_suspect_prices) > max(max_over_time(meridian_suspect_prices[1h] offset 15m))
+        labels: {severity: page}
+        annotations:
+          summary: An index price was far from the last, so either the feed is wrong or the market has jumped
+          runbook: runbooks/suspect-index-price.md
+      - alert: InsuranceFundNegative
+        expr: min(meridian_insurance_fund) < 0
+        labels: {severity: page}
+        annotations:
+          summary: The insurance fund is below zero, and withdrawals of the margin asset may be refused
+          runbook: runbooks/negative-insurance-fund.md
+      - alert: VenueNearCapacity
+        expr: max(meridian_open_orders / meridian_capacity) > 0.65
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the venue's capacity is in use, and large accounts are refused from 75%"
+          runbook: runbooks/venue-near-capacity.md
+      - alert: HeapTooSmallForCapacity
+        expr: meridian_heap_needed_bytes > meridian_heap_max_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} could run out of memory before the venue refuses orders"
+          runbook: runbooks/venue-near-capacity.md
+
   - name: meridian-slack
     rules:
       - alert: NoSpareSequencer
