@@ -56,12 +56,12 @@ class ConsoleTest {
     private void showsTheNodesAndATrade() {
         page.await("verdict", "Trading: all 12 nodes are ready");
         page.await("nodes", "matching-2\tmatching\tready\t\\d+\tagrees at [\\d,]+\t\\w+\twitness, rules 2 of 2");
-        page.await("asks", "60030.00\t1.0000\t1.0000$");
-        page.await("bids", "^59970.00\t1.0000\t1.0000\n59940.00\t2.0000\t3.0000");
+        page.await("asks", "60030.00\t1.00000000\t1.00000000$");
+        page.await("bids", "^59970.00\t1.00000000\t1.00000000\n59940.00\t2.00000000\t3.00000000");
 
         meridian("order buy 0.01 BTC-USD");
-        page.await("trades", "^60030.00\t0.0100");
-        page.await("asks", "60030.00\t0.9900\t0.9900$");
+        page.await("trades", "^60030.00\t0.01000000");
+        page.await("asks", "60030.00\t0.99000000\t0.99000000$");
         assertThat(page.run("return document.querySelector('#trades td').className"))
                 .isEqualTo("buy");
 

@@ -55,7 +55,7 @@ class LiveUpgradeTest {
 
     @Test
     void theVenueIsUpgradedAndRolledBackWhileItTrades() {
-        assertThat(meridian("order buy 0.01 BTC-USD")).contains("filled 0.0100 at 60030.00, fee 0.300150 USD");
+        assertThat(meridian("order buy 0.01 BTC-USD")).contains("filled 0.01000000 at 60030.00, fee 0.300150 USD");
         assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, gateway-1");
         assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("FeatureNotActive");
 
@@ -71,9 +71,9 @@ class LiveUpgradeTest {
         });
 
         assertThat(meridian("activate 2 --books BTC-USD")).contains("BTC-USD switched to rules 2");
-        assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("1.0000 rests in the book");
+        assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("1.00000000 rests in the book");
         assertThat(meridian("order buy 1 ETH-USD 2999 --display 0.1")).contains("FeatureNotActive");
-        assertThat(meridian("book BTC-USD")).contains("0.1000  59990.00");
+        assertThat(meridian("book BTC-USD")).contains("0.10000000  59990.00");
         assertThatThrownBy(() -> rollOneNode(Distribution.previous())).hasMessageContaining("needs rules version 2");
 
         assertThat(meridian("rollback")).contains("switched to rules 1");
@@ -117,7 +117,7 @@ class LiveUpgradeTest {
             CompletableFuture<Integer> orders = CompletableFuture.supplyAsync(() -> {
                 int count = 0;
                 for (; !done.get(); count++) {
-                    bob.place(Order.limit(1, Side.Buy, 5_900_000, 1).timeInForce(TimeInForce.ImmediateOrCancel));
+                    bob.place(Order.limit(1, Side.Buy, 5_900_000, 100_000).timeInForce(TimeInForce.ImmediateOrCancel));
                     Await.pause(Duration.ofMillis(5));
                 }
                 return count;

@@ -186,10 +186,11 @@ class AgreementTest {
     void anOrderCanBeFollowedThroughItsLife() {
         long orderId;
         try (TraderClient alice = venue.trader(ALICE)) {
-            Response.OrderAccepted order = Venue.outcome(alice.place(Order.limit(BITCOIN, Side.Sell, 6_000_000, 30)));
+            Response.OrderAccepted order =
+                    Venue.outcome(alice.place(Order.limit(BITCOIN, Side.Sell, 6_000_000, 300_000)));
             orderId = order.orderId();
             try (TraderClient bob = venue.trader(ALICE + 1)) {
-                Venue.outcome(bob.place(Order.market(BITCOIN, Side.Buy, 10)));
+                Venue.outcome(bob.place(Order.market(BITCOIN, Side.Buy, 100_000)));
             }
             Venue.outcome(alice.cancel(order.orderRef()));
         }
@@ -200,7 +201,7 @@ class AgreementTest {
                         "OrderAccepted",
                         "BookTrade",
                         "OrderFilled",
-                        "openQuantity=20",
+                        "openQuantity=200000",
                         "CancelOrder",
                         "OrderCancelled",
                         "finished")

@@ -2,6 +2,7 @@ package meridian.harness.agreement;
 
 import static meridian.harness.agreement.RunningVenue.QUIET_PRICE;
 import static meridian.harness.agreement.RunningVenue.quietBid;
+import static meridian.harness.agreement.RunningVenue.satoshis;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,8 +59,8 @@ class RuleSwitchTest {
             try (TraderClient alice = venue.trader(ALICE)) {
                 long orderRef = Venue.outcome(alice.place(quietBid(100_000))).orderRef();
                 for (long quantity = 99_999; trading.get(); quantity--) {
-                    replaces.add(
-                            (Response.OrderReplaced) Venue.outcome(alice.replace(orderRef, QUIET_PRICE, quantity)));
+                    replaces.add((Response.OrderReplaced)
+                            Venue.outcome(alice.replace(orderRef, QUIET_PRICE, satoshis(quantity))));
                 }
             }
         });
@@ -126,8 +127,8 @@ class RuleSwitchTest {
         try (TraderClient alice = venue.trader(ALICE)) {
             long first = Venue.outcome(alice.place(quietBid(100))).sequence();
             long orderRef = Venue.outcome(alice.place(quietBid(100))).orderRef();
-            Venue.outcome(alice.replace(orderRef, QUIET_PRICE, 50));
-            alice.place(quietBid(100).displaying(10))
+            Venue.outcome(alice.replace(orderRef, QUIET_PRICE, satoshis(50)));
+            alice.place(quietBid(100).displaying(satoshis(10)))
                     .exceptionally(rejection -> null)
                     .join();
             long records = venue.status("relay-1").sequence() - first + 100;
@@ -136,7 +137,8 @@ class RuleSwitchTest {
                     .contains(
                             "OrderReplaced becomes OrderReplaced (kept its place)",
                             "Rejected (FeatureNotActive) becomes OrderAccepted");
-            assertThat(((Response.OrderReplaced) Venue.outcome(alice.replace(orderRef, QUIET_PRICE, 40))).keptPlace())
+            assertThat(((Response.OrderReplaced) Venue.outcome(alice.replace(orderRef, QUIET_PRICE, satoshis(40))))
+                            .keptPlace())
                     .isFalse();
         }
     }

@@ -50,8 +50,12 @@ final class RunningVenue implements AutoCloseable {
         return cluster.venue().as(sessionId).trader(response -> {});
     }
 
-    static Order quietBid(long quantity) {
-        return Order.limit(BITCOIN, Side.Buy, QUIET_PRICE, quantity);
+    static Order quietBid(long tenThousandths) {
+        return Order.limit(BITCOIN, Side.Buy, QUIET_PRICE, satoshis(tenThousandths));
+    }
+
+    static long satoshis(long tenThousandths) {
+        return 10_000 * tenThousandths;
     }
 
     /** Places and cancels orders, and returns the number of the last record. */

@@ -51,7 +51,7 @@ class OrderEntryTest {
     private static final int BITCOIN = 1;
     private static final long ABOVE_THE_ASK = 6_010_000;
     private static final long BELOW_THE_BID = 5_950_000;
-    private static final long HUNDREDTH = 100;
+    private static final long HUNDREDTH = 1_000_000;
 
     private static LocalCluster cluster;
     private static Venue venue;
@@ -165,7 +165,7 @@ class OrderEntryTest {
         List<String> arguments = List.of("" + BOB, addresses(NodeRole.GATEWAY), addresses(NodeRole.RISK));
         Process example = asBob(Jvm.process(Distribution.current(), List.of(), FirstTrade.class, arguments));
 
-        assertThat(example.inputReader().lines()).contains("bought 0.0100 at 60030.00");
+        assertThat(example.inputReader().lines()).contains("bought 0.01000000 at 60030.00");
         assertThat(example.waitFor()).isZero();
     }
 
@@ -179,7 +179,9 @@ class OrderEntryTest {
             assertThat(python.printed().stream().filter(line -> !line.startsWith("Logged")))
                     .satisfiesExactly(
                             line -> assertThat(line).startsWith("OrderAccepted"),
-                            line -> assertThat(line).startsWith("OrderFilled").contains("price=6003000 quantity=100"),
+                            line -> assertThat(line)
+                                    .startsWith("OrderFilled")
+                                    .contains("price=6003000 quantity=1000000 "),
                             line -> assertThat(line).startsWith("Rejected").contains("reason=24"));
             assertThat(python.finish().error()).isEmpty();
         }

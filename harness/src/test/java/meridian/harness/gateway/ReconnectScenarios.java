@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
  */
 abstract class ReconnectScenarios {
     private static final int BITCOIN = 1;
-    private static final long HUNDREDTH = 100;
+    private static final long HUNDREDTH = 1_000_000;
     private static final long FIRST = 5_900_100;
     private static final long SECOND = 5_900_200;
     private static final long RIVALS = 5_900_900;

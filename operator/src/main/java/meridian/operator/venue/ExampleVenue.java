@@ -57,10 +57,8 @@ public final class ExampleVenue {
         for (Asset asset : List.of(USD, BTC, ETH)) {
             requests.add(operator.listAsset(asset.id(), asset.symbol(), asset.decimals()));
         }
-        ListingTerms bitcoin = ListingTerms.of("60000", "0.01", "0.0001");
+        ListingTerms bitcoin = ListingTerms.of("60000", "0.01", "0.00000001");
         ListingTerms ether = ListingTerms.of("3000", "0.01", "0.001");
-        bitcoin.maxQuantity = "500";
-        ether.maxQuantity = "10000";
         list(1, "BTC-USD", BTC, bitcoin);
         list(2, "ETH-USD", ETH, ether);
         list(3, "BTC-PERP", null, bitcoin);

@@ -31,7 +31,10 @@ public final class IndexSimulator {
         this.venue = venue;
     }
 
-    /** Runs until interrupted, and outlasts any trouble in the cluster. */
+    /**
+     * Runs until interrupted, and outlasts any trouble in the cluster. A price that is rejected as suspect, because somebody
+     * has moved the index by hand, is confirmed by the next.
+     */
     public void run() {
         while (true) {
             try (OperatorClient feed = venue.operator()) {

@@ -1,0 +1,176 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import meridian.client.query.QueryClient;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.NodeStatus;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.venue.ExampleVenue;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Running the example venue from the command line, mistakes included. Each test has its own accounts and books. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class VenueCommandsTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private LocalCluster cluster;
+
+    @BeforeAll
+    void start(@TempDir Path directory) {
+        ClusterLayout layout = new ClusterLayout(directory);
+        List.of(
+                        NodeRole.SEQUENCER,
+                        NodeRole.RELAY,
+                        NodeRole.MATCHING,
+                        NodeRole.GATEWAY,
+                        NodeRole.RISK,
+                        NodeRole.MARKETDATA)
+                .forEach(role -> layout.nodes(role, 1));
+        cluster = LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"));
+        cluster.form(Set.of());
+        cluster.awaitReady(PATIENCE);
+        ExampleVenue.seed(cluster.venue());
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTransferThatIsRepeatedMovesNothingAndSaysSo() {
+        openTrader(20);
+        assertThat(refusal("deposit 20 500 USD")).contains("--reference");
+
+        succeed("deposit 20 500 USD --reference SEPA/2027-0114");
+        assertThat(refusal("deposit 20 500 USD --reference SEPA/2027-0114"))
+                .contains("nothing was moved", "'SEPA/2027-0114' has already");
+        assertThat(refusal("withdraw 20 600 USD --reference 7")).contains("InsufficientFunds");
+        succeed("withdraw 20 100 USD --reference 7");
+        assertThat(refusal("withdraw 20 100 USD --reference 7")).contains("nothing was moved");
+        assertThat(refusal("fund-insurance 100 --reference 7")).contains("nothing was moved");
+
+        assertThat(succeed("account --session 20")).contains("400.000000 USD");
+    }
+
+    @Test
+    void aSymbolIsListedOnce() {
+        assertThat(refusal("list-asset USD 6")).contains("already has the symbol USD");
+        assertThat(refusal("list-instrument BTC-USD --base ETH --price 3000 --tick 0.01 --lot 0.001"))
+                .contains("already has the symbol BTC-USD");
+    }
+
+    @Test
+    void aThousandBitcoinsAtAMillionAndACheapCoinTradeSideBySide() {
+        openTrader(21);
+        succeed("list-asset PEPE 6");
+        succeed("list-instrument PEPE-USD --base PEPE --price 0.00001 --tick 0.00000001 --lot 1");
+        succeed("deposit 21 1000 BTC --reference bitcoins");
+        succeed("deposit 21 5000000000 PEPE --reference coins");
+
+        assertThat(succeed("order sell 1000 BTC-USD 1000000 --session 21")).contains("1000.00000000 rests");
+        succeed("order sell 5000000000 PEPE-USD 0.00001001 --session 21");
+        assertThat(succeed("order buy 1234567 PEPE-USD")).contains("filled 1234567 at 0.00001001");
+        assertThat(refusal("order buy 0.0001 BTC-USD")).contains("NotionalTooSmall");
+    }
+
+    @Test
+    void aWildPriceIsHeldAndNamedAndAJumpThatBankruptsIsPaidFor() {
+        openTrader(22);
+        succeed("deposit 22 2100000 USD --reference margin");
+        succeed(
+                "list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1 --tier-quantity 1000000 --index-timeout-ms 600000");
+        succeed("order sell 200000 SOL-PERP 100 --session 10");
+        succeed("order buy 200000 SOL-PERP 100 --session 22");
+
+        assertThat(refusal("set-index SOL-PERP 1000")).contains("stays at 100.00", "send it again");
+        assertThat(succeed("book SOL-PERP")).contains("mark 100.00 (the index is not trusted), open interest 200000");
+        await("the event", () -> risk().json().toString().contains("SOL-PERP") && risk().number("suspect_prices") == 1);
+        succeed("set-index SOL-PERP 100");
+
+        // The winner is made to close for more than the loser has, while liquidation cannot step in.
+        succeed("halt SOL-PERP");
+        refusal("set-index SOL-PERP 50");
+        succeed("set-index SOL-PERP 50");
+        succeed("delist SOL-PERP");
+        await("the fund to be negative", () -> risk().number("insurance_fund") < 0);
+        assertThat(refusal("withdraw 12 100 USD --reference payout")).contains("negative-insurance-fund.md");
+
+        succeed("fund-insurance 10000000 --reference bailout");
+        succeed("withdraw 12 100 USD --reference payout");
+    }
+
+    @Test
+    void theDefaultCapacityFitsTheDefaultHeapAndALargerOneIsWarnedOf() {
+        await("the capacity", () -> risk().number("capacity") == 2_000_000 && risk().number("open_orders") > 0);
+        assertThat(succeed("status")).doesNotContain("Warning");
+
+        succeed("set-capacity 8000000");
+        await("the warning", () -> succeed("status").contains("capacity of 8000000 open orders could take"));
+
+        succeed("set-capacity 1");
+        assertThat(refusal("order buy 0.01 BTC-USD 59000")).contains("VenueFull");
+        assertThat(cluster.venue().query(QueryClient::venue).capacity()).isEqualTo(1);
+        succeed("set-capacity 2000000");
+    }
+
+    @Test
+    void anAccountHasItsOwnLimitOnIcebergs() {
+        succeed("open-account 23 --max-icebergs 1");
+        succeed("open-session 23 --account 23");
+        succeed("deposit 23 100000 USD --reference icebergs");
+        succeed("activate 2 --books ETH-USD");
+
+        succeed("order buy 1 ETH-USD 2900 --display 0.1 --session 23");
+        assertThat(refusal("order buy 1 ETH-USD 2900 --display 0.1 --session 23"))
+                .contains("TooManyIcebergs");
+        assertThat(cluster.venue().<Integer>query(client -> client.account(23).maxIcebergs()))
+                .isEqualTo(1);
+    }
+
+    private void openTrader(int id) {
+        succeed("open-account " + id);
+        succeed("open-session " + id + " --account " + id);
+    }
+
+    private NodeStatus risk() {
+        return cluster.cluster().status(cluster.cluster().node("risk-1"));
+    }
+
+    private String succeed(String command) {
+        String output = Shell.succeed(cluster.directory(), command);
+        awaitRisk();
+        return output;
+    }
+
+    private String refusal(String command) {
+        Shell.Result result = Shell.on(cluster.directory(), command);
+        assertThat(result.status()).as(result.output()).isNotZero();
+        awaitRisk();
+        return result.output();
+    }
+
+    /** The next command may look up what this one did. */
+    private void awaitRisk() {
+        long sequence =
+                cluster.cluster().status(cluster.cluster().node("relay-1")).sequence();
+        await("the risk replica", () -> risk().number("certified") >= sequence);
+    }
+
+    private static void await(String what, BooleanSupplier done) {
+        Await.until(what, PATIENCE, () -> Await.unless(done.getAsBoolean(), "not yet"));
+    }
+}

@@ -1,0 +1,172 @@
+package meridian.operator.venue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import meridian.client.query.ReferenceData.Asset;
+import meridian.core.Core;
+import meridian.core.view.Listing;
+import meridian.operator.OperatorException;
+import meridian.protocol.Envelope;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.ListAssetEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** The command line's defaults and its copy of the limits, held against the core itself. */
+class ListingTermsTest {
+    private static final Asset USD = new Asset(1, "USD", 6);
+    private static final Asset BTC = new Asset(2, "BTC", 8);
+    private static final Asset YEN = new Asset(3, "YEN", 0);
+    private static final String BITCOIN = "--price 60000 --tick 0.01 --lot 0.00000001";
+    private static final String CHEAP_COIN = "--price 0.00001 --tick 0.00000001 --lot 1000";
+
+    private final UnsafeBuffer input = new UnsafeBuffer(new byte[256]);
+    private Core core = newVenue();
+
+    @Test
+    void bitcoinInSatoshisAllowsAThousandCoinsAtAMillion() {
+        for (Listing listing : List.of(list(1, BTC, USD, BITCOIN), list(2, null, USD, BITCOIN))) {
+            assertThat(listing.maxPrice()).isGreaterThanOrEqualTo(1_000_000_00L);
+            assertThat(listing.maxQuantity()).isGreaterThanOrEqualTo(1_000_0000_0000L);
+            assertThat(listing.maxNotional()).isGreaterThanOrEqualTo(1_000_000_000_000_000L);
+            assertThat(listing.minNotional()).isEqualTo(10_000_000);
+        }
+        assertThat(core.instrument(1).listing().indexStepBps()).isEqualTo(1_000);
+        assertThat(core.instrument(2).listing().indexStepBps()).isEqualTo(250);
+    }
+
+    @Test
+    void fourHundredPerpetualsFitTheBudget() {
+        List<String> coins = List.of(BITCOIN, CHEAP_COIN, "--price 3000 --tick 0.05 --lot 0.001");
+        for (int id = 1; id <= 400; id++) {
+            assertThat(list(id, null, USD, coins.get(id % coins.size()))).isNotNull();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            --max-price 50000            | --price is 60000.00
+            --max-price 1200000.001      | --max-price: 1200000.001
+            --max-quantity 10001         | --max-quantity is 10001.00000000
+            --max-open-interest 500000   | --max-open-interest is 500000.00000000
+            --band-bps 9001              | --band-bps is 9001
+            --maker-fee-bps -6           | --maker-fee-bps is -6
+            --taker-fee-bps 126          | at least four times --taker-fee-bps
+            --initial-margin-bps 500     | --initial-margin-bps is 500
+            --funding-interval-s 86400   | --funding-interval-s is 86400
+            --index-step-bps 0           | --index-step-bps is 0
+            --impact-notional 0          | --impact-notional must be positive
+            """)
+    void aRefusalNamesTheTerm(String mistake, String message) {
+        assertThatThrownBy(() -> list(1, null, USD, BITCOIN + " " + mistake))
+                .isInstanceOf(OperatorException.class)
+                .hasMessageContaining(message);
+    }
+
+    /** Each term takes values on both sides of its limits. */
+    @Test
+    void theCommandLineAndTheCoreAgreeOnWhatCanBeListed() {
+        Map<String, String> required = new TreeMap<>(Map.of(
+                "--price", "60000 60000 3 0.00001 1e12",
+                "--tick", "0.01 0.01 0.05 1 0.00000001 7 0",
+                "--lot", "0.001 0.00000001 0.000000001 1 1000 0.25 1e12"));
+        Map<String, String> optional = new TreeMap<>(Map.ofEntries(
+                Map.entry("--max-price", "1 60000 70000.01 1e10 2e10"),
+                Map.entry("--max-quantity", "0.0001 1 10000 1e8 1e12"),
+                Map.entry("--min-notional", "-1 0 10 1e11 2e11"),
+                Map.entry("--band-bps", "0 1 9000 9001"),
+                Map.entry("--index-step-bps", "0 1 10000 10001"),
+                Map.entry("--maker-fee-bps", "-6 -5 0 5 6"),
+                Map.entry("--taker-fee-bps", "-1 1 125 126 1000 1001"),
+                Map.entry("--initial-margin-bps", "500 501 10000 10001"),
+                Map.entry("--maintenance-margin-bps", "9 19 20 999 1000 5001"),
+                Map.entry("--liquidation-fee-bps", "-1 0 1000 1001"),
+                Map.entry("--funding-interval-s", "0 1 28800 28801"),
+                Map.entry("--index-timeout-ms", "0 1"),
+                Map.entry("--tier-quantity", "0 0.3 1000 1e9"),
+                Map.entry("--max-open-interest", "1 1000 400000 1e15"),
+                Map.entry("--impact-notional", "0 1 1e11 2e11")));
+        Random random = new Random(1);
+        int listed = 0;
+        int refused = 0;
+        for (int round = 0; round < 4_000; round++) {
+            List<String> options = new ArrayList<>();
+            required.forEach((name, values) -> options.add(name + "=" + anyOf(values, random)));
+            optional.forEach((name, values) -> {
+                if (random.nextInt(10) == 0) {
+                    options.add(name + "=" + anyOf(values, random));
+                }
+            });
+            Asset base = random.nextBoolean() ? null : BTC;
+            Asset quote = random.nextInt(5) == 0 ? YEN : USD;
+            int id = 1 + round % 1_000;
+            if (id == 1 || options.toString().contains("--max-")) {
+                core = newVenue(); // With all of its budget.
+            }
+            try {
+                assertThat(list(id, base, quote, String.join(" ", options)))
+                        .as("%s", options)
+                        .isNotNull();
+                listed++;
+            } catch (OperatorException refusal) {
+                assertThat(refusal).hasMessageContaining("--");
+                // Most refusals come after the listing has been written, so the core can judge the very same terms.
+                send(RecordKind.REQUEST, ListInstrumentEncoder.BLOCK_LENGTH);
+                assertThat(core.instrument(id)).as("%s: %s", options, refusal).isNull();
+                refused++;
+            }
+        }
+        assertThat(List.of(listed, refused)).allMatch(count -> count > 400);
+    }
+
+    private static String anyOf(String values, Random random) {
+        String[] choices = values.split(" ");
+        return choices[random.nextInt(choices.length)];
+    }
+
+    /** Null if the core refuses it. */
+    private Listing list(int id, Asset base, Asset quote, String options) {
+        ListingTerms terms = CommandLine.populateCommand(new ListingTerms(), options.split(" "));
+        terms.encode(blank(new ListInstrumentEncoder()), id, "BOOK-" + id, base, quote);
+        send(RecordKind.REQUEST, ListInstrumentEncoder.BLOCK_LENGTH);
+        return core.instrument(id) == null ? null : core.instrument(id).listing();
+    }
+
+    private Core newVenue() {
+        core = new Core(OutputHandler.NOBODY);
+        blank(new GenesisEncoder()).rules((short) 1);
+        send(RecordKind.SERVICE, GenesisEncoder.BLOCK_LENGTH);
+        for (Asset asset : List.of(USD, BTC, YEN)) {
+            blank(new ListAssetEncoder())
+                    .assetId((short) asset.id())
+                    .symbol(asset.symbol())
+                    .decimals((short) asset.decimals());
+            send(RecordKind.REQUEST, ListAssetEncoder.BLOCK_LENGTH);
+        }
+        return core;
+    }
+
+    private <E extends MessageEncoderFlyweight> E blank(E encoder) {
+        input.setMemory(0, input.capacity(), (byte) 0);
+        return Envelope.begin(encoder, new MessageHeaderEncoder(), input, 0);
+    }
+
+    private void send(RecordKind kind, int blockLength) {
+        core.onRecord(
+                core.sequence() + 1, 0, kind, Passwords.FIRST_OPERATOR, input, 0, Envelope.HEADER_BYTES + blockLength);
+    }
+}
