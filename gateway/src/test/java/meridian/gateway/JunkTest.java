@@ -83,6 +83,45 @@ class JunkTest {
         assertThat(bytesWrittenBy(ALICE)).isBetween(1L, TOLERATED_BYTES);
     }
 
+    /** Such requests get no number and no outcome, but they do reach the sequencers' disks. */
+    @Test
+    void littleCanBeSentOnConnectionsThatHaveJustBeenReplaced() {
+        BareClient replaced = loggedIn(venue, 1, LIMITED, 0);
+        int seconds = 10;
+        for (int attempt = 0; attempt < seconds * 1_000 / 60; attempt++) {
+            SteppedGateway unaware = venue.gateway(1 + attempt % 2);
+            unaware.cutFromStream = true;
+            BareClient newer = loggedIn(venue, 2 - attempt % 2, LIMITED, 0);
+            replaced.orders(1, 4_000);
+            venue.runMillis(5);
+            unaware.cutFromStream = false;
+            venue.runMillis(45);
+            replaced = newer;
+        }
+
+        long offered = venue.gateway(1).gauge("requests") + venue.gateway(2).gauge("requests");
+        assertThat(venue.count(RecordKind.REQUEST, LIMITED)).isZero();
+        assertThat(offered * Messages.order(1).capacity()).isBetween(1L, seconds * TOLERATED_BYTES / ATTACK_SECONDS);
+    }
+
+    @Test
+    void aSessionThatHasLoggedInOftenIsSoonTrustedAgain() {
+        for (int attempt = 0; attempt < 10; attempt++) {
+            loggedIn(venue, 1, ALICE, 0);
+            venue.runMillis(50);
+        }
+        BareClient restless = loggedIn(venue, 1, ALICE, 0);
+        restless.orders(1, 1_000);
+        venue.runMillis(100);
+        assertThat(restless.outcomes()).hasSize(1_000);
+
+        venue.runMillis(1_500);
+        venue.quorum = false;
+        restless.orders(1_001, 5_000);
+        venue.runMillis(10);
+        assertThat(venue.gateway(1).gauge("requests_in_flight")).isEqualTo(4_000);
+    }
+
     @Test
     void aSessionIsReadAgainSoonAfterAnyNumberOfLogins() {
         for (int attempt = 0; attempt < 200; attempt++) {

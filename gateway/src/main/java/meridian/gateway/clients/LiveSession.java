@@ -3,6 +3,7 @@ package meridian.gateway.clients;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import meridian.gateway.venue.VenueFeed;
 import meridian.gateway.venue.Waste;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedOutDecoder;
@@ -28,6 +29,7 @@ final class LiveSession {
     private final ResponseCursor cursor;
     private final int id;
     private final int epoch;
+    private final long loggedInNanos;
 
     private long nextClientOrderId;
     private int inFlight;
@@ -49,6 +51,7 @@ final class LiveSession {
     /** Unpaid units. Each visit pays for a period of them, and while there are more than that, TCP holds the client back. */
     private int waste;
 
+    private boolean onProbation;
     private boolean leaving;
     private long toldTimeNanos;
 
@@ -67,7 +70,13 @@ final class LiveSession {
         this.id = id;
         this.epoch = epoch;
         this.nextClientOrderId = nextClientOrderId;
-        toldTimeNanos = sessions.nowNanos();
+        toldTimeNanos = loggedInNanos = sessions.nowNanos();
+    }
+
+    /** Takes on what the session's earlier connections have done. */
+    void inherit(VenueFeed.Standing standing) {
+        onProbation = standing.logsInOften();
+        countWaste(standing.waste());
     }
 
     Connection connection() {
@@ -120,12 +129,16 @@ final class LiveSession {
         long madeNanos = madeNanos(request, offset, length);
         readUpToNanos = madeNanos == 0 ? readUpToNanos : madeNanos;
         leftInTurn = madeNanos > turnUntilNanos ? 0 : Math.max(0, leftInTurn - 1);
-        if (inFlight >= admission.mostPerSession()
+        if (inFlight >= mostInFlight()
                 || (leftInTurn == 0 && !connection.runsTheVenue() && admission.mustWait(inFlight, activity))) {
             setHeld(true);
             connection.pause(true);
             resumeIfAllowed();
         }
+    }
+
+    private int mostInFlight() {
+        return onProbation ? Waste.UNITS_PER_PERIOD : admission.mostPerSession();
     }
 
     /** Going by its deadline; 0 if that does not tell. A client that lies gains only a place in line, just after an outage. */
@@ -226,6 +239,7 @@ final class LiveSession {
             backlogged = false;
         }
         waste = Math.max(0, waste - Waste.UNITS_PER_PERIOD);
+        onProbation &= nowNanos - loggedInNanos < Waste.PROBATION_NANOS;
         if (!backlogged) { // A socket shows only the start of a flood.
             addActivity(activity < NEGLIGIBLE_ACTIVITY ? -activity : -activity * ACTIVITY_DECAY);
         }
@@ -243,7 +257,7 @@ final class LiveSession {
             if (connection.paused() && !leaving && waste <= Waste.UNITS_PER_PERIOD) {
                 connection.pause(false);
             }
-        } else if (!inLine && inFlight <= admission.mostPerSession() / 2) {
+        } else if (!inLine && inFlight <= mostInFlight() / 2) {
             if (connection.runsTheVenue()) {
                 takeTurn(0);
             } else {

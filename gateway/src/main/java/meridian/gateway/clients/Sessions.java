@@ -30,7 +30,7 @@ final class Sessions implements VenueFeed.Responses {
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
     private final Admin admin;
 
-    private int wasteAtLogin;
+    private VenueFeed.Standing standingAtLogin;
     private long reportedNanos;
 
     Sessions(Reception reception, VenueFeed feed, Intake intake, Connections connections, Logins.Freshness freshness) {
@@ -92,7 +92,7 @@ final class Sessions implements VenueFeed.Responses {
     @Override
     public void onStanding(int sessionId, VenueFeed.Standing standing) {
         logins.checkAgain(sessionId, standing);
-        wasteAtLogin = standing.waste();
+        standingAtLogin = standing;
     }
 
     private void start(LoginAttempt attempt, long number, DirectBuffer message, int offset, int length) {
@@ -110,7 +110,7 @@ final class Sessions implements VenueFeed.Responses {
             // Judged only now, because until its own login a gateway cannot tell the future from its own lag.
             connection.close(Code.IN_THE_FUTURE, number, "response " + first + " does not exist yet");
         } else {
-            session.countWaste(wasteAtLogin);
+            session.inherit(standingAtLogin);
             cursor.onLive(number, message, offset, length);
             cursor.catchUp();
         }

@@ -45,8 +45,10 @@ final class DeskService {
     void onResponse(int sessionId, long number, DirectBuffer message, int offset, int length) {
         if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
             SessionView session = replica.core().session(sessionId);
-            int owed = waste.unitsOwed(sessionId, Envelope.timeNanos(message, offset));
-            feed.filling().addStanding(sessionId, new VenueFeed.Standing(session.credential(), owed));
+            long venueNanos = Envelope.timeNanos(message, offset);
+            int owed = waste.unitsOwed(sessionId, venueNanos);
+            boolean often = waste.logsInOften(sessionId, venueNanos);
+            feed.filling().addStanding(sessionId, new VenueFeed.Standing(session.credential(), owed, often));
         }
         feed.filling().addResponse(true, sessionId, number, message, offset, length);
     }

@@ -47,7 +47,7 @@ public final class VenueFeed {
      *
      * @param waste the units of {@link Waste} that its earlier connections have left unpaid
      */
-    public record Standing(byte[] credential, int waste) {}
+    public record Standing(byte[] credential, int waste, boolean logsInOften) {}
 
     /**
      * @param venueNanos the time of the replica's newest record

@@ -2,7 +2,6 @@ package meridian.gateway.venue;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import meridian.protocol.Envelope;
@@ -21,6 +20,15 @@ import org.agrona.DirectBuffer;
 public final class Waste {
     /** So much is free in each period, which makes about 2,500 units or 160 KB a second. */
     public static final int UNITS_PER_PERIOD = 128;
+
+    /**
+     * What is in flight when a newer login takes the session is dropped without an outcome, after it has reached the sequencers'
+     * disks. So if a session logs in often, its connections may at first have only a period's units in flight.
+     */
+    public static final long PROBATION_NANOS = MILLISECONDS.toNanos(1_500);
+
+    /** So many in a row start without probation, which is enough to try every gateway in a failover. */
+    private static final int QUICK_LOGINS = 4;
 
     private static final long UNIT_NANOS = MILLISECONDS.toNanos(50) / UNITS_PER_PERIOD;
     /** Whoever has taken a session back from a thief must not pay for hours of the thief's logins. */
@@ -41,8 +49,8 @@ public final class Waste {
 
     private static final int REASON_OFFSET = Envelope.HEADER_BYTES + RejectedDecoder.reasonEncodingOffset();
 
-    /** By session ID, the venue time by which its waste is paid for. */
-    private long[] paidByNanos = new long[0];
+    private final Debts wasted = new Debts(LONGEST_DEBT_NANOS);
+    private final Debts logins = new Debts((QUICK_LOGINS + 1) * PROBATION_NANOS);
 
     /** Bytes beyond any real request are waste whatever the outcome, so they are counted before thousands can be in flight. */
     public static int unitsOfPadding(int requestBytes, boolean runsTheVenue) {
@@ -60,23 +68,20 @@ public final class Waste {
     void onResponse(int sessionId, DirectBuffer response, int offset) {
         int templateId = Envelope.templateId(response, offset);
         if (templateId == LoggedInDecoder.TEMPLATE_ID) {
-            charge(sessionId, UNITS_PER_PERIOD, Envelope.timeNanos(response, offset));
+            long venueNanos = Envelope.timeNanos(response, offset);
+            wasted.charge(sessionId, UNITS_PER_PERIOD * UNIT_NANOS, venueNanos);
+            logins.charge(sessionId, PROBATION_NANOS, venueNanos);
         } else if (isRefusal(templateId, response, offset)) {
-            charge(sessionId, 1, Envelope.timeNanos(response, offset));
+            wasted.charge(sessionId, UNIT_NANOS, Envelope.timeNanos(response, offset));
         }
     }
 
     int unitsOwed(int sessionId, long venueNanos) {
-        return sessionId < paidByNanos.length
-                ? (int) (Math.max(0, paidByNanos[sessionId] - venueNanos) / UNIT_NANOS)
-                : 0;
+        return (int) (wasted.owedNanos(sessionId, venueNanos) / UNIT_NANOS);
     }
 
-    private void charge(int sessionId, int units, long venueNanos) {
-        if (sessionId >= paidByNanos.length) {
-            paidByNanos = Arrays.copyOf(paidByNanos, 2 * Integer.highestOneBit(sessionId));
-        }
-        long dueNanos = Math.max(paidByNanos[sessionId], venueNanos) + units * UNIT_NANOS;
-        paidByNanos[sessionId] = Math.min(dueNanos, venueNanos + LONGEST_DEBT_NANOS);
+    /** Whether a connection that logs in now starts on probation. */
+    boolean logsInOften(int sessionId, long venueNanos) {
+        return logins.owedNanos(sessionId, venueNanos) > (QUICK_LOGINS - 1) * PROBATION_NANOS;
     }
 }
