@@ -7,6 +7,8 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import meridian.operator.cluster.Await;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -53,6 +55,16 @@ final class Browser implements AutoCloseable {
 
     void awaitChange(String id) {
         await(id, "\\A(?!" + Pattern.quote(text(id)) + "\\z)");
+    }
+
+    void type(String fieldName, Object text) {
+        WebElement field = driver.findElement(By.name(fieldName));
+        field.clear();
+        field.sendKeys(text.toString());
+    }
+
+    void click(String id) {
+        driver.findElement(By.id(id)).click();
     }
 
     Object run(String script) {

@@ -1,5 +1,6 @@
 package meridian.operator;
 
+import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import meridian.operator.console.Console;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.Passwords;
 import meridian.platform.NodeRole;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +48,7 @@ class ConsoleTest {
 
             showsTheNodesAndATrade();
             usesNothingFromElsewhereAndLetsNoOtherSiteRead();
+            disablesAndEnablesASession();
             showsTraffic();
             outlivesAFrozenAndADeadNode();
             recordsWhatHappens();
@@ -77,6 +80,36 @@ class ConsoleTest {
                 .build();
         var reply = HttpClient.newHttpClient().send(fromAnotherSite, HttpResponse.BodyHandlers.discarding());
         assertThat(reply.headers().firstValue("Access-Control-Allow-Origin")).isEmpty();
+    }
+
+    private void disablesAndEnablesASession() {
+        String password = cluster.passwords().of(Passwords.FIRST_OPERATOR);
+        press("disable", "guess");
+        page.await("session-result", "the password is wrong");
+        meridian("order buy 0.01 BTC-USD");
+
+        press("disable", password);
+        page.await("session-result", "^Session " + ALICE + " is disabled");
+        assertThat(Shell.on(cluster.directory(), "order buy 0.01 BTC-USD").output())
+                .contains("the session is disabled");
+        page.await("timeline", "asked for /admin/disable-session");
+        assertThat(page.text("timeline")).doesNotContain(password);
+
+        press("enable", password);
+        page.await("session-result", "^Session " + ALICE + " is enabled");
+        meridian("order buy 0.01 BTC-USD");
+
+        meridian("disable-session " + ALICE);
+        assertThat(Shell.on(cluster.directory(), "order buy 0.01 BTC-USD").output())
+                .contains("the session is disabled");
+        meridian("disable-session " + ALICE + " --undo");
+        meridian("order buy 0.01 BTC-USD");
+    }
+
+    private void press(String button, String password) {
+        page.type("session", ALICE);
+        page.type("password", password);
+        page.click(button);
     }
 
     private void showsTraffic() {

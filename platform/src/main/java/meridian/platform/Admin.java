@@ -40,6 +40,9 @@ public interface Admin {
 
     @FunctionalInterface
     interface Action {
+        /** The parameter that stands for the header {@code Meridian-Password}. Unlike the others it is never recorded. */
+        String PASSWORD = "password";
+
         /** May block. The result goes back as JSON, and an exception's message as the error. */
         Object perform(Map<String, String> parameters) throws Exception;
     }

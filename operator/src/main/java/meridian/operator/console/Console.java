@@ -11,7 +11,15 @@ import meridian.platform.admin.AdminRegistry;
 /** The web console. Every node serves all of it, and an open page moves to another when its node goes silent. */
 public final class Console {
     private static final List<String> FILES = List.of(
-            "console.css", "console.js", "sources.js", "dom.js", "nodes.js", "charts.js", "book.js", "timeline.js");
+            "console.css",
+            "console.js",
+            "sources.js",
+            "dom.js",
+            "nodes.js",
+            "charts.js",
+            "book.js",
+            "timeline.js",
+            "sessions.js");
 
     /** Whom a page asks first: those for which no order waits. */
     private static final List<NodeRole> PREFERENCE = List.of(
@@ -39,6 +47,7 @@ public final class Console {
                 "targets",
                 parameters ->
                         cluster.nodes().stream().map(Console::scrapeTarget).toList());
+        admin.action("disable-session", new DisableSessionAction(cluster));
         Survey survey = new Survey(cluster);
         admin.publicView("cluster", parameters -> survey.latest());
     }

@@ -2,6 +2,7 @@ import {showBook} from './book.js';
 import {showTraffic} from './charts.js';
 import {setText} from './dom.js';
 import {showNodes, showVerdict} from './nodes.js';
+import {offerSessionActions} from './sessions.js';
 import {get, Sources} from './sources.js';
 import {showTimeline} from './timeline.js';
 
@@ -39,6 +40,7 @@ async function markIfStale() {
   }
 }
 
+offerSessionActions();
 every(SURVEY_INTERVAL_MS, markIfStale);
 let nodes;
 while (!(nodes = await get('/view/sources'))) {

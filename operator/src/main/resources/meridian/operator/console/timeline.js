@@ -7,6 +7,7 @@ const TOGETHER_MS = 10_000;
 const NAMES_SHOWN = 2;
 const TONES = [
   [/fence|diverged|silent|no_majority|override|damage|failed|unre|unusable|forked|dissent/, 'bad'],
+  [/throttled/, 'warn'],
   [/election|handover|switch|members/, 'accent'],
   [/live|snapshot|restored|repaired|majority_back/, 'good'],
 ];

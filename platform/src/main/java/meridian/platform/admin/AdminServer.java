@@ -22,6 +22,7 @@ import meridian.platform.net.Tls;
 /** Serves an {@link AdminRegistry} over HTTP, on threads that no order ever waits for, and that wait for no caller. */
 public final class AdminServer implements AutoCloseable {
     static final String OPERATOR_HEADER = "Meridian-Operator";
+    static final String PASSWORD_HEADER = "Meridian-Password";
 
     private static final int MAX_BODY_BYTES = 4_096;
     /** More than the port has places, so that only operators can fill a lane. */

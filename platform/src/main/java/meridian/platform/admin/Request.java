@@ -9,6 +9,7 @@ import java.security.cert.X509Certificate;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import meridian.platform.Admin;
 
 /**
  * What an admin port was asked. A header that is missing is null.
@@ -22,6 +23,7 @@ record Request(
         String host,
         String origin,
         String claimedOperator,
+        String password,
         X509Certificate certificate) {
 
     static Request of(HttpRequest http, Channel channel) {
@@ -36,7 +38,15 @@ record Request(
                 http.headers().get(HttpHeaderNames.HOST),
                 http.headers().get(HttpHeaderNames.ORIGIN),
                 http.headers().get(AdminServer.OPERATOR_HEADER),
+                http.headers().get(AdminServer.PASSWORD_HEADER),
                 certificate(channel.pipeline().get(SslHandler.class)));
+    }
+
+    /** For the action alone: {@link #parameters} are logged, shown on the timeline and sequenced. */
+    Map<String, String> parametersWithPassword() {
+        Map<String, String> all = new LinkedHashMap<>(parameters);
+        all.compute(Admin.Action.PASSWORD, (name, inQuery) -> password);
+        return all;
     }
 
     private static X509Certificate certificate(SslHandler tls) {

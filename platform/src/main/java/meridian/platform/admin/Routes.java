@@ -124,7 +124,7 @@ final class Routes {
         }
         return new Work(Lane.OPERATORS, () -> {
             registry.audit(operator.get(), path, request.parameters());
-            return Reply.json(200, action.perform(request.parameters()));
+            return Reply.json(200, action.perform(request.parametersWithPassword()));
         });
     }
 

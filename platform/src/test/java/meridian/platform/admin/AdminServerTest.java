@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import meridian.platform.Admin;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -62,6 +64,18 @@ class AdminServerTest {
 
         assertThat(reply).startsWith("HTTP/1.1 " + status);
         assertThat(drains).hasValue(status == 200 ? 1 : 0);
+    }
+
+    @Test
+    void aPasswordReachesTheActionAndIsNotRecorded() throws IOException {
+        List<String> recorded = new CopyOnWriteArrayList<>();
+        node.admin().recordActionsWith((operator, action) -> recorded.add(action));
+        node.admin().action("unlock", parameters -> "sesame".equals(parameters.get(Admin.Action.PASSWORD)));
+
+        assertThat(ask("POST /admin/unlock?door=1", "127.0.0.1", "Meridian-Password: sesame\r\n"))
+                .endsWith("true");
+        assertThat(recorded).containsExactly("unlock {door=1}");
+        assertThat(ask("GET /status", "127.0.0.1", "")).contains("door=1").doesNotContain("sesame");
     }
 
     @Test

@@ -1,0 +1,32 @@
+import {byId, count} from './dom.js';
+
+export function offerSessionActions() {
+  const form = byId('session-form');
+  form.addEventListener('submit', async event => {
+    event.preventDefault();
+    const {session, as, password} = Object.fromEntries(new FormData(form));
+    form.elements.password.value = '';
+    show('muted', 'Waiting for the venue');
+    show(...await ask(new URLSearchParams({session, as, disabled: event.submitter.value}), password));
+  });
+}
+
+/** A browser lets a page send these headers only to the node that served it. */
+async function ask(query, password) {
+  try {
+    const response = await fetch(`/admin/disable-session?${query}`, {
+      method: 'POST',
+      headers: {'Meridian-Operator': 'console', 'Meridian-Password': password},
+    });
+    const {error, session, disabled, sequence} = await response.json();
+    return response.ok
+      ? ['good', `Session ${session} is ${disabled ? 'disabled' : 'enabled'} (sequence ${count(sequence)})`]
+      : ['bad', error];
+  } catch {
+    return ['bad', `${location.host} did not answer. Open the console at another node, and ask again`];
+  }
+}
+
+function show(className, textContent) {
+  Object.assign(byId('session-result'), {className, textContent});
+}
