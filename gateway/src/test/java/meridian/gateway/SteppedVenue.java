@@ -19,6 +19,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.InstrumentKind;
@@ -158,6 +159,12 @@ final class SteppedVenue implements Clock {
         operate(Messages.of(
                 new ChangeCredentialEncoder(),
                 change -> change.sessionId(sessionId).putCredential(Credential.of(password), 0, Credential.LENGTH)));
+    }
+
+    void disableSession(int sessionId, boolean disabled) {
+        operate(Messages.of(
+                new DisableSessionEncoder(),
+                change -> change.sessionId(sessionId).disabled(disabled ? Flag.Yes : Flag.No)));
     }
 
     /** The one account, which all traders share. */

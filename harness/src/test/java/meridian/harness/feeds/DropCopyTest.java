@@ -145,6 +145,18 @@ class DropCopyTest {
     }
 
     @Test
+    void aDisabledSessionGetsNoMoreFillsAndCannotLogOn() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+
+        venue.disableSession(FIRM, true);
+        venue.trade(10, 11, 1, MID, 1);
+
+        firm.expect("closed");
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("0 5 the session is disabled", "closed");
+    }
+
+    @Test
     void theLibraryGivesUpOnAWrongPassword() {
         List<String> news = new ArrayList<>();
         venue.clients.add(new DropCopyClient(venue, venue, replicas, FIRM, "guess", 1, new DropCopyListener() {

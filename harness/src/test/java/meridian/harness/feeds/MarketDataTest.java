@@ -243,6 +243,20 @@ class MarketDataTest {
         out.write(packet);
     }
 
+    @Test
+    void aDisabledSessionHearsNoMoreAndGivesUp() {
+        client.subscribe(1, BookView.Orders, FROM_SNAPSHOT);
+        awaitEnd(subscriber, 1);
+        int heard = subscriber.received.size();
+
+        venue.disableSession(10, true); // This cancels its orders, so the feed has news at once.
+        venue.place(11, 1, Side.Buy, MID - 1, 1);
+        venue.run(4_000);
+
+        assertThat(subscriber.failure).isEqualTo("the session is disabled");
+        assertThat(subscriber.received).hasSize(heard);
+    }
+
     private MarketDataClient connect(Subscriber listener, String password) {
         MarketDataClient connected = new MarketDataClient(venue, venue, replicas, 10, password, listener);
         venue.clients.add(connected);

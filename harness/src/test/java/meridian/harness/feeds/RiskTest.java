@@ -87,6 +87,24 @@ class RiskTest {
     }
 
     @Test
+    void aDisabledSessionIsPutOutAndKeptOutUntilItIsEnabled() {
+        QueryClient alice = as(ALICE);
+        QueryClient whale = as(WHALE);
+        alice.account(0);
+        whale.account(0);
+
+        venue.disableSession(ALICE, true);
+
+        assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("the session is disabled");
+        assertThat(whale.account(0).accountId()).isEqualTo(WHALE);
+        assertThatThrownBy(() -> new QueryClient(venue, venue, replicas, ALICE, "guess").account(0))
+                .hasMessageContaining("wrong session or password");
+
+        venue.disableSession(ALICE, false);
+        assertThat(as(ALICE).account(0).accountId()).isEqualTo(ALICE);
+    }
+
+    @Test
     void anybodySeesWhatIsListed() {
         ReferenceData reference = as(ALICE).reference();
 

@@ -31,6 +31,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
@@ -133,6 +134,12 @@ final class ScriptedVenue implements Clock, Network {
                 blank(new ChangeCredentialEncoder())
                         .sessionId(sessionId)
                         .putCredential(Credential.of(password), 0, Credential.LENGTH));
+    }
+
+    void disableSession(int sessionId, boolean disabled) {
+        request(
+                OPERATOR,
+                blank(new DisableSessionEncoder()).sessionId(sessionId).disabled(disabled ? Flag.Yes : Flag.No));
     }
 
     void openTrader(int id, int clearingSessionId, long cents) {

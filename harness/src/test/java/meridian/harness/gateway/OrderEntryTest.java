@@ -195,6 +195,11 @@ class OrderEntryTest {
         }
 
         @Override
+        Venue operator() {
+            return venue;
+        }
+
+        @Override
         ClientUnderTest start(SessionConfig config) {
             return new ClientUnderTest.Java(config);
         }
@@ -205,6 +210,11 @@ class OrderEntryTest {
         @Override
         SessionConfig session() {
             return bob();
+        }
+
+        @Override
+        Venue operator() {
+            return venue;
         }
 
         @Override

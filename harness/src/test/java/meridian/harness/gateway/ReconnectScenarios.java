@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.harness.gateway.ClientUnderTest.Report;
+import meridian.operator.venue.Venue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,8 @@ abstract class ReconnectScenarios {
     abstract SessionConfig session();
 
     abstract ClientUnderTest start(SessionConfig config) throws IOException;
+
+    abstract Venue operator();
 
     @BeforeEach
     void logInThroughTheProxy() throws IOException {
@@ -131,6 +134,25 @@ abstract class ReconnectScenarios {
 
         expectItStopsHavingReported(FIRST);
         assertThat(acceptedByTheVenue()).containsExactly(FIRST, RIVALS);
+    }
+
+    @Test
+    void aClientWhoseSessionIsDisabledStopsTrying() throws Exception {
+        setDisabled(true);
+        try {
+            buy(FIRST);
+
+            Report report = client.finish();
+            assertThat(report.acceptedPrices()).isEmpty();
+            assertThat(report.error()).contains("the session is disabled");
+        } finally {
+            setDisabled(false);
+        }
+        assertThat(acceptedByTheVenue()).isEmpty();
+    }
+
+    private void setDisabled(boolean disabled) {
+        operator().request(operator -> operator.disableSession(session().sessionId(), disabled));
     }
 
     private void buy(long price) {
