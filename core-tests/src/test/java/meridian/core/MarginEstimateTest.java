@@ -50,6 +50,7 @@ class MarginEstimateTest {
             send.massCancel(FIRST_SESSION + buyer, 0);
             for (int book = 1; book <= BOOKS; book++) {
                 send.index(book, price);
+                send.index(book, price);
             }
         }
         assertThat(checked)
@@ -60,10 +61,14 @@ class MarginEstimateTest {
     private void openMarket(long price) {
         send.genesis(1);
         send.openSession(CLEARING, SessionKind.Clearing, 0);
-        send.listAsset(DOLLARS, 0);
+        send.listAsset(DOLLARS, 6);
         for (int book = 1; book <= BOOKS; book++) {
+            // The second book is fractional.
             send.listing(book, InstrumentKind.Perpetual, 0, price)
+                    .quantityDecimals((short) (5 + book))
+                    .tierQuantity(1_500)
                     .maxPrice(100 * price)
+                    .takerFeeBps((short) 5)
                     .maxQuantity(1_000_000)
                     .maxNotional(100_000_000 * price)
                     .fundingIntervalSeconds(1);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
+import meridian.core.view.MarginView;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +25,7 @@ class PerpetualTest {
     }
 
     @Test
-    void reduceOnlyOrdersGoWhenThePositionShrinksBelowThem() {
+    void reduceOnlyOrdersMakeWayForAnOrderThatWouldLeaveThemTooLarge() {
         alice.sells(101).reduceOnly().at(110);
         alice.isRefused(RejectReason.WouldNotReduce);
         alice.sells(100).reduceOnly().at(110);
@@ -34,8 +35,78 @@ class PerpetualTest {
 
         alice.hears(
                 "accepted #4: Sell 1 at 100",
-                "filled #4: 1 at 100 as Taker, 0 open, fee 0",
-                "cancelled #3: 100 ReduceOnly");
+                "cancelled #3: 100 ReduceOnly",
+                "filled #4: 1 at 100 as Taker, 0 open, fee 0");
+    }
+
+    @Test
+    void aRestingReduceOnlyOrderLeavesRoomForThePlainOnes() {
+        alice.sells(60).at(110);
+
+        alice.sells(41).reduceOnly().at(111);
+        alice.isRefused(RejectReason.WouldNotReduce);
+
+        alice.sells(40).reduceOnly().at(111);
+        bob.buys(200).at(111);
+        assertThat(alice.size()).isZero();
+    }
+
+    @Test
+    void aTraderOnTheEdgeOfMaintenanceCanStillCloseAtMarket() {
+        bob.buys(100).at(92);
+        send.index(PERPETUAL, 94);
+        assertThat(alice.margin()).isEqualTo(new MarginView(500, 940, 470, -440, 9_400));
+
+        alice.sells(100).at(88);
+        alice.isRefused(RejectReason.InsufficientMargin);
+
+        alice.sells(100).atMarket();
+        alice.hears("accepted #3: Sell 100 at 92", "filled #3: 100 at 92 as Taker, 0 open, fee 0");
+    }
+
+    @Test
+    void anOrderLapsesOnceTheMarkHasMovedFurtherThanItsMarginCovers() {
+        Trader carol = exchange.trader(PERPETUAL, 1_000_000);
+        bob.buys(1).at(100);
+        bob.buys(1).at(99);
+        send.index(PERPETUAL, 97);
+        bob.hears("cancelled #2: 1 MarkMoved");
+
+        bob.buys(1).at(99);
+        send.index(PERPETUAL, 96);
+        bob.hears("cancelled #3: 1 MarkMoved");
+
+        // One that the index price does not reach goes when it is met.
+        carol.buys(1).at(100);
+        send.index(PERPETUAL, 94);
+        bob.hears();
+        carol.cancels(1);
+
+        carol.sells(2).at(90);
+        bob.hears("cancelled #4: 1 MarkMoved");
+    }
+
+    @Test
+    void marginRisesWithSizeAndOnlyATakerIsHeldToTheOpenInterest() {
+        Exchange small =
+                new Exchange(2, terms -> terms.tierQuantity(10).maxQuantity(30).maxOpenInterest(30));
+        Trader seller = small.trader(PERPETUAL, 1_000);
+        Trader buyer = small.trader(PERPETUAL, 1_000);
+        Trader late = small.trader(PERPETUAL, 1_000);
+        seller.sells(10).at(100);
+        assertThat(seller.margin().initial()).isEqualTo(100);
+        seller.sells(20).at(100);
+        assertThat(seller.margin().initial()).isEqualTo(600);
+        buyer.buys(30).at(100);
+
+        late.sells(1).at(101);
+        late.hears("accepted #1: Sell 1 at 101");
+        small.trader(PERPETUAL, 1_000).buys(1).at(101);
+        assertThat(late.size()).isZero();
+
+        seller.buys(1).at(101);
+        assertThat(late.size()).isEqualTo(-1);
+        assertThat(small.core.instrument(PERPETUAL).openInterest()).isEqualTo(30);
     }
 
     @Test

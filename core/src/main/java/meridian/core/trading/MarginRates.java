@@ -7,14 +7,17 @@ import meridian.core.state.Instrument;
 
 /** What one exposure requires. Each tier of size adds half of the listed rates, since a large position is harder to sell. */
 final class MarginRates {
+    /** A liquidation goes down a tier at a time, so there are few. */
+    private static final long HIGHEST_TIER = 18;
+
     private MarginRates() {}
 
     static long initial(Instrument perpetual, long exposure) {
-        return at(initialBps(perpetual, exposure), perpetual, exposure);
+        return required(initialBps(perpetual, exposure), perpetual, exposure);
     }
 
     static long maintenance(Instrument perpetual, long exposure) {
-        return at(maintenanceBps(perpetual, exposure), perpetual, exposure);
+        return required(maintenanceBps(perpetual, exposure), perpetual, exposure);
     }
 
     static long at(long rateBps, Instrument perpetual, long quantity) {
@@ -31,6 +34,13 @@ final class MarginRates {
 
     /** From 0. */
     static long tier(Instrument perpetual, long exposure) {
-        return exposure <= perpetual.tierQuantity() ? 0 : (exposure - 1) / perpetual.tierQuantity();
+        return exposure <= perpetual.tierQuantity()
+                ? 0
+                : Math.min(HIGHEST_TIER, (exposure - 1) / perpetual.tierQuantity());
+    }
+
+    /** The slack lets a healthy account pay for the rounding of the order that closes its position. */
+    private static long required(long rateBps, Instrument perpetual, long exposure) {
+        return exposure == 0 ? 0 : at(rateBps, perpetual, exposure) + perpetual.slack();
     }
 }

@@ -241,7 +241,7 @@ public final class OrderEntry {
         if (notional < instrument.minNotional() && !reduceOnly) {
             return RejectReason.NotionalTooSmall;
         }
-        if (notional > instrument.maxNotional()) {
+        if (notional > instrument.maxNotional() && !reduceOnly) {
             return RejectReason.NotionalTooLarge;
         }
         return Sides.reaches(side, instrument.bandEdge(side), price) ? null : RejectReason.OutsidePriceBand;

@@ -112,7 +112,7 @@ final class Risk {
         Instrument perpetual = ticket.instrument();
         boolean affordable = margin.meetsInitial(ticket.account, hold + perpetual.slack())
                 || hold <= MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
-                        && margin.meetsMaintenance(ticket.account, perpetual.slack() + (mayRest ? hold : 0));
+                        && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
         return affordable ? null : RejectReason.InsufficientMargin;
     }
 

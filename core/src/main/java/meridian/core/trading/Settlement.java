@@ -33,7 +33,9 @@ final class Settlement {
 
     void settle(Ticket ticket, Execution execution, Liquidity liquidity, int feeBps) {
         long balance = fill(ticket, execution, liquidity, feeBps);
-        if (balance < 0 && ticket.instrument().quoteAsset() == Assets.MARGIN_ASSET) {
+        Instrument instrument = ticket.instrument();
+        boolean baseIsMargin = instrument.baseAsset() == Assets.MARGIN_ASSET;
+        if (baseIsMargin || balance < 0 && instrument.quoteAsset() == Assets.MARGIN_ASSET) {
             shortfalls.afterFill(ticket);
         }
     }

@@ -1,0 +1,116 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.COIN;
+import static meridian.core.fixture.Exchange.MARK;
+import static meridian.core.fixture.Exchange.PERPETUAL;
+import static meridian.core.fixture.Exchange.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Trader;
+import meridian.protocol.sbe.RejectReason;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PricesTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
+
+    private final Exchange exchange = Exchange.bitcoin(terms -> {});
+    private final Trader maker = exchange.trader(PERPETUAL, 100_000_000 * USD);
+
+    @Test
+    void oneWildPriceMovesNothingAndRaisesAnAlert() {
+        exchange.send.index(PERPETUAL, 1);
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
+        exchange.expectOperator("rejected: SuspectIndex 0");
+        assertThat(exchange.core.suspectPrices()).isEqualTo(1);
+    }
+
+    @Test
+    void nobodyCanOpenAPositionAheadOfAJumpThatMayBeTrue() {
+        exchange.send.index(PERPETUAL, MARK / 2);
+        maker.sells(COIN).at(MARK);
+        maker.isRefused(RejectReason.StaleIndex);
+
+        exchange.send.index(PERPETUAL, MARK);
+        maker.sells(COIN).at(MARK);
+        maker.hears("accepted #2: Sell 10000 at 6000000");
+    }
+
+    @Test
+    void aSecondPriceConfirmsAJumpOnlyAsFarAsBothWent() {
+        exchange.send.index(PERPETUAL, 4_000_000);
+        exchange.send.index(PERPETUAL, 1);
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(4_000_000);
+
+        exchange.send.index(PERPETUAL, 20 * MARK);
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(4_000_000);
+    }
+
+    @Test
+    void aFallOfAThirdInAMinuteIsFollowedAtOnceAndCostsTheFundNothing() {
+        Trader leveraged = exchange.trader(PERPETUAL, 61_000 * USD);
+        maker.sells(10 * COIN).at(MARK);
+        leveraged.buys(10 * COIN).at(MARK);
+
+        for (int second = 1; second <= 60; second++) {
+            long index = MARK - MARK * second / 180;
+            exchange.send.advance(SECOND_NANOS);
+            exchange.send.index(PERPETUAL, index);
+            assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(index);
+            leveraged.isLiquidated(maker);
+            assertThat(leveraged.margin().equity()).isNotNegative();
+            assertThat(exchange.core.insuranceFund()).isNotNegative();
+        }
+        assertThat(leveraged.size()).isLessThan(COIN);
+    }
+
+    @Test
+    void oneLotCannotMoveTheMark() {
+        maker.buys(100 * COIN).at(MARK - 12_000);
+        maker.sells(100 * COIN).at(MARK + 12_000);
+        exchange.trader(PERPETUAL, 10 * USD).buys(1).at(MARK + 11_999);
+
+        feed(exchange, MARK, 60);
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
+    }
+
+    @Test
+    void aCheapCoinsPremiumDiesAway() {
+        Exchange cheap = Exchange.bitcoin(terms -> terms.referencePrice(2_000).impactNotional(1));
+        Trader quoter = cheap.trader(PERPETUAL, 1_000 * USD);
+        quoter.buys(COIN).at(2_009);
+        quoter.sells(COIN).at(2_011);
+        feed(cheap, 2_000, 30);
+        assertThat(cheap.core.markPrice(PERPETUAL)).isGreaterThan(2_005);
+
+        cheap.send.massCancel(quoter.session(), 0);
+        feed(cheap, 2_000, 30);
+
+        assertThat(cheap.core.markPrice(PERPETUAL)).isEqualTo(2_000);
+    }
+
+    @ParameterizedTest(name = "every {0} s at a price of {1}")
+    @CsvSource({"3600, 6000000", "28800, 6000000", "10, 6000000", "10, 100"})
+    void withNoPremiumLongsPayABasisPointInEightHours(int intervalSeconds, long price) {
+        Exchange calm = Exchange.bitcoin(terms -> terms.referencePrice(price).fundingIntervalSeconds(intervalSeconds));
+        Trader buyer = calm.trader(PERPETUAL, 100_000_000 * USD);
+        calm.trader(PERPETUAL, 100_000_000 * USD).sells(100 * COIN).at(price);
+        buyer.buys(100 * COIN).at(price);
+
+        feed(calm, price, 8 * 360);
+
+        assertThat(-buyer.position().unrealised()).isCloseTo(100 * COIN * price / 10_000, withinPercentage(0.1));
+    }
+
+    private static void feed(Exchange exchange, long index, int prices) {
+        for (int count = 0; count < prices; count++) {
+            exchange.send.advance(10 * SECOND_NANOS);
+            exchange.send.index(PERPETUAL, index);
+        }
+    }
+}
