@@ -86,7 +86,11 @@ final class Scenarios {
     /** Delisting leaves a bankrupt account with no position, and with an order that it can no longer pay for. */
     void ruinWithOrderOpen() {
         Market perpetual = new Market(true);
-        Market other = new Market(dice.oneIn(2));
+        Market other = new Market(dice.oneIn(3));
+        if (!other.perpetual && dice.oneIn(2)) {
+            other.baseAssetId = 1;
+            other.quoteAssetId = 2;
+        }
         if (!listings.list(perpetual) || !listings.list(other)) {
             return;
         }
@@ -163,7 +167,7 @@ final class Scenarios {
 
     private Trader openLeveraged(Trader whale, Market market, Side side, long quantity) {
         long neededBps = market.initialRate(quantity) * dice.between(102, 130) / 100 + market.takerFeeBps;
-        long slack = market.exponent < 0 ? 3_000 : 0;
+        long slack = market.exponent < 0 ? 6_000 : 0;
         Trader gambler = operators.openUnlimited(market.notional(quantity, neededBps) + slack + 1);
         nodes.jump(market, 0);
         traders.place(whale, market, Traders.opposite(side), TimeInForce.GoodTillCancel, market.mid, quantity);

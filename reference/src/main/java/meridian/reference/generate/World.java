@@ -92,7 +92,7 @@ final class World implements OutputHandler {
         }
 
         int initialRate(long quantity) {
-            return (int) Math.min(10_000, initialMarginBps * (2 + (quantity - 1) / tierQuantity) / 2);
+            return (int) Math.min(10_000, initialMarginBps * (2 + Math.min(18, (quantity - 1) / tierQuantity)) / 2);
         }
     }
 

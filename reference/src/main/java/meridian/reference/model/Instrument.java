@@ -13,6 +13,8 @@ import meridian.protocol.sbe.Side;
 
 /** A listing, its prices and its book. */
 final class Instrument {
+    static final long HIGHEST_TIER = 18;
+
     private static final long FRACTIONAL_SLACK = 3_000;
     private static final long MAX_MAINTENANCE_BPS = 5_000;
 
@@ -131,7 +133,7 @@ final class Instrument {
 
     /** The quantity is positive. Most are in the first tier, which needs no division. */
     long tier(long quantity) {
-        return quantity <= tierQuantity ? 0 : (quantity - 1) / tierQuantity;
+        return quantity <= tierQuantity ? 0 : Math.min(HIGHEST_TIER, (quantity - 1) / tierQuantity);
     }
 
     long initialRate(long quantity) {
@@ -166,7 +168,7 @@ final class Instrument {
         require(between(quantity, 1, maxQuantity) && quantity % lot == 0, RejectReason.InvalidQuantity);
         long notional = down(price, quantity);
         require(reduceOnly || notional >= minNotional, RejectReason.NotionalTooSmall);
-        require(notional <= maxNotional, RejectReason.NotionalTooLarge);
+        require(reduceOnly || notional <= maxNotional, RejectReason.NotionalTooLarge);
         long edge = bandEdge(side, bandBps);
         require(side == Side.Buy ? price <= edge : price >= edge, RejectReason.OutsidePriceBand);
     }

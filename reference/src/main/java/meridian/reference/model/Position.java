@@ -43,12 +43,14 @@ final class Position {
 
     long initialMargin() {
         long exposure = exposure();
-        return exposure == 0 ? 0 : instrument.margin(exposure, instrument.initialRate(exposure));
+        return exposure == 0 ? 0 : instrument.margin(exposure, instrument.initialRate(exposure)) + instrument.slack();
     }
 
     long maintenanceMargin() {
         long exposure = exposure();
-        return exposure == 0 ? 0 : instrument.margin(exposure, instrument.maintenanceRate(exposure));
+        return exposure == 0
+                ? 0
+                : instrument.margin(exposure, instrument.maintenanceRate(exposure)) + instrument.slack();
     }
 
     /** How much of the position an order on this side opposes. */

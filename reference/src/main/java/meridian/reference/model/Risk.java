@@ -46,15 +46,16 @@ final class Risk {
         boolean covered = order.account.equity() - instrument.slack() >= order.account.initial();
         order.release();
         require(covered, RejectReason.InsufficientMargin);
-        venue.countIf(reach > instrument.tierQuantity, Case.ORDER_IN_HIGHER_TIER);
+        venue.countIf(instrument.tier(reach) > 0, Case.ORDER_IN_HIGHER_TIER);
+        venue.countIf(instrument.tier(reach) == Instrument.HIGHEST_TIER, Case.ORDER_IN_HIGHEST_TIER);
     }
 
     private void checkClosing(Order order) {
         Instrument instrument = order.instrument;
         Account account = order.account;
         long hold = order.hold();
-        long equity = account.equity() - instrument.slack();
-        if (equity - hold < account.initial()) {
+        long equity = account.equity();
+        if (equity - hold - instrument.slack() < account.initial()) {
             boolean nearMark = hold <= instrument.margin(order.open, instrument.maintenanceMarginBps);
             boolean healthy = equity - (order.mayRest() ? hold : 0) >= account.maintenance();
             require(nearMark && healthy, RejectReason.InsufficientMargin);

@@ -56,12 +56,13 @@ final class Settlement {
 
     /** For every fill but those of an account that is being liquidated. */
     void coverAfterFill(Order order) {
-        long payment = order.instrument.quote.id == Numbers.MARGIN_ASSET ? coverShortfall(order.account) : 0;
+        Instrument instrument = order.instrument;
+        boolean movesCollateral =
+                instrument.quote.id == Numbers.MARGIN_ASSET || instrument.base.id == Numbers.MARGIN_ASSET;
+        long payment = movesCollateral ? coverShortfall(order.account) : 0;
         if (payment > 0) {
-            Case trade =
-                    order.instrument.perpetual ? Case.SHORTFALL_AFTER_PERPETUAL_TRADE : Case.SHORTFALL_AFTER_SPOT_TRADE;
-            venue.count(order.session == null ? Case.SHORTFALL_AFTER_FORCED_FILL : trade);
-            outputs.liquidated(order.account, order.instrument.id, 0, 0, payment);
+            venue.count(shortfallAfter(order));
+            outputs.liquidated(order.account, instrument.id, 0, 0, payment);
         }
     }
 
@@ -71,5 +72,12 @@ final class Settlement {
         account.collateral.balance += payment;
         venue.insuranceFund -= payment;
         return payment;
+    }
+
+    private static Case shortfallAfter(Order order) {
+        if (!order.instrument.perpetual) {
+            return order.buys() ? Case.SHORTFALL_AFTER_SPOT_PURCHASE : Case.SHORTFALL_AFTER_SPOT_SALE;
+        }
+        return order.session == null ? Case.SHORTFALL_AFTER_FORCED_FILL : Case.SHORTFALL_AFTER_PERPETUAL_TRADE;
     }
 }
