@@ -160,7 +160,8 @@ class LoginTest {
         assertThat(thief.rejection).isEqualTo('S');
         assertThat(thief.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
         assertThat(thief.responses).isEmpty();
-        assertThat(venue.count(RecordKind.LOGOUT, ALICE)).isEqualTo(1);
+        assertThat(earlier.lastNotice().code()).isEqualTo(Code.LOGGED_OUT);
+        assertThat(venue.count(RecordKind.LOGOUT, ALICE)).as("one for each connection").isEqualTo(2);
     }
 
     @ParameterizedTest
