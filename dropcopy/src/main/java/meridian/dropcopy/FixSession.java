@@ -125,7 +125,7 @@ final class FixSession extends ClientConnection {
         if (session == null || session.kind() != SessionKind.Clearing) {
             send(new FixWriter(Fix.VENUE, clientCompId)
                     .begin(Fix.LOGOUT, Fix.NO_NUMBER, replica.node().clock().epochNanos())
-                    .text(Tag.TEXT, "wrong session or password"));
+                    .text(Tag.TEXT, admission.refusal()));
             close();
             return 1;
         }

@@ -161,7 +161,9 @@ class LoginTest {
         assertThat(thief.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
         assertThat(thief.responses).isEmpty();
         assertThat(earlier.lastNotice().code()).isEqualTo(Code.LOGGED_OUT);
-        assertThat(venue.count(RecordKind.LOGOUT, ALICE)).as("one for each connection").isEqualTo(2);
+        assertThat(venue.count(RecordKind.LOGOUT, ALICE))
+                .as("one for each connection")
+                .isEqualTo(2);
     }
 
     @ParameterizedTest

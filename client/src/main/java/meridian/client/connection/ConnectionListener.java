@@ -10,6 +10,6 @@ public interface ConnectionListener {
     /** The connection, or the attempt at it, has ended. Another replica will be tried. */
     default void onDisconnected(InetSocketAddress replica, String reason) {}
 
-    /** The replicas keep refusing the session ID and password, so the client has closed itself. */
+    /** The replicas keep refusing the password, or the session is disabled, so the client has closed itself. */
     default void onFailed(String reason) {}
 }

@@ -225,6 +225,7 @@ final class LiveSession {
             }
             resumeIfAllowed();
         } else if (templateId == LoggedOutDecoder.TEMPLATE_ID) {
+            cursor.endAt(number);
             sessions.onLoggedOut(this);
         }
     }

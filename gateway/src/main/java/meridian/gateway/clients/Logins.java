@@ -133,13 +133,13 @@ final class Logins {
             }
         }
 
-        /** It is checked again after its penalty, since the session may be newer than this replica's core. */
+        /** It is checked again after its penalty, since this replica's core may not have seen the session opened or enabled. */
         @Override
-        public void onNotAuthorized() {
+        public void onNotAuthorized(String reason) {
             long nowNanos = node.clock().nanoTime();
             throttle.onFailure(attempt.client(), attempt.sessionId(), nowNanos);
             if (isFinal) {
-                attempt.connection().close(Code.NOT_AUTHORIZED, 0, "the session ID or the password is wrong");
+                attempt.connection().close(Code.NOT_AUTHORIZED, 0, reason);
             } else {
                 penalize(attempt, nowNanos);
             }
@@ -191,6 +191,8 @@ final class Logins {
             if (!Credential.matches(
                     standing.credential(), login.attempt().request().password())) {
                 tryAgain(login.attempt(), "the password has been changed");
+            } else if (standing.disabled()) {
+                tryAgain(login.attempt(), "the session has been disabled");
             }
         }
     }

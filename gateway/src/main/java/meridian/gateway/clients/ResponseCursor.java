@@ -21,6 +21,7 @@ final class ResponseCursor {
 
     private long next;
     private long newest;
+    private long last = Long.MAX_VALUE;
     private boolean replaying;
     private long suppliedNanos;
 
@@ -42,8 +43,13 @@ final class ResponseCursor {
         offer(number, message, offset, length);
     }
 
+    /** What follows a logout is not for this connection, whose password may no longer be the session's. */
+    void endAt(long number) {
+        last = number;
+    }
+
     void offer(long number, DirectBuffer message, int offset, int length) {
-        if (number != next || connection.full()) {
+        if (number != next || number > last || connection.full()) {
             return;
         }
         // Only now is it certain that the first response can be had, and until now the login could still be refused.

@@ -48,7 +48,9 @@ final class DeskService {
             long venueNanos = Envelope.timeNanos(message, offset);
             int owed = waste.unitsOwed(sessionId, venueNanos);
             boolean often = waste.logsInOften(sessionId, venueNanos);
-            feed.filling().addStanding(sessionId, new VenueFeed.Standing(session.credential(), owed, often));
+            feed.filling()
+                    .addStanding(
+                            sessionId, new VenueFeed.Standing(session.credential(), session.disabled(), owed, often));
         }
         feed.filling().addResponse(true, sessionId, number, message, offset, length);
     }
@@ -76,7 +78,11 @@ final class DeskService {
     void authenticate(int sessionId, String password, long firstResponse, VenueFeed.Verdict verdict) {
         SessionView session = replica.core().session(sessionId);
         if (session == null || !Credential.matches(session.credential(), password)) {
-            feed.filling().addAnswer(verdict::onNotAuthorized);
+            feed.filling().addAnswer(() -> verdict.onNotAuthorized("the session ID or the password is wrong"));
+            return;
+        }
+        if (session.disabled()) {
+            feed.filling().addAnswer(() -> verdict.onNotAuthorized("the session is disabled"));
             return;
         }
         long next = replica.core().lastNumber(Channel.RESPONSE, sessionId) + 1;

@@ -23,7 +23,7 @@ public final class VenueFeed {
         /** A watch on the session has started. */
         void onAdmitted(int epoch, SessionKind kind);
 
-        void onNotAuthorized();
+        void onNotAuthorized(String reason);
 
         /** The session is logged in, and this replica has not reached the response asked for, if that exists. */
         void onNotYet();
@@ -47,7 +47,7 @@ public final class VenueFeed {
      *
      * @param waste the units of {@link Waste} that its earlier connections have left unpaid
      */
-    public record Standing(byte[] credential, int waste, boolean logsInOften) {}
+    public record Standing(byte[] credential, boolean disabled, int waste, boolean logsInOften) {}
 
     /**
      * @param venueNanos the time of the replica's newest record

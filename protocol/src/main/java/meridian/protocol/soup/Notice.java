@@ -39,6 +39,7 @@ public record Notice(Code code, long number, String text) {
         /** The client did not log in, or sent nothing, for too long. */
         TIMED_OUT,
         PROTOCOL_ERROR,
+        /** The session ID or the password is wrong, or the session is disabled. Do not try again. */
         NOT_AUTHORIZED,
         /** The login may succeed if it is made again, here or elsewhere. */
         TRY_AGAIN,

@@ -19,6 +19,7 @@ public final class Admission {
     private long checkedAt = -1;
     private long credentialsSet;
     private boolean outdated;
+    private String refusal = "wrong session or password";
 
     Admission(
             ReplicaContext replica,
@@ -38,21 +39,24 @@ public final class Admission {
         if (checkedAt < 0 && replica.current() && throttle.mayTry(client, sessionId, nowNanos)) {
             checkedAt = replica.core().sequence();
             SessionView claimed = replica.core().session(sessionId);
-            if (claimed != null && Credential.matches(claimed.credential(), password)) {
+            boolean authentic = claimed != null && Credential.matches(claimed.credential(), password);
+            if (authentic && !claimed.disabled()) {
                 session = claimed;
                 credentialsSet = replica.core().credentialsSet();
             } else {
+                refusal = authentic ? "the session is disabled" : refusal;
                 throttle.onFailure(client, sessionId, nowNanos);
             }
         }
         return checkedAt >= 0 && replica.certified() >= checkedAt;
     }
 
-    /** Whether the core has applied a change of this session's password since it was checked. */
+    /** Whether the core has disabled this session, or changed its password, since it was checked. */
     boolean outdated() {
         if (session != null && !outdated && replica.core().credentialsSet() != credentialsSet) {
             credentialsSet = replica.core().credentialsSet();
-            outdated = !Credential.matches(replica.core().session(sessionId).credential(), password);
+            SessionView now = replica.core().session(sessionId);
+            outdated = now.disabled() || !Credential.matches(now.credential(), password);
         }
         return outdated;
     }
@@ -60,5 +64,10 @@ public final class Admission {
     /** The session that logged in, or null if the attempt was refused. */
     public SessionView session() {
         return session;
+    }
+
+    /** What to tell a client that is not let in. */
+    public String refusal() {
+        return refusal;
     }
 }

@@ -59,15 +59,15 @@ public abstract class ClientConnection {
         return !link.isOpen() || link.queuedBytes() >= HIGH_WATER_BYTES;
     }
 
-    /** Output from after a change of password can get here in the same cycle as the change, before {@link #poll}. */
+    /** Output from after a loss of access can get here in the same cycle as the loss, before {@link #poll}. */
     protected final void sendFrame(DirectBuffer frame, int offset, int length) {
-        if (!passwordHasChanged()) {
+        if (!hasLostAccess()) {
             link.send(frame, offset, length);
             unflushed = true;
         }
     }
 
-    private boolean passwordHasChanged() {
+    private boolean hasLostAccess() {
         return admitted != null && admitted.outdated();
     }
 
@@ -93,9 +93,9 @@ public abstract class ClientConnection {
         if (!link.isOpen()) {
             return 0;
         }
-        if (passwordHasChanged()) {
+        if (hasLostAccess()) {
             admitted = null; // So that the notice gets out.
-            drop(Notice.Code.TRY_AGAIN, "the password has been changed");
+            drop(Notice.Code.TRY_AGAIN, "the password has been changed, or the session disabled");
             return 1;
         }
         if (hasRoom()) {

@@ -124,7 +124,7 @@ public abstract class SoupConnection extends ClientConnection {
     private int answerLogin() {
         session = admission.session();
         if (session == null) {
-            sendPacket(new Notice(Notice.Code.NOT_AUTHORIZED, 0, "wrong session or password").encode());
+            sendPacket(new Notice(Notice.Code.NOT_AUTHORIZED, 0, admission.refusal()).encode());
             sendPacket(REJECTED);
             close();
         } else {
