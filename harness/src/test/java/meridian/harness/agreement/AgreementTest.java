@@ -132,7 +132,7 @@ class AgreementTest {
             venue.cluster.start("matching-2");
             venue.cluster.start("matching-3");
             venue.awaitReady();
-            assertThat(Venue.outcome(order).quantity()).isEqualTo(10);
+            assertThat(Venue.outcome(order).quantity()).isEqualTo(quietBid(10).quantity());
         }
     }
 

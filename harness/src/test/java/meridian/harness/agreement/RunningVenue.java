@@ -24,6 +24,8 @@ import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.Venue;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 
 /** The example venue on real processes, with what these tests do to it. */
@@ -33,6 +35,9 @@ final class RunningVenue implements AutoCloseable {
     /** Far below the market maker's bids, so that orders there only rest. */
     static final long QUIET_PRICE = 5_000_000;
 
+    /** A second session of Bob's, which can make history faster than the example's rate limit allows. */
+    private static final int BOB_UNLIMITED = 20;
+
     final LocalCluster cluster;
 
     RunningVenue(ClusterLayout layout) {
@@ -40,6 +45,11 @@ final class RunningVenue implements AutoCloseable {
         cluster.form(Set.of());
         awaitReady();
         ExampleVenue.seed(cluster.venue());
+        String password = Credential.newPassword();
+        cluster.passwords().put(BOB_UNLIMITED, password);
+        cluster.venue()
+                .request(operator -> operator.openSession(
+                        BOB_UNLIMITED, SessionKind.Trader, ExampleVenue.BOB, false, 0, 1, Credential.of(password)));
     }
 
     void awaitReady() {
@@ -60,7 +70,7 @@ final class RunningVenue implements AutoCloseable {
 
     /** Places and cancels orders, and returns the number of the last record. */
     long churn(int orders) {
-        try (TraderClient bob = trader(ExampleVenue.BOB)) {
+        try (TraderClient bob = trader(BOB_UNLIMITED)) {
             IntStream.range(0, orders)
                     .mapToObj(order -> bob.place(quietBid(10)))
                     .toList()
