@@ -2,36 +2,55 @@ package meridian.marketdata.snapshot;
 
 import static meridian.core.store.Invariant.invariant;
 
+import java.util.Arrays;
 import meridian.protocol.sbe.Side;
-import org.agrona.collections.LongArrayList;
 
 /** The copied queue at one price. An order that has left stays in its place, with no quantity. */
 final class Level {
     final Side side;
     final long price;
-    final LongArrayList orderIds = new LongArrayList();
-    final LongArrayList quantities = new LongArrayList();
     long total;
+
+    /** An order ID and a quantity for each place. It starts small, since every order may have a price to itself. */
+    private long[] queue = new long[2];
+
+    private int places;
 
     Level(Side side, long price) {
         this.side = side;
         this.price = price;
     }
 
+    int places() {
+        return places;
+    }
+
+    long orderId(int place) {
+        return queue[2 * place];
+    }
+
+    long quantity(int place) {
+        return queue[2 * place + 1];
+    }
+
     void add(long orderId, long quantity) {
-        orderIds.addLong(orderId);
-        quantities.addLong(quantity);
+        if (2 * places == queue.length) {
+            queue = Arrays.copyOf(queue, 2 * queue.length);
+        }
+        queue[2 * places] = orderId;
+        queue[2 * places + 1] = quantity;
+        places++;
         total += quantity;
     }
 
     /** From the back: an order that has rejoined is there more than once, and only its last place counts. */
     void reduce(long orderId, long quantity) {
-        int place = orderIds.size() - 1;
-        while (place >= 0 && orderIds.getLong(place) != orderId) {
+        int place = places - 1;
+        while (place >= 0 && orderId(place) != orderId) {
             place--;
         }
-        invariant(place >= 0 && quantities.getLong(place) >= quantity, "the feed reduces only what rests");
-        quantities.setLong(place, quantities.getLong(place) - quantity);
+        invariant(place >= 0 && quantity(place) >= quantity, "the feed reduces only what rests");
+        queue[2 * place + 1] -= quantity;
         total -= quantity;
     }
 }

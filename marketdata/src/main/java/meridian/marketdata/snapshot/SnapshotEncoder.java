@@ -34,7 +34,7 @@ final class SnapshotEncoder {
         levels = all.iterator();
         int maxEntries = view == BookView.Levels
                 ? all.size()
-                : all.stream().mapToInt(level -> level.orderIds.size()).sum();
+                : all.stream().mapToInt(Level::places).sum();
         messages = new Answer(replica, point.sequence(), maxEntries * FRAMED_ENTRY_BYTES + START_AND_END_BYTES);
         BookCopy.State state = copy.state();
         start = messages.add(new SnapshotStartEncoder())
@@ -72,8 +72,8 @@ final class SnapshotEncoder {
             write(level, 0, level.total);
             return;
         }
-        for (int place = 0; place < level.orderIds.size(); place++) {
-            write(level, level.orderIds.getLong(place), level.quantities.getLong(place));
+        for (int place = 0; place < level.places(); place++) {
+            write(level, level.orderId(place), level.quantity(place));
         }
     }
 
