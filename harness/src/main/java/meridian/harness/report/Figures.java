@@ -116,6 +116,7 @@ public final class Figures {
                 measurements.count(Measurements.RESTING_ORDERS),
                 measurements.count("resent"),
                 measurements.count("accounts_liquidated"),
+                measurements.count("orders_lapsed"),
                 measurements.countsUnder("rejected."),
                 measurements.countsUnder("disconnected."),
                 measurements.countsUnder("notice."));

@@ -65,6 +65,7 @@ public record Report(
             long restingOrders,
             long resent,
             long accountsLiquidated,
+            long ordersLapsed,
             Map<String, Long> rejections,
             Map<String, Long> disconnections,
             Map<String, Long> notices) {}

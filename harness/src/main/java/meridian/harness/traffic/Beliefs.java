@@ -2,6 +2,7 @@ package meridian.harness.traffic;
 
 import java.util.Map;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
@@ -18,6 +19,7 @@ final class Beliefs {
     private long sweeps;
     private long levelsCrossed;
     private long accountsLiquidated;
+    private long ordersLapsed;
 
     Beliefs(SweepSize sweepSize) {
         this.sweepSize = sweepSize;
@@ -52,6 +54,7 @@ final class Beliefs {
             case OrderCancelledDecoder.TEMPLATE_ID -> {
                 cancellation.wrap(response, body, cancellation.sbeBlockLength(), cancellation.sbeSchemaVersion());
                 forget(trader, cancellation.orderRef());
+                ordersLapsed += cancellation.reason() == CancelReason.MarkMoved ? 1 : 0;
             }
             case RejectedDecoder.TEMPLATE_ID -> forget(trader, outcomeId);
             case LiquidatedDecoder.TEMPLATE_ID -> {
@@ -91,5 +94,6 @@ final class Beliefs {
         counts.put("sweeps", sweeps);
         counts.put("levels_crossed", levelsCrossed);
         counts.put("accounts_liquidated", accountsLiquidated);
+        counts.put("orders_lapsed", ordersLapsed);
     }
 }
