@@ -135,3 +135,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [116](116-actions-in-the-sequence.md) Actions on a node, in the sequence
 - [117](117-replicas-that-run-twice.md) Gateways and witnesses that run twice, in the simulation
 - [118](118-a-relay-that-lived-off-its-neighbour.md) A wiped relay could live off its neighbour, and nobody knew
+
+## Relays, retention and diagnosis
+
+- [144](144-which-sequencers-a-relay-counts.md) Which sequencers a relay counts

@@ -40,6 +40,19 @@ tests:
     promql_expr_test:
       - {eval_time: 10m, expr: *firing, exp_samples: []}
 
+  - name: the sequencers have a leader, but one relay loses its majority
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_unvouched{node="a"}', values: 0x10}
+      - {series: 'meridian_unvouched{node="b"}', values: 0x4 1x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="RelayWithoutMajority",node="b"}', value: 1}
+
   - name: a witness is fenced and stays away, one replica is cut off, and then all output stops
     interval: 1m
     input_series:

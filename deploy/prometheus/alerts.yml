@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: No sequencer leads, so no order is taken
           runbook: runbooks/lost-quorum.md
+      - alert: RelayWithoutMajority
+        expr: meridian_unvouched == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No majority of sequencers vouches for the stream at {{ $labels.node }}, so its machine's replicas may be stopped
+          runbook: runbooks/lost-quorum.md
       - alert: NoWitnessMajority
         expr: count(meridian_uncertified == 1) >= count(meridian_uncertified) / 2
         for: 15s

@@ -46,8 +46,7 @@ public class Relays {
     static void sequence(LiveNode node, int rate, long start) {
         StreamLog log = StreamLog.open(node);
         Network network = node.newNetwork();
-        record Member(int members, boolean leads) implements Standing {}
-        node.run("stream", network, new StreamServer(node, network, log, new Member(3, node.config().id() == 1)));
+        node.run("stream", network, new StreamServer(node, network, log, new Standing.Fixed(List.of(1, 2, 3), 0, node.config().id() == 1)));
         int blocksPerSecond = Math.min(rate, 2000), records = rate / blocksPerSecond;
         BlockBuilder builder = new BlockBuilder();
         UnsafeBuffer payload = new UnsafeBuffer(new byte[48]);

@@ -113,6 +113,9 @@ class ConsoleTest {
 
         cluster.process(page.text("leader")).kill();
         page.await("verdict", "Not trading");
+        page.await(
+                "nodes",
+                "relay-1\trelay\tnot ready\t\\S+\tno majority\t\\w+\tno majority of sequencers: it hears only");
     }
 
     private void admitsThatItKnowsNothing() {

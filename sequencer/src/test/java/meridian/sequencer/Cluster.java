@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ final class Cluster implements AutoCloseable {
     Cluster(Path directory, int founders, int sequencers) throws IOException {
         ClusterConfig full = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, sequencers)
+                .nodes(NodeRole.RELAY, 1)
                 .nodes(NodeRole.GATEWAY, 2)
                 .set(Setting.SEGMENT_MB, 1)
                 .build();
@@ -124,7 +126,8 @@ final class Cluster implements AutoCloseable {
                 network.poll(0);
                 return source.isAlive(gateway.clock().nanoTime());
             });
-            return source.members();
+            int id = config.node(name).orElseThrow().id();
+            return Arrays.binarySearch(source.voters(), id) >= 0 ? source.voters().length : 0;
         }
     }
 

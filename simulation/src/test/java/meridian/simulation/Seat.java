@@ -178,8 +178,8 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     }
 
     @Override
-    public int members() {
-        return membership().voters().size();
+    public boolean isTrusted() {
+        return true;
     }
 
     @Override

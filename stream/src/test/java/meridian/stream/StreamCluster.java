@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,7 @@ public final class StreamCluster implements AutoCloseable {
     private final ClusterConfig config;
     private final Map<String, LiveNode> nodes = new LinkedHashMap<>();
     private final Map<String, StreamLog> logs = new HashMap<>();
+    private final Map<String, Standing> standings = new HashMap<>();
     private final Network network;
     private final StreamTail tail;
     private History.Checker checker = new History.Checker(1);
@@ -63,12 +65,23 @@ public final class StreamCluster implements AutoCloseable {
             node.onStop(log);
             logs.put(name, log);
             Network serving = node.newNetwork();
-            Standing standing = new Member(config.nodes(NodeRole.SEQUENCER).size(), name.equals("sequencer-1"));
+            List<Integer> everybody = config.nodes(NodeRole.SEQUENCER).stream()
+                    .map(NodeConfig::id)
+                    .toList();
+            Standing standing =
+                    standings.getOrDefault(name, new Standing.Fixed(everybody, 0, name.equals("sequencer-1")));
             node.run("stream", serving, new StreamServer(node, serving, log, standing));
         }
     }
 
-    private record Member(int members, boolean leads) implements Standing {}
+    /** Restarts sequencers, which then report these voters as of a Raft entry. */
+    public void report(List<Integer> voters, long index, String... names) {
+        for (String name : names) {
+            stop(name);
+            standings.put(name, new Standing.Fixed(voters, index, false));
+            start(name);
+        }
+    }
 
     public void stop(String... names) {
         for (String name : names) {
@@ -108,6 +121,12 @@ public final class StreamCluster implements AutoCloseable {
 
     public void awaitEvent(String name, String kind) {
         await(name + " reports " + kind, () -> events(name).contains(kind));
+    }
+
+    public void awaitRelayComplaint(String name, String words) {
+        await(
+                name + " says " + words,
+                () -> node(name).admin().reasonsNotReady().toString().contains(words));
     }
 
     public void expectReplicaStaysAt(long sequence) {

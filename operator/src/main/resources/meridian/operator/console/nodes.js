@@ -25,12 +25,19 @@ function verdict(nodes, leader) {
     return ['bad', 'Not trading: no sequencer leads'];
   }
   if (!ready.some(node => node.role === 'gateway')) {
-    const why = nodes.some(node => node.uncertified) ? 'no majority of witnesses agrees' : 'no gateway is ready';
-    return ['bad', `Not trading: ${why}`];
+    return ['bad', `Not trading: ${whyNoGateway(nodes)}`];
   }
   return ready.length === nodes.length
     ? ['good', `Trading: all ${nodes.length} nodes are ready`]
     : ['warn', `Trading: ${ready.length} of ${nodes.length} nodes are ready`];
+}
+
+/** The cause that lies furthest upstream. */
+function whyNoGateway(nodes) {
+  if (nodes.some(node => node.unvouched)) {
+    return 'relays have no majority of sequencers';
+  }
+  return nodes.some(node => node.uncertified) ? 'no majority of witnesses agrees' : 'no gateway is ready';
 }
 
 function nodeRow(node, head, leader) {
@@ -53,7 +60,7 @@ function agreement(node) {
   if (node.state === 'fenced') {
     return ['differs', 'bad'];
   }
-  if (node.uncertified) {
+  if (node.uncertified || node.unvouched) {
     return ['no majority', 'bad'];
   }
   if (node.state === 'live') {

@@ -14,6 +14,7 @@ import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.Block;
 import meridian.stream.log.StreamLog;
+import meridian.stream.net.Standing;
 import meridian.stream.net.StreamServer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -21,7 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The duty that makes the stream from committed entries and serves it. If its peers' fingerprints put its own in doubt
  * it replays from its last checkpoint; if that does not help, or the log no longer reaches it, it takes a peer's.
  */
-public final class Applier implements Duty {
+public final class Applier implements Duty, Standing {
     private static final int BYTES_PER_CYCLE = 256 << 10;
     private static final int ENTRIES_PER_CYCLE = 256;
     private static final long CURRENT_WITHIN_ENTRIES = 256;
@@ -76,7 +77,7 @@ public final class Applier implements Duty {
         this.file = file;
         this.exchange = exchange;
         this.fingerprints = fingerprints;
-        server = new StreamServer(node, network, log, raft);
+        server = new StreamServer(node, network, log, this);
         fences = new Fences(node.clock());
         checkpointer = new Checkpointer(node, file, raft);
         startFromCheckpoint();
@@ -258,6 +259,17 @@ public final class Applier implements Duty {
         server.close();
     }
 
+    /** Those of the committed log, not Raft's newest: relays never go back to an earlier list. */
+    @Override
+    public List<Integer> voters() {
+        return raft.isTrusted() ? membership.voters() : List.of();
+    }
+
+    @Override
+    public boolean leads() {
+        return raft.leads();
+    }
+
     // The rest is for other threads.
 
     public Optional<String> whyNotCurrent() {
@@ -288,6 +300,7 @@ public final class Applier implements Duty {
         return log.lastSequence();
     }
 
+    @Override
     public long appliedIndex() {
         return fingerprints.lastIndex();
     }

@@ -2,10 +2,9 @@ package meridian.sequencer.raft;
 
 import java.io.IOException;
 import meridian.sequencer.rejoin.Position;
-import meridian.stream.net.Standing;
 
 /** What the applier needs of consensus. */
-public interface CommittedLog extends Standing {
+public interface CommittedLog {
     long committedIndex();
 
     /** Null unless the entry is committed and in the log. May read the disk. */
@@ -13,6 +12,11 @@ public interface CommittedLog extends Standing {
 
     /** Where this member's log ends, committed or not. */
     Position last();
+
+    /** False after a start, until this member's peers have shown that its disk is not an old one. */
+    boolean isTrusted();
+
+    boolean leads();
 
     /** 0 if none is known. */
     int leaderId();

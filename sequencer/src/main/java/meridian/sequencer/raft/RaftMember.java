@@ -246,11 +246,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         return lane;
     }
 
-    /** An empty or old disk may name more voters than there are, and relays would wait for a majority of those. */
     @Override
-    public int members() {
-        RatisServer open = server;
-        return open == null || !guard.isTrusted() ? 0 : open.votersIfAmongThem();
+    public boolean isTrusted() {
+        return server != null && guard.isTrusted();
     }
 
     public Membership membership() {

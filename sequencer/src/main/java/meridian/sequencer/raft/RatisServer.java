@@ -138,13 +138,6 @@ public final class RatisServer implements AutoCloseable {
                 Protos.nodeIds(configuration.getCurrentPeers()), Protos.nodeIds(configuration.getPreviousPeers()));
     }
 
-    int votersIfAmongThem() {
-        RaftConfiguration configuration = division.getRaftConf();
-        return configuration.getPeer(server.getId()) == null
-                ? 0
-                : configuration.getCurrentPeers().size();
-    }
-
     /** How many followers have on disk what this leader has not. */
     public int followersAheadOfDisk() {
         long[] matched = division.getInfo().getFollowerMatchIndices();

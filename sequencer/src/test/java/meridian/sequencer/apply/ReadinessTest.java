@@ -131,8 +131,8 @@ class ReadinessTest implements CommittedLog {
     }
 
     @Override
-    public int members() {
-        return 3;
+    public boolean isTrusted() {
+        return true;
     }
 
     @Override

@@ -101,7 +101,8 @@ public final class SimulatedConsensus implements Duty {
         long[] offsetsNanos = survey.since(0).stream()
                 .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
                 .toArray();
-        venueClock.adjust(ownClockOffsetNanos(), offsetsNanos, seat.members());
+        venueClock.adjust(
+                ownClockOffsetNanos(), offsetsNanos, seat.membership().voters().size());
     }
 
     private long ownClockOffsetNanos() {

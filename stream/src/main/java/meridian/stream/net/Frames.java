@@ -2,10 +2,11 @@ package meridian.stream.net;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.List;
 import meridian.platform.net.Link;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** The frames between a {@link StreamServer} and its clients. Each starts with its type; unknown types are ignored. */
 final class Frames {
@@ -15,16 +16,20 @@ final class Frames {
     static final byte ATTEST = 2;
     /** To the server: a number (8) that could not be read from its files. */
     static final byte DAMAGE = 3;
-    /** From the server: oldest (8), last (8), retain from (8), members (1), leads (1). Also its heartbeat. */
+    /**
+     * From the server: oldest (8), last (8), retain from (8), leads (1), applied Raft index (8), and each voter's ID (4). Also
+     * its heartbeat.
+     */
     static final byte STATUS = 4;
     /** From the server: subscription (4), then consecutive blocks, or their headers alone. */
     static final byte DATA = 5;
 
+    static final int STATUS_HEADER_BYTES = 34;
     static final int DATA_HEADER_BYTES = 5;
 
-    private static final int[] LEAST_BYTES = {1, 14, 21, 9, 27, DATA_HEADER_BYTES};
+    private static final int[] LEAST_BYTES = {1, 14, 21, 9, STATUS_HEADER_BYTES, DATA_HEADER_BYTES};
 
-    private final MutableDirectBuffer out = new UnsafeBuffer(new byte[32]);
+    private final MutableDirectBuffer out = new ExpandableArrayBuffer();
 
     void subscribe(Link link, int subscription, long fromSequence, Feed feed) {
         out.putInt(1, subscription, LITTLE_ENDIAN);
@@ -49,14 +54,22 @@ final class Frames {
         out.putLong(1, oldest, LITTLE_ENDIAN);
         out.putLong(9, last, LITTLE_ENDIAN);
         out.putLong(17, retainFrom, LITTLE_ENDIAN);
-        out.putByte(25, (byte) standing.members());
-        out.putByte(26, (byte) (standing.leads() ? 1 : 0));
-        send(link, STATUS);
+        out.putByte(25, (byte) (standing.leads() ? 1 : 0));
+        out.putLong(26, standing.appliedIndex(), LITTLE_ENDIAN);
+        List<Integer> voters = standing.voters();
+        for (int i = 0; i < voters.size(); i++) {
+            out.putInt(STATUS_HEADER_BYTES + i * Integer.BYTES, voters.get(i), LITTLE_ENDIAN);
+        }
+        send(link, STATUS, STATUS_HEADER_BYTES + voters.size() * Integer.BYTES);
     }
 
     private void send(Link link, byte type) {
+        send(link, type, LEAST_BYTES[type]);
+    }
+
+    private void send(Link link, byte type, int length) {
         out.putByte(0, type);
-        link.send(out, 0, LEAST_BYTES[type]);
+        link.send(out, 0, length);
         link.flush();
     }
 

@@ -37,7 +37,8 @@ public final class Source extends Connection {
     private long oldestSequence;
     private long lastSequence;
     private long retainFrom;
-    private int members;
+    private long appliedIndex;
+    private int[] voters = {};
     private boolean leads;
     private boolean abreast;
     private long wantedAtLastStatus;
@@ -125,9 +126,13 @@ public final class Source extends Connection {
         return retainFrom;
     }
 
-    /** As last heard, even from a source since lost. */
-    public int members() {
-        return members;
+    /** See {@link Standing#voters}. As last heard, even from a source since lost. The array never changes. */
+    public int[] voters() {
+        return voters;
+    }
+
+    public long appliedIndex() {
+        return appliedIndex;
     }
 
     public boolean leads() {
@@ -144,7 +149,7 @@ public final class Source extends Connection {
     protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
         byte type = Frames.typeOf(frame, offset, length);
         if (type == Frames.STATUS) {
-            onStatus(frame, offset);
+            onStatus(frame, offset, length);
         } else if (type == Frames.DATA && frame.getInt(offset + 1, LITTLE_ENDIAN) == subscription) {
             owingSinceNanos = nowNanos;
             onData(frame, offset + Frames.DATA_HEADER_BYTES, length - Frames.DATA_HEADER_BYTES);
@@ -168,15 +173,30 @@ public final class Source extends Connection {
         }
     }
 
-    private void onStatus(DirectBuffer frame, int offset) {
+    private void onStatus(DirectBuffer frame, int offset, int length) {
         known = true;
         oldestSequence = frame.getLong(offset + 1, LITTLE_ENDIAN);
         lastSequence = frame.getLong(offset + 9, LITTLE_ENDIAN);
         retainFrom = frame.getLong(offset + 17, LITTLE_ENDIAN);
-        members = Byte.toUnsignedInt(frame.getByte(offset + 25));
-        leads = frame.getByte(offset + 26) != 0;
+        leads = frame.getByte(offset + 25) != 0;
+        appliedIndex = frame.getLong(offset + 26, LITTLE_ENDIAN);
+        readVoters(frame, offset + Frames.STATUS_HEADER_BYTES, (length - Frames.STATUS_HEADER_BYTES) / Integer.BYTES);
         abreast = lastSequence >= wantedAtLastStatus - 1;
         wantedAtLastStatus = wantedSequence;
+    }
+
+    /** Allocates only when they have changed. */
+    private void readVoters(DirectBuffer frame, int offset, int count) {
+        boolean same = count == voters.length;
+        for (int i = 0; same && i < count; i++) {
+            same = voters[i] == frame.getInt(offset + i * Integer.BYTES, LITTLE_ENDIAN);
+        }
+        if (!same) {
+            voters = new int[count];
+            for (int i = 0; i < count; i++) {
+                voters[i] = frame.getInt(offset + i * Integer.BYTES, LITTLE_ENDIAN);
+            }
+        }
     }
 
     private void onData(DirectBuffer frame, int offset, int length) {

@@ -3,6 +3,7 @@ package meridian.stream.relay;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -19,11 +20,11 @@ import meridian.stream.net.Source;
 final class Quorum implements AutoCloseable {
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LEADER_HELP_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final int LEAST_MEMBERS = 3;
 
     private final Node node;
     private final List<NodeConfig> sequencers;
     private final Source[] sources;
+    private final Voters voters;
     private final Block[] votes;
     private final boolean[] dissenting;
     private final long[] sorted;
@@ -37,6 +38,7 @@ final class Quorum implements AutoCloseable {
         this.sources = sequencers.stream()
                 .map(sequencer -> new Source(node.clock(), network, sequencer.peerAddress()))
                 .toArray(Source[]::new);
+        this.voters = new Voters(sequencers, sources);
         this.votes = new Block[sources.length];
         this.dissenting = new boolean[sources.length];
         this.sorted = new long[sources.length];
@@ -48,9 +50,9 @@ final class Quorum implements AutoCloseable {
     Block blockAt(long sequence) {
         for (int i = 0; i < sources.length; i++) {
             Block block = sources[i].advanceTo(sequence);
-            votes[i] = sources[i].members() > 0 ? block : null;
+            votes[i] = voters.counts(i) ? block : null;
         }
-        int majority = majority();
+        int majority = voters.majority();
         for (int i = 0; i < sources.length; i++) {
             if (votes[i] != null && sources[i].sendsBodies() && votesFor(votes[i].digest()) >= majority) {
                 if (votes[i].isAuthentic()) {
@@ -72,15 +74,6 @@ final class Quorum implements AutoCloseable {
             }
         }
         return count;
-    }
-
-    /** The largest membership that anybody claims, so that no sequencer can lower the bar by itself. */
-    private int majority() {
-        int members = LEAST_MEMBERS;
-        for (Source source : sources) {
-            members = Math.max(members, source.isOpen() ? source.members() : 0);
-        }
-        return Math.min(members, sources.length) / 2 + 1;
     }
 
     /** Reports sequencers whose blocks, early or late, contradict the agreed history, which ends as given. */
@@ -109,14 +102,15 @@ final class Quorum implements AutoCloseable {
 
     /** Decides who sends what. */
     void follow(long sequence, long stalledNanos, long nowNanos) {
+        voters.review();
         findLeader(nowNanos);
         boolean spareLeader = canSpareLeader(sequence, stalledNanos, nowNanos);
-        int headersAlone = majority() - 1;
+        int headersAlone = voters.majority() - 1;
         for (int offset = 0; offset < sources.length; offset++) {
-            Source source = sources[(leader + offset) % sources.length];
+            int index = (leader + offset) % sources.length;
             Feed feed = offset < headersAlone ? Feed.HEADERS : Feed.BLOCKS;
-            boolean idle = source.members() == 0 || offset == 0 && spareLeader;
-            source.follow(idle ? Feed.STATUS : feed, sequence, nowNanos);
+            boolean idle = !voters.counts(index) || offset == 0 && spareLeader;
+            sources[index].follow(idle ? Feed.STATUS : feed, sequence, nowNanos);
         }
     }
 
@@ -129,7 +123,7 @@ final class Quorum implements AutoCloseable {
     }
 
     private boolean isLeading(int index, long nowNanos) {
-        return sources[index].leads() && sources[index].isAlive(nowNanos);
+        return sources[index].leads() && isVoting(index, nowNanos);
     }
 
     /** Even vouching for history makes a sequencer read it, so the leader is asked only if the others cannot do. */
@@ -139,53 +133,89 @@ final class Quorum implements AutoCloseable {
         }
         int others = 0;
         for (int i = 0; i < sources.length; i++) {
-            if (i != leader && isVoting(sources[i], nowNanos) && sources[i].has(sequence)) {
+            if (i != leader && isVoting(i, nowNanos) && sources[i].has(sequence)) {
                 others++;
             }
         }
         if (stalledNanos > STALL_NANOS) {
             leaderHelpsUntilNanos = nowNanos + LEADER_HELP_NANOS;
         }
-        return others >= majority() && nowNanos - leaderHelpsUntilNanos >= 0;
+        return others >= voters.majority() && nowNanos - leaderHelpsUntilNanos >= 0;
     }
 
     /** The newest number that a majority has, or 0. */
     long head(long nowNanos) {
         for (int i = 0; i < sources.length; i++) {
-            sorted[i] = isVoting(sources[i], nowNanos) ? -sources[i].lastSequence() : 0;
+            sorted[i] = isVoting(i, nowNanos) ? -sources[i].lastSequence() : 0;
         }
-        return -majorityValue();
+        return -majorityValue(0);
     }
 
     /** The first number from the given one on that a majority has, or {@code Long.MAX_VALUE}. */
     long firstAvailable(long sequence, long nowNanos) {
         for (int i = 0; i < sources.length; i++) {
             long first = Math.max(sequence, sources[i].oldestSequence());
-            sorted[i] = isVoting(sources[i], nowNanos) && sources[i].has(first) ? first : Long.MAX_VALUE;
+            sorted[i] = isVoting(i, nowNanos) && sources[i].has(first) ? first : Long.MAX_VALUE;
         }
-        return majorityValue();
+        return majorityValue(Long.MAX_VALUE);
     }
 
     /** The number before which a majority no longer needs to keep anything. */
     long retainFrom(long nowNanos) {
         for (int i = 0; i < sources.length; i++) {
-            sorted[i] = isVoting(sources[i], nowNanos) ? -sources[i].retainFrom() : 0;
+            sorted[i] = isVoting(i, nowNanos) ? -sources[i].retainFrom() : 0;
         }
-        return -majorityValue();
+        return -majorityValue(0);
     }
 
+    /** Whether every voter can be heard, so that there is nobody left to wait for. */
     boolean allAlive(long nowNanos) {
-        return Source.allAlive(sources, nowNanos);
+        for (int i = 0; i < sources.length; i++) {
+            if (voters.includes(i) && !sources[i].isAlive(nowNanos)) {
+                return false;
+            }
+        }
+        return hearsMajority(nowNanos);
     }
 
-    /** The least value that a majority is at or under. */
-    private long majorityValue() {
+    /** Whether a majority can be heard, and none of them has the number. The sequence then simply ends before it. */
+    boolean endsBefore(long sequence, long nowNanos) {
+        for (int i = 0; i < sources.length; i++) {
+            if (isVoting(i, nowNanos) && sources[i].lastSequence() >= sequence) {
+                return false;
+            }
+        }
+        return hearsMajority(nowNanos);
+    }
+
+    /** For an operator: why no block comes, although the sequence is not known to end before the number. */
+    String whyNoMajority(long sequence, long nowNanos) {
+        boolean enough = hearsMajority(nowNanos);
+        List<String> heard = IntStream.range(0, sources.length)
+                .filter(i -> isVoting(i, nowNanos))
+                .mapToObj(i -> sequencers.get(i).name() + (enough ? " is at " + sources[i].lastSequence() : ""))
+                .toList();
+        return enough
+                ? "no majority of sequencers vouches for " + sequence + ": " + String.join(", ", heard)
+                : "no majority of sequencers: it hears " + (heard.isEmpty() ? "no voter" : "only " + heard);
+    }
+
+    private boolean hearsMajority(long nowNanos) {
+        int heard = 0;
+        for (int i = 0; i < sources.length; i++) {
+            heard += isVoting(i, nowNanos) ? 1 : 0;
+        }
+        return heard >= voters.majority();
+    }
+
+    /** The least value that a majority is at or under. The cluster file may list too few to make one. */
+    private long majorityValue(long otherwise) {
         Arrays.sort(sorted);
-        return sorted[majority() - 1];
+        return voters.majority() <= sorted.length ? sorted[voters.majority() - 1] : otherwise;
     }
 
-    private static boolean isVoting(Source source, long nowNanos) {
-        return source.members() > 0 && source.isAlive(nowNanos);
+    private boolean isVoting(int index, long nowNanos) {
+        return voters.counts(index) && sources[index].isAlive(nowNanos);
     }
 
     /** Until the next {@link #follow}. */

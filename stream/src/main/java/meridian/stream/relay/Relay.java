@@ -41,7 +41,12 @@ public final class Relay implements Duty {
         heapKeeper = new HeapKeeper(node.heap(), node.config().id(), node.admin());
         node.admin().gauge("sequence", "The newest number stored", log::lastSequence);
         node.admin().gauge("head", "The newest number known to exist", this::head);
-        node.admin().readiness("stream", this::whyNotReady);
+        node.admin()
+                .gauge(
+                        "unvouched",
+                        "1 while no majority of sequencers vouches for the next block",
+                        () -> upstream.whyNoMajority().isPresent() ? 1 : 0);
+        node.admin().readiness("stream", () -> upstream.whyNoMajority().or(this::whyNotReady));
     }
 
     @Override

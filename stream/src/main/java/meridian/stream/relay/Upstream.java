@@ -1,5 +1,6 @@
 package meridian.stream.relay;
 
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -22,6 +23,8 @@ final class Upstream implements AutoCloseable {
     private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
     private static final long DETOUR_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Long enough for a relay that has been starved to have asked the sequencers itself. */
+    private static final long NO_MAJORITY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Node node;
     private final StreamLog log;
@@ -33,7 +36,11 @@ final class Upstream implements AutoCloseable {
     private long levelNanos;
     private long plannedNanos;
     private long detourUntilNanos;
+    /** When there was last a reason for having no new block, other than a missing majority. */
+    private long excusedNanos;
+
     private volatile long head;
+    private volatile String noMajority;
 
     Upstream(Node node, Network network, StreamLog log) {
         RelayTree place = RelayTree.placeOf(node.config(), node.cluster().nodes(NodeRole.RELAY));
@@ -50,6 +57,7 @@ final class Upstream implements AutoCloseable {
         this.levelNanos = progressNanos;
         this.plannedNanos = progressNanos - PLAN_NANOS;
         this.detourUntilNanos = progressNanos;
+        this.excusedNanos = progressNanos;
     }
 
     /** Appends what has been vouched for, and returns the number of blocks. */
@@ -113,6 +121,16 @@ final class Upstream implements AutoCloseable {
             sequencers.close();
         }
         head = Math.max(relays.head(nowNanos), sequencers.head(nowNanos));
+        reviewMajority(nowNanos);
+    }
+
+    /** A neighbour's heartbeat proves nothing: it may be as stuck as this relay. Only a block does, or the sequencers. */
+    private void reviewMajority(long nowNanos) {
+        if (!log.hasRoom() || sequencers.endsBefore(nextSequence, nowNanos)) {
+            excusedNanos = nowNanos;
+        }
+        boolean lacking = Math.min(nowNanos - progressNanos, nowNanos - excusedNanos) > NO_MAJORITY_NANOS;
+        noMajority = lacking ? sequencers.whyNoMajority(nextSequence, nowNanos) : null;
     }
 
     private boolean planAsRoot(long stalledNanos, long nowNanos) {
@@ -158,6 +176,11 @@ final class Upstream implements AutoCloseable {
     /** The newest number that somebody upstream is known to have; 0 while nobody answers. Any thread may ask. */
     long head() {
         return head;
+    }
+
+    /** Present while the stream has stopped for want of a majority. Any thread may ask. */
+    Optional<String> whyNoMajority() {
+        return Optional.ofNullable(noMajority);
     }
 
     @Override

@@ -3,6 +3,7 @@ package meridian.stream.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 import meridian.stream.History;
 import meridian.stream.StreamCluster;
@@ -113,6 +114,41 @@ class VouchingTest {
             cluster.start("sequencer-1");
             cluster.commit(1_000);
             cluster.awaitReplica();
+        }
+    }
+
+    @Test
+    void removedSequencersHaveNoVoteEvenIfTheyAreAMajorityOfTheOldOnes() {
+        try (var cluster = new StreamCluster(directory, 5, 1)) {
+            cluster.report(List.of(1, 2, 3), 10, "sequencer-1", "sequencer-2");
+            cluster.report(List.of(3, 4, 5), 20, "sequencer-3", "sequencer-4", "sequencer-5");
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+
+            cluster.report(List.of(), 0, "sequencer-4", "sequencer-5"); // As after a restart.
+            cluster.report(List.of(1, 2, 3), 15, "sequencer-3"); // As while it replays its log.
+            cluster.commit(1_000);
+            cluster.awaitRelayComplaint("relay-1", "it hears only [sequencer-3]");
+            cluster.expectReplicaStaysAt(1_000);
+
+            cluster.report(List.of(3, 4, 5), 30, "sequencer-4");
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+        }
+    }
+
+    @Test
+    void oneSequencerCannotChangeTheVoters() {
+        try (var cluster = new StreamCluster(directory, 5, 1)) {
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+
+            cluster.stop("sequencer-3", "sequencer-4", "sequencer-5");
+            cluster.report(List.of(1, 2, 3), 99, "sequencer-2");
+            cluster.commit(1_000);
+            cluster.awaitRelayComplaint("relay-1", "it hears only [sequencer-1, sequencer-2]");
+            cluster.report(List.of(2), 99, "sequencer-2");
+            cluster.expectReplicaStaysAt(1_000);
         }
     }
 

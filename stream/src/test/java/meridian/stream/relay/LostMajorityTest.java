@@ -1,0 +1,45 @@
+package meridian.stream.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import meridian.stream.StreamCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A relay that can get no block vouched for is not ready, and says why. */
+class LostMajorityTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void relaysThatHearOnlyEachOtherAreNotReady() {
+        try (var cluster = new StreamCluster(directory, 3, 5)) {
+            cluster.commit(1_000);
+            cluster.awaitRelay("relay-5");
+
+            cluster.stop("sequencer-1", "sequencer-3");
+            cluster.awaitRelayComplaint("relay-1", "no majority of sequencers: it hears only [sequencer-2]");
+            cluster.awaitRelayComplaint("relay-5", "no majority of sequencers: it hears only [sequencer-2]");
+            assertThat(cluster.number("relay-1", "unvouched")).isOne();
+
+            cluster.start("sequencer-3");
+            cluster.await("it is ready", () -> cluster.number("relay-1", "up_and_ready") == 1);
+            assertThat(cluster.number("relay-1", "unvouched")).isZero();
+        }
+    }
+
+    @Test
+    void sequencersThatDifferAreNoMajority() {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.stop("sequencer-3");
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+
+            cluster.corrupt("sequencer-2");
+            cluster.commit(1_000);
+
+            cluster.awaitRelayComplaint("relay-1", "no majority of sequencers vouches for 1001");
+        }
+    }
+}
