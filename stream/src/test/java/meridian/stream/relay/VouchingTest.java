@@ -121,10 +121,13 @@ class VouchingTest {
     void removedSequencersHaveNoVoteEvenIfTheyAreAMajorityOfTheOldOnes() {
         try (var cluster = new StreamCluster(directory, 5, 1)) {
             cluster.report(List.of(1, 2, 3), 10, "sequencer-1", "sequencer-2");
+            cluster.stop("sequencer-1", "sequencer-2"); // So that only the new list can get a block through.
             cluster.report(List.of(3, 4, 5), 20, "sequencer-3", "sequencer-4", "sequencer-5");
             cluster.commit(1_000);
             cluster.awaitReplica();
 
+            cluster.start("sequencer-1");
+            cluster.start("sequencer-2");
             cluster.report(List.of(), 0, "sequencer-4", "sequencer-5"); // As after a restart.
             cluster.report(List.of(1, 2, 3), 15, "sequencer-3"); // As while it replays its log.
             cluster.commit(1_000);
