@@ -19,6 +19,7 @@ public enum Setting {
     SNAPSHOT_EVERY_MESSAGES(10_000_000, 100, Long.MAX_VALUE, "A snapshot is taken after this many messages"),
     SNAPSHOT_EVERY_S(600, 1, 86_400, "or after this long"),
     RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
+    RETAIN_MB(65_536, 4, 1 << 30, "unless it is larger than this; history that no snapshot covers always stays"),
     OUTPUT_ARCHIVE_MB(4096, 1, 1 << 24, "Disk for compressed output on each snapshotter; the oldest is dropped"),
     RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),

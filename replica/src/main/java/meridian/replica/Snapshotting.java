@@ -99,7 +99,8 @@ final class Snapshotting implements OutputHandler {
         long sinceMarkerNanos = core.timeNanos() - core.control().lastMarkerTimeNanos();
         boolean due = follower.applied() - marker >= everyMessages
                 || sinceMarkerNanos >= everyNanos
-                || onDemand.wantsMarker(marker);
+                || onDemand.wantsMarker(marker)
+                || keeper.wantsMarker(marker);
         if (due && core.control().started() && nowNanos - nextAskNanos >= 0) {
             nextAskNanos = nowNanos + ASK_AGAIN_NANOS;
             announcer.markSnapshot(marker);

@@ -20,12 +20,16 @@ record Retention(long base, Set<Long> kept) {
      * So one lost disk together with one bad snapshot still leaves a way to rebuild.
      *
      * @param copies a snapshot's number once for each holder
+     * @param excessThrough the stream is too large unless it is dropped through this number. That narrows the window, as far as
+     *     such a pair of snapshots allows
      */
-    static Retention of(List<Long> copies, int wantedCopies, long windowStart, int maxKept) {
+    static Retention of(List<Long> copies, int wantedCopies, long windowStart, long excessThrough, int maxKept) {
         TreeSet<Long> safe = new TreeSet<>(copies);
         safe.removeIf(sequence -> Collections.frequency(copies, sequence) < wantedCopies);
-        Long newestEligible = safe.isEmpty() ? null : safe.floor(Math.min(windowStart, safe.last() - 1));
-        long base = newestEligible == null ? 0 : newestEligible;
+        safe.pollLast();
+        safe.add(0L);
+        long bySize = safe.ceiling(Math.min(excessThrough, safe.last()));
+        long base = safe.floor(Math.max(windowStart, bySize));
 
         List<Long> kept = new ArrayList<>(new TreeSet<>(copies).tailSet(base));
         // Thinning where snapshots are densest keeps old ones too, so the base can follow the window.

@@ -2,6 +2,7 @@ package meridian.replica.snapshot;
 
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.replica.snapshot.SnapshotSources.Copy;
 import meridian.stream.ingress.Ingress;
+import meridian.stream.log.StreamSize;
 
 /**
  * A snapshotter's housekeeping, in rounds: checks one of its files, copies from a peer what it lacks, and lets go of
@@ -29,6 +31,9 @@ public final class SnapshotKeeper {
     /** Inside the retention window only the oldest snapshot is needed; the rest merely shorten a replay. */
     private static final int MAX_SNAPSHOTS = 8;
 
+    /** The stream is dropped only up to the snapshot before last, so several must fit within its size. */
+    private static final int SNAPSHOTS_PER_SIZE_LIMIT = 4;
+
     private final Node node;
     private final SnapshotStore store;
     private final SnapshotSources sources;
@@ -38,6 +43,7 @@ public final class SnapshotKeeper {
     private long rounds;
     private long released;
     private long scarceRounds;
+    private volatile StreamSize streamSize = StreamSize.UNKNOWN;
 
     public SnapshotKeeper(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress) {
         this.node = node;
@@ -54,7 +60,10 @@ public final class SnapshotKeeper {
         }
         busy = true;
         long round = rounds++;
-        sources.runInBackground(() -> checkOne(round))
+        sources.runInBackground(() -> {
+                    checkOne(round);
+                    streamSize = measureStream();
+                })
                 .thenCompose(checked -> sources.survey())
                 .thenCompose(copies -> tidy(copies, head, ownThrough))
                 .whenComplete((done, failure) -> {
@@ -64,6 +73,20 @@ public final class SnapshotKeeper {
                     busy = false;
                     nextRoundNanos = node.clock().nanoTime() + ROUND_NANOS;
                 });
+    }
+
+    /** Whether so many bytes have followed the marker that the stream's size calls for another, however few records that is. */
+    public boolean wantsMarker(long lastMarker) {
+        return streamSize.bytesAfter(lastMarker) >= node.cluster().bytes(Setting.RETAIN_MB) / SNAPSHOTS_PER_SIZE_LIMIT;
+    }
+
+    /** Every node's stream has the same bytes, so that of this machine's foremost relay stands for all. */
+    private StreamSize measureStream() {
+        return node.cluster().nodes(NodeRole.RELAY).stream()
+                .filter(relay -> relay.host().equals(node.config().host()))
+                .map(relay -> StreamSize.of(relay.directory()))
+                .max(Comparator.comparingLong(StreamSize::newestSegment))
+                .orElse(StreamSize.UNKNOWN);
     }
 
     private void checkOne(long round) {
@@ -87,6 +110,7 @@ public final class SnapshotKeeper {
                 Retention.independentCopies(copies, snapshotters),
                 wantedCopies,
                 head - node.cluster().get(Setting.RETAIN_MESSAGES),
+                streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
                 MAX_SNAPSHOTS);
         if (node.config().role() != NodeRole.SNAPSHOTTER) {
             return standIn(copies, retention.kept(), wantedCopies);

@@ -32,6 +32,9 @@ import picocli.CommandLine.Option;
         })
 public final class UpCommand extends ClusterCommand {
     private static final int USUAL_BASE_PORT = 7400;
+    /** Five copies of the stream share one disk here. */
+    private static final int LOCAL_RETAIN_MB = 2_048;
+
     private static final int USUAL_PORTS = 256;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
@@ -130,6 +133,7 @@ public final class UpCommand extends ClusterCommand {
 
     private ClusterLayout layout() {
         ClusterLayout layout = LocalCluster.standardLayout(target.file().getParent());
+        layout.set(Setting.RETAIN_MB, LOCAL_RETAIN_MB);
         counts.forEach(layout::nodes);
         settings.forEach(layout::set);
         if (tls) {
