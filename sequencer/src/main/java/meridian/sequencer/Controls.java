@@ -27,6 +27,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.gauge("leader", "1 while this sequencer leads and takes input", () -> isTakingInput() ? 1 : 0);
         admin.gauge("term", "The Raft term", raft::term);
         admin.gauge("raft_committed", "The newest committed Raft entry", raft::committedIndex);
+        admin.gauge("raft_unsynced", "How many Raft entries wait for this sequencer's disk", raft::unsyncedEntries);
         admin.gauge("raft_applied", "The newest Raft entry that is in the stream", applier::appliedIndex);
         admin.gauge(
                 "clock_error_ms",
@@ -45,6 +46,11 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.fault("corrupt", parameters -> {
             applier.corrupt();
             return Map.of("corrupted", "session table and time", "sequence", applier.sequence());
+        });
+        admin.fault("stall", parameters -> {
+            long millis = Long.parseLong(required(parameters, "ms"));
+            raft.stallDisk(TimeUnit.MILLISECONDS.toNanos(millis));
+            return Map.of("ms", millis);
         });
         admin.fault("clock", parameters -> {
             long offsetSeconds = Long.parseLong(required(parameters, "offset_s"));

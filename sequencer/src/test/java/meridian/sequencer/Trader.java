@@ -20,6 +20,7 @@ final class Trader implements Duty {
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[PAYLOAD_BYTES]);
     private final AtomicLong target = new AtomicLong();
     private long sentNanos;
+    private volatile int requestsPerMillisecond = REQUESTS_PER_MILLISECOND;
     private volatile long sent;
     private volatile long acknowledged;
     private volatile boolean available;
@@ -37,7 +38,7 @@ final class Trader implements Duty {
     public synchronized int doWork(long nowNanos) {
         if (nowNanos - sentNanos >= 1_000_000 && ingress.pendingBytes() < MAX_PENDING_BYTES) {
             sentNanos = nowNanos;
-            for (int i = 0; i < REQUESTS_PER_MILLISECOND && sent < target.get(); i++) {
+            for (int i = 0; i < requestsPerMillisecond && sent < target.get(); i++) {
                 payload.putLong(0, ++sent);
                 ingress.request(sessionId, 1, sent, payload, 0, PAYLOAD_BYTES);
             }
@@ -55,6 +56,12 @@ final class Trader implements Duty {
 
     void keepSending() {
         target.set(Long.MAX_VALUE);
+    }
+
+    /** So few that each entry is small. */
+    void keepSendingFew() {
+        requestsPerMillisecond = 1;
+        keepSending();
     }
 
     synchronized void stopSending() {

@@ -40,6 +40,7 @@ public final class Intake implements LinkHandler {
 
     private int nextBytes = Entry.HEADER_BYTES;
     private long term = ReplicatedLog.NOT_LEADING;
+    private long termInFlight = ReplicatedLog.NOT_LEADING;
     private long reign = IngressFrames.NO_REIGN;
     private long reigns;
     private long tickedNanos;
@@ -145,10 +146,14 @@ public final class Intake implements LinkHandler {
         term = leadingTerm;
         reign = leadingTerm == ReplicatedLog.NOT_LEADING ? IngressFrames.NO_REIGN : ++reigns;
         tickedNanos = nowNanos - TICK_NANOS;
-        indicesInFlight.clear();
+        // After a handover that failed, the same term goes on, and its entries may still be waiting for the disk.
+        if (leadingTerm != ReplicatedLog.NOT_LEADING && leadingTerm != termInFlight) {
+            termInFlight = leadingTerm;
+            indicesInFlight.clear();
+        }
         startNextEntry();
         for (Submitter submitter : submitters) {
-            submitter.reset(false, 0);
+            submitter.reset(false, indicesInFlight.size());
             sendStatus(submitter, nowNanos);
         }
     }

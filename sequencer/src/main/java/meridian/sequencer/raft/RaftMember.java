@@ -31,6 +31,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private final RaftFiles files;
     private final OpenSegments segments;
     private final SyncedMark synced;
+    private final DiskStall stall;
     private final SlowLane lane;
     private final SettledLives settledLives;
     private final Opener opener;
@@ -78,6 +79,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         segments = new OpenSegments(files, RatisSettings.segmentBytes(node), node.background());
         synced = files.openSyncedMark();
         markForcedNanos = node.clock().nanoTime();
+        stall = new DiskStall(node.clock());
         lane = new SlowLane(node.background());
         opener = new Opener(
                 node,
@@ -148,7 +150,10 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         RaftLog log = opened.log();
         synced.set(log.getFlushIndex());
         RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(log, wakeCommitThread));
-        opened.writeThrough(segments);
+        opened.beforeFlush(() -> {
+            stall.awaitEnd();
+            segments.beforeFlush(log);
+        });
         server = opened;
         peers.wakeUp();
         onCommit.run();
@@ -279,6 +284,17 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         return open == null ? RaftLog.INVALID_LOG_INDEX : open.committedIndex();
     }
 
+    /** How many entries are in memory and wait for the disk. */
+    public long unsyncedEntries() {
+        RatisServer open = server;
+        return open == null ? 0 : Math.max(0, open.last().index() - open.flushedIndex());
+    }
+
+    /** For fault injection: no fsync of the log ends within this time. */
+    public void stallDisk(long nanos) {
+        stall.lastFor(nanos);
+    }
+
     @Override
     public Committed committed(long index) {
         RatisServer open = server;
@@ -311,12 +327,17 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        stall.lastFor(0);
+        closeServer();
+        segments.close();
+    }
+
+    private synchronized void closeServer() {
         closed = true;
         server = null;
         if (opened != null) {
             opened.close();
         }
-        segments.close();
     }
 }

@@ -76,9 +76,8 @@ public final class RatisServer implements AutoCloseable {
         return division.getRaftLog();
     }
 
-    void writeThrough(OpenSegments segments) {
-        RaftLog log = log();
-        hooks.beforeFlush(() -> segments.beforeFlush(log));
+    void beforeFlush(SlowLane.Task task) {
+        hooks.beforeFlush(task);
     }
 
     public boolean isAlive() {

@@ -42,6 +42,10 @@ final class RatisSettings {
         Log.setLogMetadataEnabled(properties, false);
         // Otherwise a follower does not begin an append before the last one is on disk.
         Log.setAppendEntriesComposeEnabled(properties, false);
+        // Ratis waits for room in this queue while it holds the log's lock, which the thread that empties the queue
+        // needs. So the queue is never full: Replicator and Intake bound what goes in, and neither waits to do so.
+        Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
+        Log.setQueueByteLimit(properties, SizeInBytes.valueOf(Long.MAX_VALUE));
         // LogRepair has dealt with a torn tail by now. Whatever else Ratis cannot read, it must not pass over.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
 

@@ -30,11 +30,21 @@ import org.apache.ratis.util.LifeCycle;
  * Feeds one follower for one term, from the consensus thread: an entry leaves in the cycle that logged it. It first
  * probes for the point where the two logs agree, then sends ahead without waiting.
  *
- * <p>A request's call number is the count of bytes sent so far, so an answer says how much of the window is free.
+ * <p>What the follower has yet to fsync is bounded by a window, in bytes and in entries, which opens only once its disk
+ * has all that earlier links and leaders sent. A request's call number is the count of bytes sent so far, so an answer
+ * says how many are free again. See {@code journal/135}.
  */
 final class Replicator extends LogAppenderBase {
     private static final long WINDOW_BYTES = 4 << 20;
     private static final int REQUEST_BYTES = 512 << 10;
+
+    /** Small entries cost far more memory than their bytes. Above 4 KiB each, as at peak, the bytes run out first. */
+    private static final int WINDOW_ENTRIES = 1024;
+
+    private static final int REQUEST_ENTRIES = WINDOW_ENTRIES / 4;
+
+    /** How soon a follower that was still writing is probed again. */
+    private static final long PROBE_AGAIN_NANOS = 2_000_000;
 
     /** Older entries may have left Ratis's cache, and the consensus thread must not wait for the disk. */
     private static final int RECENT_ENTRIES = 16;
@@ -54,6 +64,7 @@ final class Replicator extends LogAppenderBase {
     private volatile boolean started;
     private volatile boolean stopped;
 
+    /** How far the follower's log goes, and once probing is over, how far it is on disk. */
     private volatile long reachedIndex = Long.MAX_VALUE;
 
     private Link link;
@@ -158,11 +169,12 @@ final class Replicator extends LogAppenderBase {
     }
 
     private int queueEntries() {
-        long endIndex = getRaftLog().getNextIndex();
+        long logEndIndex = getRaftLog().getNextIndex();
+        long endIndex = Math.min(logEndIndex, reachedIndex + 1 + WINDOW_ENTRIES);
         if (nextIndex >= endIndex || calls - answeredCall > WINDOW_BYTES) {
             return 0;
         }
-        if (fetch == null && endIndex - nextIndex > RECENT_ENTRIES) {
+        if (fetch == null && logEndIndex - nextIndex > RECENT_ENTRIES) {
             long fromIndex = nextIndex;
             fetch = CompletableFuture.supplyAsync(() -> read(fromIndex, endIndex), node.background());
             fetch.whenComplete((entries, failure) -> peers.wakeUp());
@@ -172,7 +184,7 @@ final class Replicator extends LogAppenderBase {
         }
         List<LogEntryProto> entries = fetch == null ? read(nextIndex, endIndex) : fetched();
         if (entries.isEmpty()) {
-            probeFrom(endIndex, heartbeatDueNanos);
+            probeFrom(logEndIndex, heartbeatDueNanos);
             return 0;
         }
         for (LogEntryProto entry : entries) {
@@ -195,7 +207,8 @@ final class Replicator extends LogAppenderBase {
     private List<LogEntryProto> read(long fromIndex, long endIndex) {
         List<LogEntryProto> entries = new ArrayList<>();
         int bytes = 0;
-        for (long index = fromIndex; index < endIndex && bytes < REQUEST_BYTES; index++) {
+        long requestEndIndex = Math.min(endIndex, fromIndex + REQUEST_ENTRIES);
+        for (long index = fromIndex; index < requestEndIndex && bytes < REQUEST_BYTES; index++) {
             LogEntryProto entry = LogReads.entry(getRaftLog(), index);
             if (entry == null) {
                 break;
@@ -282,17 +295,27 @@ final class Replicator extends LogAppenderBase {
             return;
         }
         if (probing) {
-            probing = false;
-            answeredCall = calls;
-        } else if (!reply.getIsHearbeat()) {
-            answeredCall = call;
-            reachedIndex = reply.getMatchIndex();
+            onProbeMatched(reply.getMatchIndex());
+        } else {
+            answeredCall = reply.getIsHearbeat() ? answeredCall : call;
+            reachedIndex = Math.max(reachedIndex, reply.getMatchIndex());
         }
         boolean hasAll = getFollower().updateMatchIndex(reply.getMatchIndex())
                 && reply.getMatchIndex() == getRaftLog().getNextIndex() - 1;
         // This wakes a thread, and is needed only to go on with a handover or to admit a newcomer.
         if (hasAll || getLeaderState().isFollowerBootstrapping(getFollower())) {
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+    }
+
+    /** A heartbeat's answer names an index only while the follower's disk has nothing left to write. */
+    private void onProbeMatched(long syncedIndex) {
+        reachedIndex = nextIndex - 1;
+        if (syncedIndex < reachedIndex) {
+            heartbeatDueNanos = node.clock().nanoTime() + PROBE_AGAIN_NANOS;
+        } else {
+            probing = false;
+            answeredCall = calls;
         }
     }
 

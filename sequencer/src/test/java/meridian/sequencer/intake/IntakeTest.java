@@ -125,6 +125,24 @@ class IntakeTest implements ReplicatedLog {
     }
 
     @Test
+    void aHandoverThatFailsLetsNoMoreEntriesQueueForTheStuckDisk() {
+        diskIsStuck = true;
+        runUntil(() -> {
+            offer(0, 1);
+            return log.size() - committed >= Intake.ENTRIES_IN_A_HICCUP;
+        });
+        term = NOT_LEADING;
+        cycle();
+        term = 1;
+        for (long start = System.nanoTime(); System.nanoTime() - start < 10 * Intake.HICCUP_NANOS; cycle()) {
+            offer(0, 1);
+        }
+
+        assertThat(log.size() - committed).isEqualTo(Intake.ENTRIES_IN_A_HICCUP);
+        drain();
+    }
+
+    @Test
     void inputWaitsOutTheIntervalAndTheThreadIsToldWhenToWake() {
         commitAll();
         long tickNanos = System.nanoTime() + 2 * Intake.TICK_NANOS;

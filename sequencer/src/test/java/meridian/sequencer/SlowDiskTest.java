@@ -1,0 +1,66 @@
+package meridian.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A follower whose fsync does not end, on a venue so quiet that a window of bytes would hold thousands of entries. */
+@Timeout(180)
+class SlowDiskTest {
+    /** Ratis queues this many entries for the disk by default, and then blocks its caller under the log's lock. */
+    private static final int RATIS_QUEUE_ENTRIES = 4096;
+
+    /** As docs/sequencer.md says. */
+    private static final int WINDOW_ENTRIES = 1024;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aStalledFollowerIsSentLittleAndCountsAgainOnceItsDiskIsBack() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String slow = stallAFollower(cluster);
+            awaitEntries(cluster, RATIS_QUEUE_ENTRIES + 500);
+
+            cluster.post(slow, "/fault/stall", Map.of("ms", "0"));
+            cluster.crash(cluster.leader());
+            awaitEntries(cluster, 100); // Every one of them needs the disk that was slow.
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void aNewLeaderAddsNothingToWhatAStalledFollowerHasYetToWrite() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String slow = stallAFollower(cluster);
+            awaitEntries(cluster, WINDOW_ENTRIES + 100);
+            String successor = cluster.followers().stream()
+                    .filter(name -> !name.equals(slow))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.post(cluster.leader(), "/admin/transfer", Map.of("to", successor));
+            awaitEntries(cluster, 100);
+
+            assertThat(cluster.gauge(slow, "raft_unsynced")).isBetween(1L, (long) WINDOW_ENTRIES);
+            cluster.post(slow, "/fault/stall", Map.of("ms", "0"));
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    private static String stallAFollower(Cluster cluster) throws Exception {
+        String slow = cluster.followers().get(0);
+        cluster.post(slow, "/fault/stall", Map.of("ms", "180000"));
+        cluster.traders().forEach(Trader::keepSendingFew);
+        return slow;
+    }
+
+    private static void awaitEntries(Cluster cluster, int entries) {
+        String leader = cluster.leader();
+        long index = cluster.gauge(leader, "raft_committed") + entries;
+        cluster.await(entries + " more entries", () -> cluster.gauge(leader, "raft_committed") >= index);
+    }
+}
