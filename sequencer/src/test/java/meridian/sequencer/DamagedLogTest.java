@@ -7,6 +7,7 @@ import static meridian.sequencer.RejoinTest.oldest;
 import static meridian.sequencer.RejoinTest.scribbleOn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -17,7 +18,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import meridian.stream.log.StreamLog;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -110,14 +115,27 @@ class DamagedLogTest {
         }
     }
 
-    @Test
-    void aPowerCutThatTearsEveryTailNeedsNoOperator() throws Exception {
+    enum Payload {
+        ORDINARY(new byte[] {8}),
+        /** Six bytes, which fit in a price: a length of 1, the tag of a term, and the CRC-32C of those two. */
+        LIKE_ENTRIES(withChecksum(new byte[] {1, 8}));
+
+        private final byte[] pattern;
+
+        Payload(byte[] pattern) {
+            this.pattern = pattern;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPowerCutThatTearsEveryTailNeedsNoOperator(Payload payload) throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             cluster.trade(500);
             List<String> members = cluster.names();
             members.forEach(cluster::crash);
             for (int i = 0; i < members.size(); i++) {
-                tearAWriteOfThreePages(oldest(cluster.directory(members.get(i)), "log_inprogress"), i);
+                tearAWriteOfThreePages(oldest(cluster.directory(members.get(i)), "log_inprogress"), i, payload);
                 cluster.start(members.get(i));
             }
 
@@ -128,15 +146,38 @@ class DamagedLogTest {
         }
     }
 
-    private static void tearAWriteOfThreePages(Path segment, int unwrittenPage) throws IOException {
+    private static void tearAWriteOfThreePages(Path segment, int unwrittenPage, Payload payload) throws IOException {
         byte[] synced = Files.readAllBytes(segment);
         byte[] torn = Arrays.copyOf(synced, synced.length + 10 * PAGE_BYTES);
-        int entryBytes = 1 << 14;
-        Arrays.fill(torn, synced.length, synced.length + entryBytes, (byte) 8);
-        ByteBuffer.wrap(torn).put(synced.length, new byte[] {(byte) 0x80, (byte) 0x80, 1});
+        ByteBuffer.wrap(torn).put(synced.length, entryOf(payload, 1 << 14));
         int page = (synced.length / PAGE_BYTES + unwrittenPage) * PAGE_BYTES;
         Arrays.fill(torn, Math.max(page, synced.length), page + PAGE_BYTES, (byte) 0);
         Files.write(segment, torn);
+    }
+
+    /** As Ratis would write it. */
+    private static byte[] entryOf(Payload payload, int payloadBytes) throws IOException {
+        byte[] data = new byte[payloadBytes];
+        for (int i = 0; i < data.length; i++) {
+            data[i] = payload.pattern[i % payload.pattern.length];
+        }
+        ByteArrayOutputStream entry = new ByteArrayOutputStream();
+        LogEntryProto.newBuilder()
+                .setTerm(1)
+                .setIndex(100)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(data)))
+                .build()
+                .writeDelimitedTo(entry);
+        return withChecksum(entry.toByteArray());
+    }
+
+    private static byte[] withChecksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return ByteBuffer.allocate(bytes.length + Integer.BYTES)
+                .put(bytes)
+                .putInt((int) crc.getValue())
+                .array();
     }
 
     @Test

@@ -1,15 +1,19 @@
 package meridian.sequencer.raft;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.WireFormat;
 
 /**
  * How much of one of Ratis's segment files is intact, and whether an interrupted write can explain the rest. The file is
  * a header and then entries, each a varint length, that many bytes, and a CRC-32C of both. Ratis writes them over zeros.
  *
  * <p>A disk writes a sector wholly or not at all, so an entry that was torn has a sector that is still zeros. One that
- * is bad without such a sector was once complete, and may have been acknowledged. See {@code journal/014}.
+ * is bad without such a sector was once complete, and may have been acknowledged. Traders choose much of
+ * an entry's body, so nothing in a body is ever taken as a sign of damage. See {@code journal/014} and {@code 136}.
  */
 record SegmentScan(int entries, int intactBytes, boolean damaged) {
     static final int SECTOR_BYTES = 512;
@@ -18,8 +22,13 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
     private static final int MAX_LENGTH_BYTES = 4;
     private static final int NOWHERE = -1;
 
-    /** Every entry begins with its term, which is field 1. */
+    /** An entry is its term, its index and one body, which are Protobuf's fields 1, 2 and one of 3 to 5. */
     private static final byte TERM_TAG = 0x08;
+
+    private static final byte INDEX_TAG = 0x10;
+
+    /** What precedes the body: the entry's length, then the term, the index and the body's length, each with a tag. */
+    private static final int MAX_PREAMBLE_BYTES = MAX_LENGTH_BYTES + (1 + 9) + (1 + 9) + (1 + MAX_LENGTH_BYTES);
 
     /** @param file all of it, from index 0 to the limit */
     static SegmentScan of(ByteBuffer file) {
@@ -39,13 +48,28 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
         if (unwritten > start && declaredEnd(file, start) <= unwritten) {
             return false;
         }
-        // A damaged length can make an entry seem to reach the zeros. Then the next entry begins before them.
-        for (int at = start + 1; at < unwritten; at++) {
-            if (isIntact(file, at)) {
+        return unwritten - start < MAX_PREAMBLE_BYTES || lengthsAgree(file.slice(start, MAX_PREAMBLE_BYTES));
+    }
+
+    /** A damaged length can make an entry seem to reach the zeros. But then its body no longer ends where it does. */
+    private static boolean lengthsAgree(ByteBuffer preamble) {
+        CodedInputStream in = CodedInputStream.newInstance(preamble);
+        try {
+            long entryEnd = in.readUInt64() + in.getTotalBytesRead();
+            if (in.readTag() != TERM_TAG) {
                 return false;
             }
+            in.readUInt64();
+            int tag = in.readTag();
+            if (tag == INDEX_TAG) { // Protobuf leaves out an index of 0.
+                in.readUInt64();
+                tag = in.readTag();
+            }
+            return WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
+                    && in.readUInt64() + in.getTotalBytesRead() == entryEnd;
+        } catch (IOException notProtobuf) {
+            return false;
         }
-        return true;
     }
 
     /** The start, or else the first sector boundary after it, from which a sector is all zeros; or the file's end. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
@@ -31,14 +32,22 @@ class SegmentScanTest {
 
     private byte[] file;
 
+    @TempDir
+    Path directory;
+
     @BeforeEach
-    void writeASegment(@TempDir Path directory) throws IOException {
+    void writeASegmentOfRandomPayloads() throws IOException {
+        writeASegment(random::nextBytes);
+    }
+
+    private void writeASegment(Consumer<byte[]> payloads) throws IOException {
         Path path = directory.resolve("segment");
+        starts.subList(1, starts.size()).clear();
         try (var out = new SegmentedRaftLogOutputStream(
                 path.toFile(), false, 1 << 20, 1 << 16, ByteBuffer.allocateDirect(1 << 16))) {
             for (int index = 0; index < ENTRIES; index++) {
                 byte[] data = new byte[random.nextInt(index % 2 == 0 ? 60 : 1_500)];
-                random.nextBytes(data);
+                payloads.accept(data);
                 LogEntryProto entry = LogEntryProto.newBuilder()
                         .setTerm(1)
                         .setIndex(index)
@@ -79,11 +88,33 @@ class SegmentScanTest {
         }
     }
 
+    /** A trader who knows the format, and the terms and indices to come. */
     @Test
-    void anyFlippedBitIsDamageUnlessItLengthensTheLastEntry() {
-        int lastStart = starts.get(ENTRIES - 1);
+    void payloadsThatHoldEntriesOfTheirOwnAreOnlyTornToo() throws IOException {
+        byte[] earlier = file;
+        List<Integer> earlierStarts = List.copyOf(starts);
+        writeASegment(data -> {
+            int nextIndex = Math.min(starts.size(), ENTRIES - 1);
+            System.arraycopy(earlier, earlierStarts.get(nextIndex), data, 0, data.length);
+        });
+
+        whicheverSectorsOfTheLastWriteLandItIsOnlyTorn();
+    }
+
+    @Test
+    void aBurstOfBadBytesIsDamageWhereverItFalls() {
+        byte[] burst = new byte[16];
+        for (int at = 0; at + burst.length <= starts.get(ENTRIES); at++) {
+            random.nextBytes(burst);
+            ByteBuffer damaged = ByteBuffer.wrap(file.clone()).put(at, burst);
+            assertThat(SegmentScan.of(damaged).damaged()).as("at byte %d", at).isTrue();
+        }
+    }
+
+    @Test
+    void anyFlippedBitIsDamage() {
         for (int at = 0; at < starts.get(ENTRIES); at++) {
-            for (int bit = 0; bit < Byte.SIZE && at != lastStart && at != lastStart + 1; bit++) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
                 file[at] ^= (byte) (1 << bit);
                 assertThat(SegmentScan.of(ByteBuffer.wrap(file)).damaged())
                         .as("bit %d of byte %d", bit, at)
