@@ -25,6 +25,7 @@ final class Hooks extends BaseStateMachine {
     private final Runnable onApplied;
     private final Consumer<Throwable> onLogFailure;
     private volatile SnapshotInfo snapshot;
+    private volatile Thread logThread;
     private volatile SlowLane.Task beforeFlush = () -> {};
 
     Hooks(Position checkpoint, Runnable onRoleChange, Runnable onApplied, Consumer<Throwable> onLogFailure) {
@@ -46,8 +47,14 @@ final class Hooks extends BaseStateMachine {
         beforeFlush = task;
     }
 
+    /** Whether a thread that has written entries is still running. */
+    boolean logThreadIsAlive() {
+        return logThread != null && logThread.isAlive();
+    }
+
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
+        logThread = Thread.currentThread();
         try {
             beforeFlush.run();
             return READY;

@@ -38,7 +38,7 @@ final class OpenSegments implements AutoCloseable {
     void beforeFlush(RaftLog log) throws IOException {
         FileChannel file = RatisInternals.segmentFile(log);
         if (file != current) {
-            current = choose(file, RatisInternals.segmentName(log));
+            current = choose(file, log.getFlushIndex() + 1);
             RatisInternals.replaceSegmentFile(log, current);
             wellFilled = false;
         }
@@ -50,14 +50,15 @@ final class OpenSegments implements AutoCloseable {
         }
     }
 
-    private FileChannel choose(FileChannel made, String name) throws IOException {
+    /** @param firstIndex of the entries about to be written, and so of the segment if it has none yet */
+    private FileChannel choose(FileChannel made, long firstIndex) throws IOException {
         boolean ready = blank != null && blank.isDone() && !blank.isCompletedExceptionally();
         if (!ready || !wellFilled || made.position() != SegmentScan.HEADER.length) {
             return new SizeKeepingChannel(made);
         }
         BlankSegment taken = blank.join();
         blank = null;
-        files.replaceEmptySegment(name, taken.preparedAt());
+        files.replaceEmptySegment(firstIndex, taken.preparedAt());
         background.execute(() -> CloseHelper.quietClose(made)); // That frees its space.
         return taken;
     }

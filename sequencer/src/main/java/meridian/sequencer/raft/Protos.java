@@ -28,7 +28,7 @@ final class Protos {
     }
 
     static int nodeId(RaftPeerId id) {
-        return Integer.parseInt(id.toString());
+        return Integer.parseInt(id.toByteString().toStringUtf8());
     }
 
     static int addressee(RaftRpcRequestProto request) {

@@ -1,12 +1,15 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -23,6 +26,7 @@ import org.apache.ratis.util.FileUtils;
 /** Ratis's directory, for what Ratis will not do to it by itself. Every method blocks on the disk. */
 final class RaftFiles {
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
+    private static final String OPEN_PREFIX = "log_inprogress_";
     private static final long OPEN = Long.MAX_VALUE;
     /** A checkpoint retires four or five segments. */
     private static final int MOST_SPARES = 8;
@@ -41,7 +45,7 @@ final class RaftFiles {
         }
 
         Path pathWhileOpen() {
-            return path.resolveSibling("log_inprogress_" + firstIndex);
+            return path.resolveSibling(OPEN_PREFIX + firstIndex);
         }
     }
 
@@ -148,8 +152,24 @@ final class RaftFiles {
     }
 
     /** Puts a spare in the place of a segment that has no entries yet. A crash on the way leaves either. */
-    void replaceEmptySegment(String name, Path spare) throws IOException {
-        spares.place(spare, current.resolve(name));
+    void replaceEmptySegment(long firstIndex, Path spare) throws IOException {
+        // Under any other name the spare would hide its own entries from the next start, or destroy those that were
+        // there.
+        Path segment = current.resolve(OPEN_PREFIX + firstIndex);
+        if (!isEmptySegment(segment)) {
+            throw new IOException(segment + " is not the empty segment that Ratis should just have opened");
+        }
+        spares.place(spare, segment);
+    }
+
+    /** A header, and then a zero where the first entry's length would be. */
+    private static boolean isEmptySegment(Path path) throws IOException {
+        byte[] empty = Arrays.copyOf(SegmentScan.HEADER, SegmentScan.HEADER.length + 1);
+        try (InputStream file = Files.newInputStream(path)) {
+            return Arrays.equals(file.readNBytes(empty.length), empty);
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 
     /** Oldest first. */

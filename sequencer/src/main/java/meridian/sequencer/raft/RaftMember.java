@@ -69,6 +69,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             Optional<Predicate<ByteBuffer>> remembered,
             Runnable onCommit)
             throws IOException {
+        RatisInternals.requireKnownRatis();
         this.remembered = remembered;
         this.node = node;
         this.peers = peers;
@@ -327,13 +328,14 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         stall.lastFor(0);
-        closeServer();
-        segments.close();
+        try (segments) {
+            closeServer();
+        }
     }
 
-    private synchronized void closeServer() {
+    private synchronized void closeServer() throws IOException {
         closed = true;
         server = null;
         if (opened != null) {

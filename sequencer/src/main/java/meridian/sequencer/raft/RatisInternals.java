@@ -1,11 +1,18 @@
 package meridian.sequencer.raft;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Field;
+import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.function.UnaryOperator;
+import meridian.platform.config.ConfigException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -13,38 +20,48 @@ import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecuto
 
 /**
  * The four places where we reach past Ratis's API. Each changes which thread runs a step or what it costs, never the step, and
- * has no setting. They are looked up as the class loads, so another version of Ratis fails at the start.
+ * has no setting. {@code journal/137} says why each is needed.
  */
 final class RatisInternals {
-    private static final Field SERVER_EXECUTOR;
-    private static final Field LOG_WORKER;
-    private static final Field AFTER_FLUSH;
-    private static final Field OPEN_SEGMENT;
-    private static final Field SEGMENT_BUFFER;
-    private static final Field SEGMENT_FILE;
-    private static final Method UPDATE_COMMIT;
+    /** We also rely on its locks, its file names and its format, which no lookup can check. Read them again before changing this. */
+    private static final String VERSION = "3.2.2";
 
-    static {
-        try {
-            String server = "org.apache.ratis.server.";
-            SERVER_EXECUTOR = Class.forName(server + "impl.RaftServerImpl").getDeclaredField("serverExecutor");
-            LOG_WORKER =
-                    Class.forName(server + "raftlog.segmented.SegmentedRaftLog").getDeclaredField("fileLogWorker");
-            AFTER_FLUSH = LOG_WORKER.getType().getDeclaredField("submitUpdateCommitEvent");
-            OPEN_SEGMENT = LOG_WORKER.getType().getDeclaredField("out");
-            SEGMENT_BUFFER = OPEN_SEGMENT.getType().getDeclaredField("out");
-            SEGMENT_FILE = SEGMENT_BUFFER.getType().getDeclaredField("fileChannel");
-            UPDATE_COMMIT = Class.forName(server + "impl.LeaderStateImpl").getDeclaredMethod("updateCommit");
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this is not the version of Ratis that the sequencer was written for", e);
-        }
-        Field.setAccessible(
-                new Field[] {SERVER_EXECUTOR, LOG_WORKER, AFTER_FLUSH, OPEN_SEGMENT, SEGMENT_BUFFER, SEGMENT_FILE},
-                true);
-        UPDATE_COMMIT.setAccessible(true);
-    }
+    private static final String VERSION_FILE = "/META-INF/maven/org.apache.ratis/ratis-server/pom.properties";
+    private static final String IMPL = "org.apache.ratis.server.impl.";
+    private static final String LOG = "org.apache.ratis.server.raftlog.segmented.";
+
+    /** How the Ratis on the class path differs from what the lookups below expect. */
+    private static final List<String> DIFFERENCES = new ArrayList<>();
+
+    private static final Field SERVER_EXECUTOR =
+            field(IMPL + "RaftServerImpl", "serverExecutor", ExecutorService.class.getName());
+    private static final Field LOG_WORKER =
+            field(LOG + "SegmentedRaftLog", "fileLogWorker", LOG + "SegmentedRaftLogWorker");
+    private static final Field AFTER_FLUSH =
+            field(LOG + "SegmentedRaftLogWorker", "submitUpdateCommitEvent", Runnable.class.getName());
+    private static final Field OPEN_SEGMENT =
+            field(LOG + "SegmentedRaftLogWorker", "out", LOG + "SegmentedRaftLogOutputStream");
+    private static final Field SEGMENT_BUFFER =
+            field(LOG + "SegmentedRaftLogOutputStream", "out", LOG + "BufferedWriteChannel");
+    private static final Field SEGMENT_FILE =
+            field(LOG + "BufferedWriteChannel", "fileChannel", FileChannel.class.getName());
+    private static final Method UPDATE_COMMIT = method(IMPL + "LeaderStateImpl", "updateCommit");
 
     private RatisInternals() {}
+
+    /** To be called before Ratis is given a log, and before any other method here. */
+    static void requireKnownRatis() throws IOException {
+        List<String> differences = new ArrayList<>(DIFFERENCES);
+        String version = version();
+        if (!version.equals(VERSION)) {
+            differences.add(0, "it is version " + version);
+        }
+        if (!differences.isEmpty()) {
+            throw new ConfigException("the sequencer needs Apache Ratis " + VERSION
+                    + ", and the one on its class path differs: " + String.join("; ", differences)
+                    + ". Run it with the libraries of its own release");
+        }
+    }
 
     /**
      * Ratis gives a follower's append to a thread pool, and its reply again after the fsync. That costs two hand-offs,
@@ -67,11 +84,6 @@ final class RatisInternals {
         return (FileChannel) read(SEGMENT_FILE, segmentBuffer(log));
     }
 
-    /** Ratis uses a segment's name as that of its buffer, unless it is carrying on from an earlier start. */
-    static String segmentName(RaftLog log) {
-        return segmentBuffer(log).toString();
-    }
-
     static void replaceSegmentFile(RaftLog log, FileChannel file) {
         replace(SEGMENT_FILE, segmentBuffer(log), old -> file);
     }
@@ -86,6 +98,41 @@ final class RatisInternals {
             UPDATE_COMMIT.invoke(leader);
         } catch (IllegalAccessException | InvocationTargetException e) {
             throw new IllegalStateException("Ratis failed to commit", e);
+        }
+    }
+
+    private static String version() throws IOException {
+        Properties properties = new Properties();
+        try (InputStream file = RaftServer.class.getResourceAsStream(VERSION_FILE)) {
+            if (file != null) {
+                properties.load(file);
+            }
+        }
+        return properties.getProperty("version", "unknown");
+    }
+
+    private static Field field(String owner, String name, String type) {
+        try {
+            Field field = Class.forName(owner).getDeclaredField(name);
+            if (field.getType() != Class.forName(type)) {
+                throw new NoSuchFieldException(name);
+            }
+            field.setAccessible(true);
+            return field;
+        } catch (ReflectiveOperationException | InaccessibleObjectException e) {
+            DIFFERENCES.add(owner + " has no field " + name + " of type " + type + " that can be reached");
+            return null;
+        }
+    }
+
+    private static Method method(String owner, String name) {
+        try {
+            Method method = Class.forName(owner).getDeclaredMethod(name);
+            method.setAccessible(true);
+            return method;
+        } catch (ReflectiveOperationException | InaccessibleObjectException e) {
+            DIFFERENCES.add(owner + " has no method " + name + " that can be reached");
+            return null;
         }
     }
 

@@ -3,7 +3,10 @@ package meridian.sequencer.raft;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import meridian.platform.Daemons;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
@@ -32,9 +35,13 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 
 /** One life of a Ratis server, in our terms. Any thread may call. */
 public final class RatisServer implements AutoCloseable {
+    private static final long CLOSING_SECONDS = 30;
+    private static final long CLOSING_POLL_NANOS = 1_000_000;
+
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
@@ -240,10 +247,24 @@ public final class RatisServer implements AutoCloseable {
                 .join();
     }
 
+    /**
+     * Returns only when this server can no longer touch the log. Ratis's own method returns at once if it has already begun
+     * to close itself, gives up on the log's thread after 3 s, and can deadlock with the thread that evicts its cache.
+     */
     @Override
-    public void close() {
+    public void close() throws IOException {
+        new Daemons("ratis-close").newThread(this::beginClosing).start();
+        long startNanos = System.nanoTime();
+        while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED || hooks.logThreadIsAlive()) {
+            if (System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(CLOSING_SECONDS)) {
+                throw new IOException("Ratis has not closed its log in " + CLOSING_SECONDS + " s (is the disk stuck?)");
+            }
+            LockSupport.parkNanos(CLOSING_POLL_NANOS);
+        }
+    }
+
+    private void beginClosing() {
         division.close();
-        // The rest is thread pools, which take up to half a second to notice.
-        CompletableFuture.runAsync(() -> CloseHelper.quietClose(server));
+        CloseHelper.quietClose(server); // Only thread pools, which take up to half a second to notice.
     }
 }

@@ -1,0 +1,43 @@
+package meridian.sequencer.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.node.LiveNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftFilesTest {
+    @Test
+    void aSpareTakesThePlaceOnlyOfAnOpenSegmentWithoutEntries(@TempDir Path directory) throws IOException {
+        ClusterConfig cluster =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1")) {
+            RaftFiles files = new RaftFiles(node);
+            Path current = Files.createDirectories(
+                    files.root().resolve(files.groupId().getUuid().toString()).resolve("current"));
+            Path written = write(current.resolve("log_inprogress_7"), "RaftLog1 and an entry");
+            Path empty = write(current.resolve("log_inprogress_8"), "RaftLog1\0\0\0");
+            Path spare = write(files.takeSpare(), "spare");
+
+            assertThatIOException().isThrownBy(() -> files.replaceEmptySegment(7, spare));
+            assertThatIOException().isThrownBy(() -> files.replaceEmptySegment(9, spare));
+            files.replaceEmptySegment(8, spare);
+
+            assertThat(written).hasContent("RaftLog1 and an entry");
+            assertThat(empty).hasContent("spare");
+            assertThat(files.segments()).hasSize(2);
+        }
+    }
+
+    private static Path write(Path file, String contents) throws IOException {
+        return Files.writeString(file, contents, StandardCharsets.US_ASCII);
+    }
+}
