@@ -21,6 +21,10 @@ public final class Roles {
     /** @param newCluster true only for a founding sequencer's very first start */
     public static void start(LiveNode node, boolean newCluster) throws IOException {
         NodeRole role = node.config().role();
+        // The other roles can serve without a disk.
+        if (!role.isReplica() || role == NodeRole.SNAPSHOTTER) {
+            node.diskRoom().await();
+        }
         switch (role) {
             case SEQUENCER -> {
                 Sequencer.start(node, newCluster);

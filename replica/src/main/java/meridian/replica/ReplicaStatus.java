@@ -18,6 +18,8 @@ import meridian.replica.certify.ChainHistory;
 final class ReplicaStatus {
     private static final int FENCES_SHOWN = 16;
     private static final long ALARM_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Ticks move even an idle sequence ten times in this long. */
+    private static final long STILL_NANOS = ALARM_NANOS / 2;
 
     private final Admin admin;
     private final int nodeId;
@@ -35,6 +37,9 @@ final class ReplicaStatus {
     private volatile int[] witnesses = {};
     private volatile boolean uncertified;
     private volatile boolean outOfTouch;
+    private volatile boolean starved;
+    private long headMovedNanos;
+    private long appliedMovedNanos;
 
     ReplicaStatus(Node node) {
         admin = node.admin();
@@ -71,15 +76,19 @@ final class ReplicaStatus {
     }
 
     void update(long nowNanos, Follower follower, Progress progress, ChainHistory chains) {
+        long newHead = follower.applied() + follower.behind();
+        headMovedNanos = newHead == head ? headMovedNanos : nowNanos;
+        appliedMovedNanos = follower.applied() == applied ? appliedMovedNanos : nowNanos;
         applied = follower.applied();
-        head = applied + follower.behind();
+        head = newHead;
+        starved = applied > 0 && !follower.atMarker() && nowNanos - appliedMovedNanos > STILL_NANOS;
         certified = follower.certifier().certified();
         certifiedChain = chains.has(certified) ? chains.at(certified) : 0;
         requests = follower.requests();
         witnesses = follower.certifier().witnesses();
         secondsToCatchUp = progress.secondsToCatchUp();
 
-        boolean alarm = progress.reachedHead() && !follower.atMarker() && progress.stalledNanos(nowNanos) > ALARM_NANOS;
+        boolean alarm = lacksWitnesses(nowNanos, follower, progress);
         if (alarm != uncertified && witnesses.length > 0) {
             uncertified = alarm;
             admin.event(alarm ? "no_majority" : "majority_back", certified, "witnesses " + Arrays.toString(witnesses));
@@ -91,6 +100,18 @@ final class ReplicaStatus {
         }
         lastSwitch = control.lastSwitchSequence();
         rules = lastSwitch == 0 ? control.rules() : control.lastSwitchRules();
+    }
+
+    /**
+     * Their word comes through the relays, so their silence proves nothing if the stream has stopped too. Nor are they at fault
+     * if they have attested what this replica has yet to reach.
+     */
+    private boolean lacksWitnesses(long nowNanos, Follower follower, Progress progress) {
+        return progress.reachedHead()
+                && !follower.atMarker()
+                && progress.stalledNanos(nowNanos) > ALARM_NANOS
+                && !follower.certifier().witnessesAreAhead()
+                && (uncertified || nowNanos - headMovedNanos < STILL_NANOS);
     }
 
     void fenced(long firstDivergence, String reason, long epochMillis) {
@@ -107,13 +128,18 @@ final class ReplicaStatus {
             return Optional.of("no majority of witnesses agrees beyond " + certified);
         }
         return switch (state) {
-            case LIVE ->
-                outOfTouch ? Optional.of("the sequence has stopped reaching it at " + applied) : Optional.empty();
-            case CATCHING_UP ->
-                Optional.of("catching up: " + (head - applied) + " behind"
-                        + (secondsToCatchUp > 0 ? ", about " + secondsToCatchUp + " s left" : ""));
+            case LIVE -> outOfTouch ? Optional.of(whyBehind()) : Optional.empty();
+            case CATCHING_UP -> Optional.of(whyBehind());
             case LOADING -> Optional.of("loading a snapshot");
             case FENCED -> Optional.of("fenced");
         };
+    }
+
+    private String whyBehind() {
+        if (starved) {
+            return "the sequence has stopped reaching it at " + applied;
+        }
+        return "catching up: " + (head - applied) + " behind"
+                + (secondsToCatchUp > 0 ? ", about " + secondsToCatchUp + " s left" : "");
     }
 }

@@ -70,6 +70,10 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
         return number("witness") == 1;
     }
 
+    public boolean hasFullDisk() {
+        return number("disk_full") == 1;
+    }
+
     public Optional<String> whyNotReady() {
         if (!answered()) {
             return Optional.of("does not answer");

@@ -21,11 +21,12 @@ export function showVerdict(className, textContent) {
 
 function verdict(nodes, leader) {
   const ready = nodes.filter(node => node.ready);
+  const disks = nodes.some(node => node.disk_full) ? ', and a disk is full' : '';
   if (!leader) {
-    return ['bad', 'Not trading: no sequencer leads'];
+    return ['bad', `Not trading: no sequencer leads${disks}`];
   }
   if (!ready.some(node => node.role === 'gateway')) {
-    return ['bad', `Not trading: ${whyNoGateway(nodes)}`];
+    return ['bad', `Not trading: ${whyNoGateway(nodes)}${disks}`];
   }
   return ready.length === nodes.length
     ? ['good', `Trading: all ${nodes.length} nodes are ready`]
@@ -76,6 +77,7 @@ function notes(node, leader) {
     'sessions' in node && plural(node.sessions, 'session'),
     node.rules && `rules ${node.rules} of ${node.rules_max}`,
     node.fences?.length && `fenced ${node.fences.length}×`,
+    node.disk_full && 'disk full',
     ...node.not_ready,
   ].filter(Boolean);
 }

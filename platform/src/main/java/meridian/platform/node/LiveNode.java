@@ -1,6 +1,5 @@
 package meridian.platform.node;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +24,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.Processors;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
+import meridian.platform.disk.DiskRoom;
 import meridian.platform.memory.Heap;
 import meridian.platform.memory.SerialHeap;
 import meridian.platform.net.NettyNetwork;
@@ -50,6 +50,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final Forwarding forwarding;
     private final AdminRegistry admin;
     private final AdminServer adminServer;
+    private final DiskRoom diskRoom;
     private final ExecutorService background;
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<String> haltReason = new CompletableFuture<>();
@@ -104,6 +105,7 @@ public final class LiveNode implements Node, AutoCloseable {
                 this::newBackgroundThread,
                 new ThreadPoolExecutor.DiscardPolicy());
         admin = new AdminRegistry(config, clock(), faultInjection);
+        diskRoom = new DiskRoom(config.directory(), admin);
         describeItself();
         // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
         adminServer = new AdminServer(cluster, config, admin, forwarding::isInCluster);
@@ -117,9 +119,6 @@ public final class LiveNode implements Node, AutoCloseable {
                 "up_and_ready",
                 "1 when the node is ready",
                 () -> admin.reasonsNotReady().isEmpty() ? 1 : 0);
-        File disk = config.directory().toFile();
-        admin.gauge("disk_free_bytes", "Room left on the disk of this node's directory", disk::getUsableSpace);
-        admin.gauge("disk_size_bytes", "The size of that disk", disk::getTotalSpace);
         admin.fact("pid", ProcessHandle.current()::pid);
         admin.fact("incarnation", this::incarnation);
         admin.fact("isolated", this::isolated);
@@ -127,6 +126,10 @@ public final class LiveNode implements Node, AutoCloseable {
             isolate(Boolean.parseBoolean(parameters.getOrDefault("on", "true")));
             return Map.of("isolated", isolated);
         });
+    }
+
+    public DiskRoom diskRoom() {
+        return diskRoom;
     }
 
     /** Says that the role has registered all its conditions of readiness. */

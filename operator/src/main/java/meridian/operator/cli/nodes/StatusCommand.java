@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +40,8 @@ public final class StatusCommand extends ClusterCommand {
 
     private static void print(List<NodeStatus> statuses, PrintWriter out) {
         long head = statuses.stream().mapToLong(NodeStatus::sequence).max().orElse(0);
+        List<NodeStatus> full =
+                statuses.stream().filter(NodeStatus::hasFullDisk).toList();
         Table table = new Table("NODE", "STATE", ">SEQUENCE", ">BEHIND", ">CERTIFIED", "BUILD", "NOTES");
         for (NodeStatus status : statuses) {
             if (status.answered()) {
@@ -50,20 +54,24 @@ public final class StatusCommand extends ClusterCommand {
                         status.text("build"),
                         notes(status));
             } else {
-                table.row(
-                        status.name(),
-                        "down",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "no answer from " + status.node().adminHost() + ":"
-                                + status.node().port());
+                table.row(status.name(), "down", "", "", "", "", notesOnSilent(status.node(), full));
             }
         }
         table.print(out);
         long ready = statuses.stream().filter(NodeStatus::ready).count();
         out.printf("%n%d of %d nodes are ready.%n", ready, statuses.size());
+        if (!full.isEmpty()) {
+            out.printf(
+                    "The disk is full at %s.%nSequencers, relays and snapshotters stop without room: see docs/runbooks/full-disk.md.%n",
+                    full.stream().map(NodeStatus::name).collect(Collectors.joining(", ")));
+        }
+    }
+
+    /** A node that has stopped on a full disk cannot say so, but its neighbours may share that disk. */
+    private static String notesOnSilent(NodeConfig node, List<NodeStatus> full) {
+        boolean suspect = full.stream().anyMatch(other -> other.node().host().equals(node.host()));
+        return "no answer from " + node.adminHost() + ":" + node.port()
+                + (suspect ? ", and a disk of its machine is full" : "");
     }
 
     private static String notes(NodeStatus status) {
@@ -81,6 +89,9 @@ public final class StatusCommand extends ClusterCommand {
         }
         if (status.node().role().isReplica()) {
             notes.add("knows rules up to " + status.number("rules_max"));
+        }
+        if (status.hasFullDisk()) {
+            notes.add("disk full");
         }
         status.whyNotReady().ifPresent(notes::add);
         return String.join(", ", notes);
