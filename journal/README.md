@@ -142,3 +142,5 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## Relays, retention and diagnosis
 
 - [144](144-which-sequencers-a-relay-counts.md) Which sequencers a relay counts
+- [145](145-retention-in-bytes.md) Retention in bytes
+- [146](146-status-names-the-cause.md) `status` names the cause

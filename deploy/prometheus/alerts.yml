@@ -132,4 +132,4 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has under a tenth of its disk left, and stops when it is full"
-          runbook: monitoring.md
+          runbook: runbooks/full-disk.md
