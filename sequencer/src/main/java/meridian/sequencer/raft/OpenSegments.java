@@ -54,6 +54,7 @@ final class OpenSegments implements AutoCloseable {
     private FileChannel choose(FileChannel made, long firstIndex) throws IOException {
         boolean ready = blank != null && blank.isDone() && !blank.isCompletedExceptionally();
         if (!ready || !wellFilled || made.position() != SegmentScan.HEADER.length) {
+            files.forceNames(); // Ratis does not, and a file's fsync need not make its name durable.
             return new SizeKeepingChannel(made);
         }
         BlankSegment taken = blank.join();

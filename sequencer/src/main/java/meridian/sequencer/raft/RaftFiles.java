@@ -135,7 +135,14 @@ final class RaftFiles {
         }
     }
 
-    /** No name in the log may come back after a power cut, once its file is being written again. */
+    /** Ratis makes the log's directories without forcing them. */
+    void forceDirectories() throws IOException {
+        for (Path directory : List.of(current, current.getParent(), root, root.getParent())) {
+            SharedDisk.forceDirectory(directory);
+        }
+    }
+
+    /** After a power cut, no segment may have lost its name, and no name may come back whose file is being written again. */
     void forceNames() throws IOException {
         SharedDisk.forceDirectory(current);
     }

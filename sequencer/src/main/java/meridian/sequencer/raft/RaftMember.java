@@ -139,6 +139,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         }
         Opener.Opened result = opener.open(base.get(), synced.index());
         opened = result.server();
+        files.forceDirectories();
         if (old == null && remembered.isPresent() && !LogReads.holdsInput(opened.log(), remembered.get())) {
             // After a power cut, a busy stream may remember more than the mark does.
             files.markLost();
