@@ -6,10 +6,10 @@ import java.io.File;
 import java.util.Arrays;
 
 /** Programs that some tests use, but that nobody should need in order to build. */
-final class Tools {
+public final class Tools {
     private Tools() {}
 
-    static File findOrSkip(String program, String subject) {
+    public static File findOrSkip(String program, String subject) {
         return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
                 .map(directory -> new File(directory, program))
                 .filter(File::canExecute)
