@@ -30,6 +30,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [135](135-a-window-for-a-slow-disk.md) A follower's window counts entries, and nothing waits for room under the log's lock
 - [136](136-a-payload-that-looked-like-an-entry.md) A payload could make a torn tail look like lost data
 - [137](137-what-we-take-from-ratis.md) What we take from inside Ratis, when a log may be reopened, and why a wiped member waits
+- [138](138-promise-1-from-a-trace.md) Promise 1, from a trace of system calls
 
 ## The stream
 
