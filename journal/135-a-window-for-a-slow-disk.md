@@ -41,6 +41,9 @@ path gains one comparison for each append. That is an argument: we did not measu
 | The same at 30,000 a second | Not run | 391 ms |
 | 10,000 a second; a follower is away for 60 s, and the leader dies as it returns. Commits resume after | 9.9 s | 1,072 and 1,202 ms |
 
+On the 18 processes of `./meridian up`, with a client sending 3,000 orders a second, we stalled a follower for 4 s and killed the leader as the stall
+ended, three times. The worst waits were 10 to 13 ms during the stall, and 202, 246 and 254 ms after the kill. No order was rejected.
+
 **Tests.** On the old code `SlowDiskTest` hangs, with the two threads where the dumps had shown them. With only the queue's limit
 lifted, its second case fails, with 1,237 entries waiting. `IntakeTest` failed on the handover.
 
