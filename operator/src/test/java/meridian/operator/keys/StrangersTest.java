@@ -142,8 +142,8 @@ class StrangersTest {
                 .orElse(null);
         for (int i = 0; i < 12; i++) {
             Socket socket = new Socket();
-            toClose.add(socket);
-            socket.setReceiveBufferSize(1024);
+            toClose.add(0, socket);
+            socket.setReceiveBufferSize(32 << 10);
             socket.setSoTimeout(20_000);
             socket.connect(address(Port.ADMIN));
             Socket slow = keys ? tls.createSocket(socket, "127.0.0.1", socket.getPort(), false) : socket;

@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import meridian.platform.admin.Routes.Lane;
 import meridian.platform.admin.Routes.Work;
 import meridian.platform.net.Newcomers;
+import meridian.platform.net.Tls;
 
 /** One connection to an admin port. It gets one reply, so nobody can queue up replies that it does not read. */
 final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -41,7 +42,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
             return;
         }
         if (http.decoderResult().isFailure()) {
-            context.close();
+            Tls.drop(context.channel());
             return;
         }
         request = Request.of(http, context.channel());
@@ -96,7 +97,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     /** Not logged, or anybody could fill the disk. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        context.close();
+        Tls.drop(context.channel());
     }
 
     private static final class IgnoreTheRest extends ChannelInboundHandlerAdapter {

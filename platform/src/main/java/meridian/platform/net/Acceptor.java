@@ -4,6 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.ServerChannel;
+import io.netty.util.UncheckedBooleanSupplier;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -18,10 +21,18 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
     private static final long REST_MILLIS = 250;
 
+    /** Enough to keep up with a flood, and few enough that a newcomer is read before others can displace it. */
+    private static final int ACCEPTS_PER_POLL = 16;
+
     private final BiConsumer<Channel, InetSocketAddress> onAccepted;
 
-    Acceptor(BiConsumer<Channel, InetSocketAddress> onAccepted) {
+    private Acceptor(BiConsumer<Channel, InetSocketAddress> onAccepted) {
         this.onAccepted = onAccepted;
+    }
+
+    static void install(ServerChannel listener, BiConsumer<Channel, InetSocketAddress> onAccepted) {
+        listener.config().setRecvByteBufAllocator(new SeveralAtATime());
+        listener.pipeline().addLast(new Acceptor(onAccepted));
     }
 
     @Override
@@ -41,5 +52,31 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         ChannelConfig config = context.channel().config();
         config.setAutoRead(false);
         context.executor().schedule(() -> config.setAutoRead(true), REST_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** On epoll, Netty's own allocator for listeners stops after one connection, whatever its limit is set to. */
+    private static final class SeveralAtATime extends DefaultMaxMessagesRecvByteBufAllocator {
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                private int accepted;
+
+                @Override
+                public void reset(ChannelConfig config) {
+                    super.reset(config);
+                    accepted = 0;
+                }
+
+                @Override
+                public boolean continueReading(UncheckedBooleanSupplier ignored) {
+                    return ++accepted < ACCEPTS_PER_POLL;
+                }
+
+                @Override
+                public int guess() {
+                    return 0;
+                }
+            };
+        }
     }
 }

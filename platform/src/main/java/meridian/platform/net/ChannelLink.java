@@ -106,8 +106,7 @@ final class ChannelLink extends FramedLink {
     @Override
     void closeSocket() {
         if (channel != null && isNewcomer()) {
-            // From below TLS, which would keep the socket for a while to say goodbye.
-            channel.pipeline().firstContext().close();
+            Tls.drop(channel);
         } else if (channel != null) {
             channel.close();
         }

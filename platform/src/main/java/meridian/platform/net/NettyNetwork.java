@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
@@ -39,12 +38,6 @@ public final class NettyNetwork implements Network {
     private static final int NAPS_BEFORE_BLOCKING = 4;
     private static final long ISOLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    /** Netty's 16 would let a dead gateway's clients overflow the backlog, which costs each of them a second. */
-    private static final int CLIENT_ACCEPTS_PER_POLL = 256;
-
-    /** Few enough that a flood takes little of a cycle, and that a newcomer is read before others can displace it. */
-    private static final int PEER_ACCEPTS_PER_POLL = 16;
 
     static {
         // By default Netty takes a stack trace for one buffer in 128, on the order path.
@@ -139,11 +132,8 @@ public final class NettyNetwork implements Network {
         }
         listeners.add(listener);
         PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop, inCluster) : PortLimits.forClients(loop);
-        int acceptsPerPoll = wire == Wire.PEER ? PEER_ACCEPTS_PER_POLL : CLIENT_ACCEPTS_PER_POLL;
-        listener.config()
-                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(acceptsPerPoll));
+        Acceptor.install(listener, (accepted, from) -> accept(accepted, from, limits, wire, handler));
         EventLoopGroup group = loop;
-        listener.pipeline().addLast(new Acceptor((accepted, from) -> accept(accepted, from, limits, wire, handler)));
         group.register(listener);
         return () -> {
             if (listeners.remove(listener)) {

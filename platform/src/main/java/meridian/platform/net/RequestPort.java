@@ -42,14 +42,12 @@ public final class RequestPort implements AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(1, thread, transport.ioHandlers());
         EventLoop loop = group.next();
         limits = PortLimits.forNodes(loop, inCluster);
-        listener.pipeline().addLast(new Acceptor(this::accept));
+        Acceptor.install(listener, this::accept);
         loop.register(listener);
     }
 
     private void accept(Channel channel, InetSocketAddress from) {
-        // Closed from below TLS, which would wait to say goodbye to somebody who does not read.
-        Newcomers.Place place = limits.arrive(
-                from.getAddress(), () -> channel.pipeline().firstContext().close());
+        Newcomers.Place place = limits.arrive(from.getAddress(), () -> Tls.drop(channel));
         channel.closeFuture().addListener(closed -> place.leave());
         channel.config().setAllocator(Buffers.ALLOCATOR);
         tls.ifPresent(context -> channel.pipeline().addLast(Tls.accepting(context, place, () -> false)));

@@ -1,6 +1,7 @@
 package meridian.platform.net;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -81,6 +82,13 @@ public final class Tls {
             builder.keyManager(readable(operator.certificate()), readable(operator.privateKey()));
         }
         return ((JdkSslContext) build(builder)).context();
+    }
+
+    /** Closes a connection from below TLS, which would wait to say goodbye. */
+    public static void drop(Channel channel) {
+        if (channel.isOpen()) {
+            channel.pipeline().firstContext().close();
+        }
     }
 
     boolean isOn() {

@@ -69,9 +69,10 @@ final class TlsAcceptor extends ChannelDuplexHandler {
         }
     }
 
+    /** TLS is not told while it has a task, which may hold the engine's lock: the port's thread would wait for it. */
     @Override
     public void channelInactive(ChannelHandlerContext ours) {
         withdrawTask.run();
-        ours.fireChannelInactive();
+        (tasksUnfinished == 0 ? ours : ours.pipeline().context(SslHandler.class)).fireChannelInactive();
     }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -80,6 +82,19 @@ class NettyNetworkTest {
 
         assertThat(server.heard).containsExactly("open", "abc", "d");
         assertThat(client.heard).containsExactly("open", "\0\2ok");
+    }
+
+    @Test
+    void aPollAcceptsSeveralWaitingConnectionsButNotAll() throws IOException {
+        serverSide.listen(address, Wire.SOUP, server);
+        pollForAWhile();
+        for (int count = 0; count < 40; count++) {
+            new Socket(address.getAddress(), address.getPort()).close();
+        }
+
+        pollUntil(() -> !server.heard.isEmpty());
+
+        assertThat(server.heard).filteredOn("open"::equals).hasSize(16);
     }
 
     @Test
