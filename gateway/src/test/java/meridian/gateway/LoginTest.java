@@ -101,6 +101,18 @@ class LoginTest {
     }
 
     @Test
+    void strangersCannotFillAGatewayThatHasFewPlaces() {
+        SteppedVenue small = new SteppedVenue(20);
+        List<BareClient> strangers =
+                Stream.generate(() -> new BareClient(small, 1)).limit(30).toList();
+        small.runMillis(100);
+
+        assertThat(loggedIn(small, 1, ALICE, 0).accepted).isTrue();
+        assertThat(strangers.stream().filter(stranger -> !stranger.closed).count())
+                .isLessThan(20);
+    }
+
+    @Test
     void guessingIsSlowedDownAndLeavesNoTraceButTheOwnerStillGetsIn() {
         List<BareClient> guesses = new ArrayList<>();
         for (int guess = 0; guess < 100; guess++) {

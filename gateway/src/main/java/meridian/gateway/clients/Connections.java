@@ -22,6 +22,7 @@ final class Connections {
     private static final int MAX_NEWCOMERS = 8_192;
 
     private final Queue<Connection> newest = new ArrayDeque<>();
+    private final long maxConnections;
     private final DeskStatus status;
     private final BooleanSupplier roomForMore;
     private final ArrayList<Connection> all = new ArrayList<>();
@@ -35,7 +36,8 @@ final class Connections {
     /** Keeps the compiler from dropping loads that only fill the cache. */
     private long touched;
 
-    Connections(DeskStatus status, BooleanSupplier roomForMore, long nowNanos) {
+    Connections(DeskStatus status, long maxConnections, BooleanSupplier roomForMore, long nowNanos) {
+        this.maxConnections = maxConnections;
         this.roomForMore = roomForMore;
         this.status = status;
         this.nowNanos = nowNanos;
@@ -57,9 +59,12 @@ final class Connections {
 
     /** The oldest stranger makes way. Refusing the newest would let idle sockets lock everybody out. */
     Connection add(Link link) {
-        Connection oldest = newest.size() == MAX_NEWCOMERS ? newest.remove() : null;
-        if (oldest != null && oldest.session() == null) {
-            oldest.close(Code.TRY_AGAIN, 0, "too many connections have yet to log in");
+        while (newest.size() == MAX_NEWCOMERS || (all.size() >= maxConnections && !newest.isEmpty())) {
+            Connection oldest = newest.remove();
+            if (oldest.session() == null && !oldest.isClosed()) {
+                oldest.close(Code.TRY_AGAIN, 0, "too many connections have yet to log in");
+                break;
+            }
         }
         Connection connection = new Connection(link, this);
         all.add(connection);

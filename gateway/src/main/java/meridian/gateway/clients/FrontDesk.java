@@ -58,10 +58,10 @@ public final class FrontDesk implements Duty {
         this.network = network;
         long nowNanos = node.clock().nanoTime();
 
-        connections = new Connections(status, this::hasRoomForMore, nowNanos);
+        maxConnections = reception.connectionsPerDesk();
+        connections = new Connections(status, maxConnections, this::hasRoomForMore, nowNanos);
         intake = new Intake(ingress, timer, nowNanos);
         health = new Health(new PeerGateways(reception, network), intake, nowNanos);
-        maxConnections = reception.connectionsPerDesk();
         steppedNanos = nowNanos;
         unlistenedNanos = nowNanos - RELISTEN_NANOS;
     }
@@ -129,9 +129,9 @@ public final class FrontDesk implements Duty {
         }
     }
 
-    /** Without files to spare, a gateway could reach neither a new leader nor its operators. */
+    /** Without files to spare, a gateway could reach neither a new leader nor its operators. Strangers make way, and so do not count. */
     private boolean isFull() {
-        return connections.size() >= maxConnections;
+        return sessions != null && sessions.size() >= maxConnections;
     }
 
     private void actOnHealth(long nowNanos) {
