@@ -19,6 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Hands each clearing stream to the connections that are logged on to it, and gets them their message numbers. */
 final class Acceptor implements Role {
     private static final int MAX_CLIENTS = 256;
+    private static final int MAX_PER_FIRM = 8;
 
     private final ReplicaContext replica;
     private final LongSupplier tokens;
@@ -33,8 +34,8 @@ final class Acceptor implements Role {
     Acceptor(ReplicaContext replica, LongSupplier tokens) {
         this.replica = replica;
         this.tokens = tokens;
-        this.server =
-                new ClientServer(replica, Wire.RAW, MAX_CLIENTS, (port, link) -> new FixSession(port, link, this));
+        this.server = new ClientServer(
+                replica, Wire.RAW, MAX_CLIENTS, MAX_PER_FIRM, (port, link) -> new FixSession(port, link, this));
     }
 
     @Override

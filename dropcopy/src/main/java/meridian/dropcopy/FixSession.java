@@ -130,7 +130,10 @@ final class FixSession extends ClientConnection {
             return 1;
         }
         reports = new ReportStream(this, acceptor, replica.node().clock(), session.id(), clientCompId);
-        if (resetRequested) {
+        String whyNoPlace = takePlace(session);
+        if (whyNoPlace != null) {
+            logOut(whyNoPlace);
+        } else if (resetRequested) {
             logOut("message numbers are for life: log on without ResetSeqNumFlag");
         } else if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
             logOut("HeartBtInt must be from 1 to " + MAX_HEARTBEAT_SECONDS);

@@ -123,7 +123,7 @@ final class ReportStream implements OutputCursor.Sink {
     public void onGone(long oldestRetained) {
         if (resendThrough > 0) {
             endResend();
-            session.logOut("messages before " + oldestRetained + " are no longer retained");
+            session.logOut("messages before " + oldestRetained + " are " + Fix.NOT_RETAINED);
         } else {
             session.close();
         }

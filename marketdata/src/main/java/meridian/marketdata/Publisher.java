@@ -28,7 +28,11 @@ final class Publisher implements Role {
         snapshots = new Snapshots(replica);
         display = new Display(replica);
         server = new ClientServer(
-                replica, Wire.SOUP, MAX_CLIENTS, (port, link) -> new Subscriber(port, link, this, snapshots));
+                replica,
+                Wire.SOUP,
+                MAX_CLIENTS,
+                MAX_CLIENTS,
+                (port, link) -> new Subscriber(port, link, this, snapshots));
     }
 
     @Override

@@ -13,6 +13,7 @@ import meridian.risk.query.QueryConnection;
 /** The risk role: answers queries and proposes liquidations, both from the core's state. See docs/queries.md. */
 public final class Risk implements RoleFactory {
     private static final int MAX_CLIENTS = 1024;
+    private static final int MAX_PER_ACCOUNT = 16;
 
     @Override
     public Set<Channel> channels() {
@@ -22,7 +23,7 @@ public final class Risk implements RoleFactory {
     @Override
     public Role open(ReplicaContext replica) {
         return new RiskRole(
-                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, QueryConnection::new),
+                new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, MAX_PER_ACCOUNT, QueryConnection::new),
                 new Liquidator(replica),
                 new LargestTotal(replica));
     }

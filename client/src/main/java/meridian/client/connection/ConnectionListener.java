@@ -10,6 +10,9 @@ public interface ConnectionListener {
     /** The connection, or the attempt at it, has ended. Another replica will be tried. */
     default void onDisconnected(InetSocketAddress replica, String reason) {}
 
-    /** The replicas keep refusing the session ID and password, so the client has closed itself. */
+    /**
+     * The client has closed itself, because the replicas keep refusing the session ID and password, or because none of
+     * them still has the drop copy that it needs.
+     */
     default void onFailed(String reason) {}
 }

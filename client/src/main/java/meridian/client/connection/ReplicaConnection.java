@@ -116,9 +116,13 @@ public abstract class ReplicaConnection implements Duty {
     protected final void onNotAuthorized(String reason) {
         moveOn(reason);
         if (--refusalsLeft == 0) {
-            close();
-            listener.onFailed(reason);
+            giveUp(reason);
         }
+    }
+
+    protected final void giveUp(String reason) {
+        close();
+        listener.onFailed(reason);
     }
 
     protected final void onLoggedIn() {

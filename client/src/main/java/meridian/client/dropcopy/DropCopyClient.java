@@ -3,7 +3,9 @@ package meridian.client.dropcopy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import meridian.client.connection.ReplicaConnection;
 import meridian.platform.Clock;
 import meridian.platform.net.Network;
@@ -36,6 +38,10 @@ public final class DropCopyClient extends ReplicaConnection {
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ClearingFillEncoder.BLOCK_LENGTH]);
     private final ClearingFillEncoder fill =
             new ClearingFillEncoder().wrapAndApplyHeader(fillBytes, 0, new MessageHeaderEncoder());
+    private final Set<InetSocketAddress> replicas;
+    /** Those that have said that they no longer have the next message. */
+    private final Set<InetSocketAddress> withoutNext = new HashSet<>();
+
     private FixReader reader;
     private long lastSent;
     private long next;
@@ -50,6 +56,7 @@ public final class DropCopyClient extends ReplicaConnection {
             long nextNumber,
             DropCopyListener listener) {
         super(network, clock, Wire.RAW, replicas, clearingSessionId, PATIENCE_NANOS, listener);
+        this.replicas = Set.copyOf(replicas);
         this.sessionId = clearingSessionId;
         this.password = password;
         this.listener = listener;
@@ -98,6 +105,7 @@ public final class DropCopyClient extends ReplicaConnection {
             default -> {}
         }
         if (expected) {
+            withoutNext.clear();
             next = message.type() == Fix.SEQUENCE_RESET ? message.integer(Tag.NEW_SEQ_NO) : number + 1;
         }
     }
@@ -113,8 +121,14 @@ public final class DropCopyClient extends ReplicaConnection {
     private void onLogout(long number, String reason) {
         if (number == Fix.NO_NUMBER) {
             onNotAuthorized(reason);
-        } else {
-            moveOn(reason);
+            return;
+        }
+        if (reason.endsWith(Fix.NOT_RETAINED)) {
+            withoutNext.add(replica());
+        }
+        moveOn(reason);
+        if (withoutNext.containsAll(replicas)) {
+            giveUp(reason);
         }
     }
 

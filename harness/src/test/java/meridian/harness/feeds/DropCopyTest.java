@@ -145,9 +145,39 @@ class DropCopyTest {
     }
 
     @Test
+    void oneFirmCannotTakeAllTheConnections() {
+        for (int number = 3; number < 3 + 8; number++) {
+            new Firm(FIRM, PASSWORD, logon -> {}).expect(number + " A");
+        }
+
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("11 5 this session has 8 connections here already", "closed");
+        new Firm(OTHER_FIRM, PASSWORD, logon -> {}).expect("3 A");
+    }
+
+    @Test
     void theLibraryGivesUpOnAWrongPassword() {
+        assertThat(newsOfAClientWith("guess")).containsExactly("wrong session or password");
+    }
+
+    @Test
+    void theLibraryGivesUpOnWhatNoReplicaRetains() {
+        venue.replicas.forEach(replica -> replica.oldestRetained = 2);
+
+        assertThat(newsOfAClientWith(PASSWORD)).containsExactly("messages before 2 are no longer retained");
+    }
+
+    @Test
+    void butNotOnWhatOneOfThemStillHas() {
+        for (ScriptedReplica forgetful : venue.replicas) {
+            venue.replicas.forEach(replica -> replica.oldestRetained = replica == forgetful ? 2 : 1);
+
+            assertThat(newsOfAClientWith(PASSWORD)).containsExactly("a fill", "a fill");
+        }
+    }
+
+    private List<String> newsOfAClientWith(String password) {
         List<String> news = new ArrayList<>();
-        venue.clients.add(new DropCopyClient(venue, venue, replicas, FIRM, "guess", 1, new DropCopyListener() {
+        venue.clients.add(new DropCopyClient(venue, venue, replicas, FIRM, password, 1, new DropCopyListener() {
             @Override
             public void onFill(long number, DirectBuffer fill, int offset, int length) {
                 news.add("a fill");
@@ -159,8 +189,7 @@ class DropCopyTest {
             }
         }));
         venue.run(4_000);
-
-        assertThat(news).containsExactly("wrong session or password");
+        return news;
     }
 
     private void tradeFor(int steps) {

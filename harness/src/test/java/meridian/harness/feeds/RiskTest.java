@@ -16,6 +16,7 @@ import meridian.client.query.AccountStatement.Position;
 import meridian.client.query.QueryClient;
 import meridian.client.query.ReferenceData;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.risk.Risk;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +70,25 @@ class RiskTest {
         assertThatThrownBy(() -> operator.account(-1)).hasMessageContaining("UnknownAccount");
         assertThatThrownBy(() -> new QueryClient(venue, venue, replicas, WHALE, "guess").account(0))
                 .hasMessageContaining("wrong session or password");
+    }
+
+    @Test
+    void anAccountHasSixteenConnectionsHoweverManySessionsItHas() {
+        int alicesOther = 12;
+        venue.openSession(alicesOther, SessionKind.Trader, ALICE);
+        replicas = replicas.subList(0, 1);
+        List<QueryClient> held = IntStream.range(0, 16)
+                .mapToObj(count -> as(count % 2 == 0 ? ALICE : alicesOther))
+                .toList();
+        held.forEach(client -> client.account(0));
+        venue.clients.addAll(held);
+
+        try (QueryClient oneMore = as(ALICE)) {
+            assertThatThrownBy(() -> oneMore.account(0)).hasMessageContaining("16 connections");
+        }
+        assertThat(as(WHALE).account(0).accountId()).isEqualTo(WHALE);
+        held.get(0).close();
+        assertThat(as(alicesOther).account(0).accountId()).isEqualTo(ALICE);
     }
 
     @Test

@@ -116,13 +116,17 @@ final class ScriptedVenue implements Clock, Network {
     }
 
     void openSession(int id, SessionKind kind) {
+        openSession(id, kind, id);
+    }
+
+    void openSession(int id, SessionKind kind, int accountId) {
         byte[] credential = Credential.of(PASSWORD);
         request(
                 OPERATOR,
                 blank(new OpenSessionEncoder())
                         .sessionId(id)
                         .kind(kind)
-                        .accountId(id)
+                        .accountId(accountId)
                         .burst(1)
                         .putCredential(credential, 0, credential.length));
     }

@@ -7,6 +7,9 @@ public final class Fix {
     /** The CompID of every drop copy replica. */
     public static final String VENUE = "MERIDIAN";
 
+    /** How the Text of a Logout ends when it answers a ResendRequest that can never be met. */
+    public static final String NOT_RETAINED = "no longer retained";
+
     public static final char HEARTBEAT = '0';
     public static final char TEST_REQUEST = '1';
     public static final char RESEND_REQUEST = '2';

@@ -1,7 +1,9 @@
 package meridian.replica.serve;
 
 import java.util.concurrent.TimeUnit;
+import meridian.core.view.SessionView;
 import meridian.platform.net.Link;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice;
 import meridian.replica.ReplicaContext;
 import org.agrona.DirectBuffer;
@@ -23,6 +25,7 @@ public abstract class ClientConnection {
     private long hadRoomAtNanos;
     private boolean unflushed;
     private Admission admitted;
+    private SessionView owner;
 
     protected ClientConnection(ClientServer server, Link link) {
         this.server = server;
@@ -74,6 +77,21 @@ public abstract class ClientConnection {
     protected final Admission admit(String username, String password) {
         admitted = new Admission(replica, server.throttle(), link.remoteAddress(), username, password);
         return admitted;
+    }
+
+    /** Counts this connection against the limit of the session that has logged in. Returns why it cannot, or null. */
+    protected final String takePlace(SessionView session) {
+        if (server.tryTakePlace(session)) {
+            owner = session;
+            return null;
+        }
+        return (session.kind() == SessionKind.Trader ? "this account has " : "this session has ")
+                + server.maxPerAccount() + " connections here already";
+    }
+
+    /** Null unless it has taken a place. */
+    final SessionView owner() {
+        return owner;
     }
 
     protected final long nanosSinceHeard(long nowNanos) {

@@ -5,14 +5,17 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import meridian.core.view.SessionView;
 import meridian.platform.Admin;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice;
 import meridian.replica.ReplicaContext;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
 
 /** The service port of a role that only reads: risk, market data or drop copy. */
 public final class ClientServer implements LinkHandler, AutoCloseable {
@@ -24,6 +27,8 @@ public final class ClientServer implements LinkHandler, AutoCloseable {
 
     private final ReplicaContext replica;
     private final int maxClients;
+    private final int maxPerAccount;
+    private final Int2IntCounterMap placesByOwner = new Int2IntCounterMap(0);
     private final BiFunction<ClientServer, Link, ClientConnection> accept;
     private final LoginThrottle throttle = new LoginThrottle();
     private final List<ClientConnection> connections = new ArrayList<>();
@@ -39,9 +44,11 @@ public final class ClientServer implements LinkHandler, AutoCloseable {
             ReplicaContext replica,
             Wire wire,
             int maxClients,
+            int maxPerAccount,
             BiFunction<ClientServer, Link, ClientConnection> accept) {
         this.replica = replica;
         this.maxClients = maxClients;
+        this.maxPerAccount = maxPerAccount;
         this.accept = accept;
         this.currentAtNanos = nowNanos();
         this.progressAtNanos = currentAtNanos;
@@ -93,6 +100,9 @@ public final class ClientServer implements LinkHandler, AutoCloseable {
     @Override
     public void onClose(Link link, String reason) {
         if (link.attachment() instanceof ClientConnection connection && connections.remove(connection)) {
+            if (connection.owner() != null) {
+                placesByOwner.decrementAndGet(ownerKey(connection.owner()));
+            }
             connection.onClosed();
             clients.set(connections.size());
         }
@@ -103,6 +113,24 @@ public final class ClientServer implements LinkHandler, AutoCloseable {
         refusing = true;
         CloseHelper.close(listener);
         connections.forEach(ClientConnection::close);
+    }
+
+    /** Counts one more connection of the session's account, unless it has too many. */
+    boolean tryTakePlace(SessionView session) {
+        if (placesByOwner.get(ownerKey(session)) == maxPerAccount) {
+            return false;
+        }
+        placesByOwner.incrementAndGet(ownerKey(session));
+        return true;
+    }
+
+    /** Only a trader has an account. Any other session is counted by itself. */
+    private static int ownerKey(SessionView session) {
+        return session.kind() == SessionKind.Trader ? session.accountId() : -session.id();
+    }
+
+    int maxPerAccount() {
+        return maxPerAccount;
     }
 
     ReplicaContext replica() {

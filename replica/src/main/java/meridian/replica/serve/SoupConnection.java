@@ -27,6 +27,7 @@ public abstract class SoupConnection extends ClientConnection {
     private static final int REQUESTS_PER_CYCLE = 16;
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
     private static final DirectBuffer REJECTED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
+    private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
     private static final DirectBuffer ACCEPTED = new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode();
 
     private final Queue<DirectBuffer> requests = new ArrayDeque<>();
@@ -127,8 +128,15 @@ public abstract class SoupConnection extends ClientConnection {
             sendPacket(new Notice(Notice.Code.NOT_AUTHORIZED, 0, "wrong session or password").encode());
             sendPacket(REJECTED);
             close();
-        } else {
+            return 1;
+        }
+        String whyNoPlace = takePlace(session);
+        if (whyNoPlace == null) {
             sendPacket(ACCEPTED);
+        } else {
+            sendPacket(new Notice(Notice.Code.TRY_AGAIN, 0, whyNoPlace).encode());
+            sendPacket(NOT_AVAILABLE);
+            close();
         }
         return 1;
     }
