@@ -140,6 +140,11 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [117](117-replicas-that-run-twice.md) Gateways and witnesses that run twice, in the simulation
 - [118](118-a-relay-that-lived-off-its-neighbour.md) A wiped relay could live off its neighbour, and nobody knew
 
+## Ports
+
+- [130](130-counting-from-the-accept.md) Counting a connection from the accept
+- [131](131-the-admin-port-on-netty.md) The admin port waits for no caller
+
 ## Relays, retention and diagnosis
 
 - [144](144-which-sequencers-a-relay-counts.md) Which sequencers a relay counts

@@ -1,4 +1,4 @@
-# Scrapes the cluster of deploy/cluster.toml. Any node lists all the others; name two, on different machines.
+# Scrapes the cluster of deploy/cluster.toml. Any node lists all the others; name the admin ports of two, on different machines.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
