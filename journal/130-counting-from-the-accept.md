@@ -26,6 +26,9 @@ Handshakes take turns by address. Without TLS, a node that dials sends an empty 
    it made the consensus thread wait for the TLS engine's lock. The port took 1,000 connections a second, and a peer did not get in
    within 5 s.
 
+`VouchingTest` then failed once. A link and its first subscription can now arrive in one poll, so a restarted sequencer could send a block before
+its status, and the relay counted it by the old status. A stream server now sends its status as a link opens.
+
 **Results.** Each flood ran once, for 8 s unless stated, on a shared machine of 32 processors with a load average of 12 to 30. Timings are noisy. No process stopped.
 
 | Flood | Connections a second | Most files of a node | Slowest honest caller to get in | A trader's worst wait |

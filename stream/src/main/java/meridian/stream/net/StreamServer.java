@@ -105,6 +105,8 @@ public final class StreamServer implements Duty {
                     link, log, history, repair::suspect, node.clock().nanoTime());
             link.attach(subscriber);
             subscribers.add(subscriber);
+            // Before any block, or a relay would count that block's vote by what this node said before it restarted.
+            subscriber.sendStatus(node.clock().nanoTime(), frames, standing);
         }
 
         @Override
