@@ -27,6 +27,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [017](017-what-a-restart-replays.md) A sequencer is ready when it has replayed its own log, and the replay stays as long as it was
 - [018](018-hidden-damage-takes-a-majority.md) Damage that passes for a torn write loses an order only on a majority
 - [019](019-a-detour-for-an-empty-machine.md) On an empty machine, replicas read another machine's relay until their own has caught up
+- [135](135-a-window-for-a-slow-disk.md) A follower's window counts entries, and nothing waits for room under the log's lock
+- [136](136-a-payload-that-looked-like-an-entry.md) A payload could make a torn tail look like lost data
+- [137](137-what-we-take-from-ratis.md) What we take from inside Ratis, when a log may be reopened, and why a wiped member waits
+- [138](138-promise-1-from-a-trace.md) Promise 1, from a trace of system calls
 
 ## The stream
 
@@ -137,3 +141,14 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [118](118-a-relay-that-lived-off-its-neighbour.md) A wiped relay could live off its neighbour, and nobody knew
 - [124](124-a-model-for-the-new-rules.md) A model for the new rules, and knowing that its sequences reach them
 - [125](125-a-heap-for-the-capacity.md) A heap for the venue's capacity, and traffic for the new rules
+
+## Ports
+
+- [130](130-counting-from-the-accept.md) Counting a connection from the accept
+- [131](131-the-admin-port-on-netty.md) The admin port waits for no caller
+
+## Relays, retention and diagnosis
+
+- [144](144-which-sequencers-a-relay-counts.md) Which sequencers a relay counts
+- [145](145-retention-in-bytes.md) Retention in bytes
+- [146](146-status-names-the-cause.md) `status` names the cause

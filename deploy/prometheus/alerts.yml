@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: No sequencer leads, so no order is taken
           runbook: runbooks/lost-quorum.md
+      - alert: RelayWithoutMajority
+        expr: meridian_unvouched == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No majority of sequencers vouches for the stream at {{ $labels.node }}, so its machine's replicas may be stopped
+          runbook: runbooks/lost-quorum.md
       - alert: NoWitnessMajority
         expr: count(meridian_uncertified == 1) >= count(meridian_uncertified) / 2
         for: 15s
@@ -149,4 +156,4 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has under a tenth of its disk left, and stops when it is full"
-          runbook: monitoring.md
+          runbook: runbooks/full-disk.md

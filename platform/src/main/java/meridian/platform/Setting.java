@@ -19,13 +19,14 @@ public enum Setting {
     SNAPSHOT_EVERY_MESSAGES(10_000_000, 100, Long.MAX_VALUE, "A snapshot is taken after this many messages"),
     SNAPSHOT_EVERY_S(600, 1, 86_400, "or after this long"),
     RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
+    RETAIN_MB(65_536, 4, 1 << 30, "unless it is larger than this; history that no snapshot covers always stays"),
     OUTPUT_ARCHIVE_MB(4096, 1, 1 << 24, "Disk for compressed output on each snapshotter; the oldest is dropped"),
     RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 
     // Gateway
     GATEWAY_CONNECTIONS(
-            18_000, 1, 10_000_000, "More clients go to other gateways; keep it 2,000 under the open-file limit"),
+            18_000, 1, 10_000_000, "More clients go to other gateways; keep it 2,000 a desk under the open-file limit"),
     GATEWAY_DESKS(1, 1, 8, "Threads for clients' sockets in each gateway; allow one for 30,000 requests a second"),
     GATEWAY_TIMEOUT_MS(3_000, 2_000, 600_000, "A silent gateway's sessions are ended after this long");
 

@@ -21,16 +21,24 @@ export function showVerdict(className, textContent) {
 
 function verdict(nodes, leader) {
   const ready = nodes.filter(node => node.ready);
+  const disks = nodes.some(node => node.disk_full) ? ', and a disk is full' : '';
   if (!leader) {
-    return ['bad', 'Not trading: no sequencer leads'];
+    return ['bad', `Not trading: no sequencer leads${disks}`];
   }
   if (!ready.some(node => node.role === 'gateway')) {
-    const why = nodes.some(node => node.uncertified) ? 'no majority of witnesses agrees' : 'no gateway is ready';
-    return ['bad', `Not trading: ${why}`];
+    return ['bad', `Not trading: ${whyNoGateway(nodes)}${disks}`];
   }
   return ready.length === nodes.length
     ? ['good', `Trading: all ${nodes.length} nodes are ready`]
     : ['warn', `Trading: ${ready.length} of ${nodes.length} nodes are ready`];
+}
+
+/** The cause that lies furthest upstream. */
+function whyNoGateway(nodes) {
+  if (nodes.some(node => node.unvouched)) {
+    return 'relays have no majority of sequencers';
+  }
+  return nodes.some(node => node.uncertified) ? 'no majority of witnesses agrees' : 'no gateway is ready';
 }
 
 function nodeRow(node, head, leader) {
@@ -53,7 +61,7 @@ function agreement(node) {
   if (node.state === 'fenced') {
     return ['differs', 'bad'];
   }
-  if (node.uncertified) {
+  if (node.uncertified || node.unvouched) {
     return ['no majority', 'bad'];
   }
   if (node.state === 'live') {
@@ -69,6 +77,7 @@ function notes(node, leader) {
     'sessions' in node && plural(node.sessions, 'session'),
     node.rules && `rules ${node.rules} of ${node.rules_max}`,
     node.fences?.length && `fenced ${node.fences.length}×`,
+    node.disk_full && 'disk full',
     ...node.not_ready,
   ].filter(Boolean);
 }

@@ -31,6 +31,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private final RaftFiles files;
     private final OpenSegments segments;
     private final SyncedMark synced;
+    private final DiskStall stall;
     private final SlowLane lane;
     private final SettledLives settledLives;
     private final Opener opener;
@@ -68,6 +69,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             Optional<Predicate<ByteBuffer>> remembered,
             Runnable onCommit)
             throws IOException {
+        RatisInternals.requireKnownRatis();
         this.remembered = remembered;
         this.node = node;
         this.peers = peers;
@@ -78,6 +80,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         segments = new OpenSegments(files, RatisSettings.segmentBytes(node), node.background());
         synced = files.openSyncedMark();
         markForcedNanos = node.clock().nanoTime();
+        stall = new DiskStall(node.clock());
         lane = new SlowLane(node.background());
         opener = new Opener(
                 node,
@@ -136,6 +139,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         }
         Opener.Opened result = opener.open(base.get(), synced.index());
         opened = result.server();
+        files.forceDirectories();
         if (old == null && remembered.isPresent() && !LogReads.holdsInput(opened.log(), remembered.get())) {
             // After a power cut, a busy stream may remember more than the mark does.
             files.markLost();
@@ -148,7 +152,10 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         RaftLog log = opened.log();
         synced.set(log.getFlushIndex());
         RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(log, wakeCommitThread));
-        opened.writeThrough(segments);
+        opened.beforeFlush(() -> {
+            stall.awaitEnd();
+            segments.beforeFlush(log);
+        });
         server = opened;
         peers.wakeUp();
         onCommit.run();
@@ -246,11 +253,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         return lane;
     }
 
-    /** An empty or old disk may name more voters than there are, and relays would wait for a majority of those. */
     @Override
-    public int members() {
-        RatisServer open = server;
-        return open == null || !guard.isTrusted() ? 0 : open.votersIfAmongThem();
+    public boolean isTrusted() {
+        return server != null && guard.isTrusted();
     }
 
     public Membership membership() {
@@ -279,6 +284,17 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     public long committedIndex() {
         RatisServer open = server;
         return open == null ? RaftLog.INVALID_LOG_INDEX : open.committedIndex();
+    }
+
+    /** How many entries are in memory and wait for the disk. */
+    public long unsyncedEntries() {
+        RatisServer open = server;
+        return open == null ? 0 : Math.max(0, open.last().index() - open.flushedIndex());
+    }
+
+    /** For fault injection: no fsync of the log ends within this time. */
+    public void stallDisk(long nanos) {
+        stall.lastFor(nanos);
     }
 
     @Override
@@ -313,12 +329,18 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     }
 
     @Override
-    public synchronized void close() {
+    public void close() throws IOException {
+        stall.lastFor(0);
+        try (segments) {
+            closeServer();
+        }
+    }
+
+    private synchronized void closeServer() throws IOException {
         closed = true;
         server = null;
         if (opened != null) {
             opened.close();
         }
-        segments.close();
     }
 }
