@@ -141,6 +141,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [118](118-a-relay-that-lived-off-its-neighbour.md) A wiped relay could live off its neighbour, and nobody knew
 - [124](124-a-model-for-the-new-rules.md) A model for the new rules, and knowing that its sequences reach them
 - [125](125-a-heap-for-the-capacity.md) A heap for the venue's capacity, and traffic for the new rules
+- [126](126-paying-for-junk.md) Paying for junk, and putting a session out
 
 ## Ports
 
