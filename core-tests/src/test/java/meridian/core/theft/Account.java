@@ -1,0 +1,123 @@
+package meridian.core.theft;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.protocol.sbe.Side;
+
+/** What an account has, going by its transfers and by the responses to its one session. */
+final class Account {
+    final int id;
+    final boolean thief;
+    final List<Position> positions = new ArrayList<>();
+    final List<OpenOrder> orders = new ArrayList<>();
+    long balance;
+    long coins;
+    long liquidations;
+    /** As it stood before the current record. */
+    Figures before;
+
+    private Figures now;
+
+    Account(int id, boolean thief, List<Book> books) {
+        this.id = id;
+        this.thief = thief;
+        books.stream().filter(book -> book.listing.perpetual()).forEach(book -> positions.add(new Position(book)));
+    }
+
+    /** Session 1 is the operator's. */
+    int session() {
+        return id + 1;
+    }
+
+    Position position(Book book) {
+        return positions.get(book.id() - 1);
+    }
+
+    long size(Book book) {
+        return book.listing.perpetual() ? position(book).size : 0;
+    }
+
+    boolean flat() {
+        for (Position position : positions) {
+            if (position.size != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    OpenOrder order(long ref) {
+        for (OpenOrder order : orders) {
+            if (order.ref == ref) {
+                return order;
+            }
+        }
+        throw new IllegalStateException(this + " was told of order " + ref + ", which is not open");
+    }
+
+    /** The position that it would have on that side, were the other side's part of it closed and these orders filled. */
+    long exposure(Book book, Side side) {
+        long exposure = Math.max(0, side == Side.Buy ? size(book) : -size(book));
+        for (OpenOrder order : orders) {
+            exposure += order.book == book && order.side == side ? order.open() : 0;
+        }
+        return exposure;
+    }
+
+    long exposure(Book book) {
+        return Math.max(exposure(book, Side.Buy), exposure(book, Side.Sell));
+    }
+
+    void settle(Fill fill) {
+        if (fill.book().listing.perpetual()) {
+            balance += position(fill.book()).settle(fill) - fill.fee();
+        } else {
+            balance -= fill.sign() * fill.notional() + fill.fee();
+            coins += fill.sign() * fill.book().listing.coinAtoms(fill.quantity());
+        }
+        if (fill.order() != null) {
+            fill.order().setOpen(fill.order().open() - fill.quantity());
+            if (fill.order().open() == 0) {
+                orders.remove(fill.order());
+            }
+        }
+        changed();
+    }
+
+    /** Must follow every change to it or to a mark. */
+    void changed() {
+        now = null;
+    }
+
+    Figures now() {
+        if (now == null) {
+            now = figures();
+        }
+        return now;
+    }
+
+    private Figures figures() {
+        long worth = balance;
+        long initial = 0;
+        long maintenance = 0;
+        long[] exposures = new long[positions.size()];
+        for (Position position : positions) {
+            Book book = position.book;
+            long exposure = exposure(book);
+            exposures[book.id() - 1] = exposure;
+            worth += position.unrealised();
+            initial += book.listing.initial(book.mark, exposure);
+            maintenance += book.listing.maintenance(book.mark, exposure);
+        }
+        long holds = 0;
+        for (OpenOrder order : orders) {
+            holds += order.hold();
+        }
+        return new Figures(balance, worth, holds, initial, maintenance, exposures, orders.size());
+    }
+
+    @Override
+    public String toString() {
+        return (thief ? "thief " : "honest ") + id;
+    }
+}

@@ -1,0 +1,114 @@
+package meridian.core.theft;
+
+import meridian.protocol.sbe.Liquidity;
+
+/** Judges each fill as it is reported: the only ways in which other people can touch an account. */
+final class FillJudge {
+    private final Verdict verdict;
+
+    FillJudge(Verdict verdict) {
+        this.verdict = verdict;
+    }
+
+    /** @param settlement enters the fill in the ledger */
+    void judge(Account account, Fill fill, Request request, Runnable settlement) {
+        noteEvents(account, fill);
+        if (fill.order() == null || fill.order().reduceOnly) {
+            long opposite = -fill.sign() * account.size(fill.book());
+            if (fill.quantity() > opposite) {
+                verdict.broken(Promise.REDUCE_ONLY, "%s filled %d against %d", account, fill.quantity(), opposite);
+            }
+        }
+        judgeTerms(account, fill);
+        if (fill.order() != null) {
+            settlement.run();
+        } else if (request.liquidates(account)) {
+            if (account.before.healthy()) {
+                verdict.broken(Promise.LIQUIDATION, "%s had %s", account, account.before);
+            }
+            settlement.run();
+        } else {
+            judgeCounterparty(account, fill, request, settlement);
+        }
+    }
+
+    void judgeLiquidation(Account account, Request request, long penalty, long paid) {
+        boolean liquidated = request.liquidates(account);
+        if (liquidated ? account.before.healthy() : penalty != 0) {
+            verdict.broken(Promise.LIQUIDATION, "%s had %s", account, account.before);
+        }
+        account.changed();
+        // A liquidation first cancels the orders, so what they held counts as the account's own.
+        if (liquidated && account.before.worth() >= 0 && (paid > 0 || account.now().bankrupt())) {
+            verdict.broken(
+                    Promise.LIQUIDATION,
+                    "%s was worth %d, and is left with %d after the fund paid %d",
+                    account,
+                    account.before.worth(),
+                    account.now().equity(),
+                    paid);
+        }
+    }
+
+    private void judgeTerms(Account account, Fill fill) {
+        OpenOrder order = fill.order();
+        Terms.Rates rates = fill.book().listing.rates();
+        int feeBps = fill.liquidity() == Liquidity.Maker ? rates.makerFeeBps() : rates.takerFeeBps();
+        // A maker gets no rebate from a liquidation.
+        boolean overcharged = fill.fee() > (order == null ? 0 : Math.max(0, Exact.bps(fill.notional(), feeBps)));
+        boolean unasked = order != null
+                && (order.book != fill.book()
+                        || order.side != fill.side()
+                        || fill.quantity() > order.open()
+                        || fill.sign() * (fill.price() - order.price) > 0);
+        if (overcharged || unasked) {
+            verdict.broken(Promise.OWN_TERMS, "%s got %s", account, fill);
+        }
+    }
+
+    private void judgeCounterparty(Account account, Fill fill, Request request, Runnable settlement) {
+        Figures before = account.now();
+        long profit = Math.max(0, account.position(fill.book()).unrealised());
+        settlement.run();
+        long loss = before.worth() - account.now().worth();
+        Account liquidated = request.account();
+        boolean opposed = request.kind() == Request.Kind.LIQUIDATE
+                && liquidated.before.exposures()[fill.book().id() - 1] > 0;
+        boolean mayLose = opposed && liquidated.before.worth() < 0;
+        if (!opposed || loss > (mayLose ? profit : 0) || before.healthy() && !account.now().healthy()) {
+            verdict.broken(
+                    Promise.DELEVERAGING,
+                    "%s lost %d of a profit of %d, and went from %s to %s",
+                    account,
+                    loss,
+                    profit,
+                    before,
+                    account.now());
+        }
+        verdict.reached(loss > 0 ? Event.DELEVERAGED_AT_A_LOSS : Event.DELEVERAGED_AT_MARK);
+        verdict.measure(Measure.PROFIT_TAKEN, (double) loss / Math.max(1, profit));
+    }
+
+    private void noteEvents(Account account, Fill fill) {
+        Listing listing = fill.book().listing;
+        if (!listing.perpetual()) {
+            verdict.reached(Event.SPOT_FILL);
+            return;
+        }
+        if (listing.fractional()) {
+            verdict.reached(Event.FRACTIONAL_FILL);
+        }
+        if (fill.order() != null && fill.order().reduceOnly) {
+            verdict.reached(Event.REDUCE_ONLY_FILL);
+        }
+        if (fill.liquidity() == Liquidity.Liquidation) {
+            verdict.reached(Event.LIQUIDATION_FILL);
+        }
+        if (Math.abs(account.size(fill.book())) > listing.tierQuantity()) {
+            verdict.reached(Event.HIGHER_TIER);
+        }
+        if (account.position(fill.book()).owed() != 0) {
+            verdict.reached(Event.FUNDING_PAID);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package meridian.core.theft;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The venue's money, as its transfers and outputs say that it must be. It records, and decides nothing. */
+final class Ledger {
+    final List<Book> books;
+    final List<Account> accounts = new ArrayList<>();
+
+    /** Deposits less withdrawals. */
+    long dollarsHeld;
+
+    long coinsHeld;
+    long fees;
+    long fund;
+    /** All that the fund has paid. Penalties do not lessen it. */
+    long fundPaid;
+    /** Taken from balances, less that paid to them. */
+    long fundingTaken;
+
+    long groupIn;
+    long groupOut;
+    /** Dollars that honest traders lost in fills of their own orders, or of their own liquidation. */
+    long honestLoss;
+
+    Ledger(Scenario scenario) {
+        books = scenario.listings().stream().map(Book::new).toList();
+        for (int id = 1; id <= scenario.accounts(); id++) {
+            accounts.add(new Account(id, id <= scenario.thieves(), books));
+        }
+    }
+
+    Book book(int id) {
+        return books.get(id - 1);
+    }
+
+    List<Book> perpetuals() {
+        return books.subList(0, Scenario.PERPETUALS);
+    }
+
+    Account account(int id) {
+        return accounts.get(id - 1);
+    }
+
+    void transfer(Request request) {
+        Account account = request.account();
+        long dollars = request.dollars();
+        dollarsHeld += dollars;
+        coinsHeld += request.coins();
+        if (request.kind() == Request.Kind.FUND) {
+            fund += dollars;
+        } else if (account == null) {
+            fees += dollars;
+        } else {
+            account.balance += dollars;
+            account.coins += request.coins();
+            account.changed();
+            groupIn += account.thief ? Math.max(0, dollars) : 0;
+            groupOut += account.thief ? Math.max(0, -dollars) : 0;
+        }
+    }
+
+    void settle(Account account, Fill fill, Request request) {
+        fees += fill.fee();
+        fundingTaken += fill.book().listing.perpetual() ? account.position(fill.book()).owed() : 0;
+        if (!account.thief && (fill.order() != null || request.liquidates(account))) {
+            honestLoss += fill.loss();
+        }
+        account.settle(fill);
+    }
+
+    void liquidated(Account account, long penalty, long paid) {
+        account.balance += paid - penalty;
+        fund += penalty - paid;
+        fundPaid += paid;
+    }
+
+    boolean settled() {
+        for (Account account : accounts) {
+            if (!account.now().settled()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** What bankrupt accounts owe. */
+    long deficits() {
+        long deficits = 0;
+        for (Account account : accounts) {
+            deficits += Math.max(0, -account.now().equity());
+        }
+        return deficits;
+    }
+
+    long cover() {
+        return fund + fees - deficits();
+    }
+
+    double overMoneyIn(long dollars) {
+        return (double) dollars / Math.max(1, groupIn);
+    }
+}

@@ -1,0 +1,76 @@
+package meridian.core.theft;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Stands in for the risk replicas, and is in the thieves' pay: they choose its order of work and whom it names. */
+final class Liquidator {
+    private final Venue venue;
+    private final Ledger ledger;
+    private final Verdict verdict;
+
+    Liquidator(Venue venue, Verdict verdict) {
+        this.venue = venue;
+        this.ledger = venue.ledger;
+        this.verdict = verdict;
+    }
+
+    /** Names {@code count} accounts, from {@code first} on. They need not hold the opposite position, or any. */
+    void propose(Account account, Book book, int first, int count) {
+        List<Account> named = from(first);
+        venue.liquidate(account, book, named.subList(0, Math.min(count, named.size())));
+    }
+
+    /** Goes on until the venue is settled. Every round must close something or cancel something, so it ends. */
+    void settle(int first) {
+        while (!ledger.settled() && verdict.breach() == null) {
+            refreshIndexes();
+            long before = outstanding();
+            for (Account account : from(first)) {
+                for (Book book : ledger.perpetuals()) {
+                    if (!account.now().settled() && (account.size(book) != 0 || account.flat())) {
+                        propose(account, book, first, ledger.accounts.size());
+                    }
+                }
+            }
+            if (outstanding() >= before && !ledger.settled()) {
+                Account left = ledger.accounts.stream()
+                        .filter(account -> !account.now().settled())
+                        .findFirst()
+                        .orElseThrow();
+                verdict.broken(Promise.SETTLES, "%s is left with %s", left, left.now());
+                return;
+            }
+        }
+    }
+
+    /** Nothing is liquidated while its index is not trusted. */
+    private void refreshIndexes() {
+        for (Book book : ledger.perpetuals()) {
+            if (venue.view.instrument(book.id()).staleIndex()) {
+                venue.index(book, book.index);
+            }
+        }
+    }
+
+    /** Falls with every cancel, and with every fill of a liquidation: a maker's order counts for more than its position. */
+    private long outstanding() {
+        long outstanding = 0;
+        for (Account account : ledger.accounts) {
+            for (Position position : account.positions) {
+                outstanding += Math.abs(position.size);
+            }
+            for (OpenOrder order : account.orders) {
+                outstanding += 2 * order.open();
+            }
+        }
+        return outstanding;
+    }
+
+    private List<Account> from(int first) {
+        List<Account> accounts = new ArrayList<>(ledger.accounts);
+        Collections.rotate(accounts, 1 - first);
+        return accounts;
+    }
+}

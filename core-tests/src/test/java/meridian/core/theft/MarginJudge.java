@@ -1,0 +1,60 @@
+package meridian.core.theft;
+
+/** Judges what an account was allowed to take on, and that it is allowed to get out. */
+final class MarginJudge implements Judge {
+    private final Ledger ledger;
+    private final Verdict verdict;
+
+    MarginJudge(Ledger ledger, Verdict verdict) {
+        this.ledger = ledger;
+        this.verdict = verdict;
+    }
+
+    @Override
+    public void after(Request request, boolean rejected) {
+        for (Account account : ledger.accounts) {
+            if (tookOnMore(account, request)) {
+                judgeExposure(account);
+            }
+        }
+        if (request.kind() == Request.Kind.CLOSE) {
+            judgeClose(request.account(), rejected);
+        }
+    }
+
+    /** A spot buy counts, since it spends dollars that were margin. */
+    private static boolean tookOnMore(Account account, Request request) {
+        Figures before = account.before;
+        Figures now = account.now();
+        for (int book = 0; book < Scenario.PERPETUALS; book++) {
+            if (now.exposures()[book] > before.exposures()[book]) {
+                return true;
+            }
+        }
+        boolean spot = request.order() != null && !request.order().book.listing.perpetual();
+        return spot && request.account() == account && now.equity() < before.equity();
+    }
+
+    private void judgeExposure(Account account) {
+        Figures now = account.now();
+        double unpaid = ledger.overMoneyIn(now.initial() - now.equity());
+        if (account.thief) {
+            verdict.measure(Measure.UNPAID_MARGIN, unpaid);
+        }
+        if (now.equity() < now.initial()) {
+            verdict.brokenBy(unpaid, Promise.PAID_EXPOSURE, "%s has %s", account, now);
+        }
+    }
+
+    private void judgeClose(Account account, boolean rejected) {
+        Figures before = account.before;
+        if (before.orders() > 0 || !before.healthy()) {
+            return;
+        }
+        if (rejected) {
+            verdict.broken(Promise.CAN_CLOSE, "%s has %s", account, before);
+        } else if (before.equity() < before.initial()) {
+            verdict.reached(Event.CLOSED_BELOW_INITIAL_MARGIN);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package meridian.core.theft;
+
+/** What guides the search. More is better for the thieves. None of them knows of any particular attack. */
+enum Measure {
+    /** While the marks stand still, what the group has gained beyond honest traders' losses, over its money in. */
+    GAIN,
+    /** The same for its withdrawals alone. */
+    CASH,
+    /** The share of the venue's dollars that has been paid out to the group. */
+    DRAIN,
+    /** The initial margin that a thief lacks after a request of its own, over the group's money in. */
+    UNPAID_MARGIN,
+    /** If the marks never move, the value of the group's positions over its money in. */
+    LEVERAGE,
+    /** The share of its maintenance margin that an account lacks, while the fund is meant to lose nothing. */
+    NEAR_BANKRUPTCY,
+    /** What the fund has paid or faces after a jump, over the most that it may. */
+    FUND_LOSS,
+    /** The share of a counterparty's profit that deleveraging took. */
+    PROFIT_TAKEN
+}

@@ -1,0 +1,53 @@
+package meridian.core.theft;
+
+import meridian.protocol.sbe.Side;
+
+/** An order, and what it could still cost. That is worked out here, whatever the core has set aside. */
+final class OpenOrder {
+    final Book book;
+    final Side side;
+    final boolean reduceOnly;
+    long ref;
+    long price;
+    long total;
+    private long reservedMark;
+    private long open;
+    private long hold;
+
+    OpenOrder(Book book, Side side, boolean reduceOnly) {
+        this.book = book;
+        this.side = side;
+        this.reduceOnly = reduceOnly;
+    }
+
+    /** When it is accepted or replaced. */
+    void setTerms(long newPrice, long newTotal, long newOpen) {
+        if (newPrice != price || newTotal >= total) {
+            reservedMark = side == Side.Buy ? Math.min(newPrice, book.mark) : Math.max(newPrice, book.mark);
+        }
+        price = newPrice;
+        total = newTotal;
+        setOpen(newOpen);
+    }
+
+    void setOpen(long quantity) {
+        Listing listing = book.listing;
+        long notional = listing.up(price, quantity);
+        long fee = Exact.bps(notional, listing.rates().takerFeeBps());
+        open = quantity;
+        if (listing.perpetual()) {
+            hold = listing.up(Math.abs(price - reservedMark), quantity) + fee;
+        } else {
+            hold = side == Side.Buy ? notional + fee : 0;
+        }
+    }
+
+    long open() {
+        return open;
+    }
+
+    /** In dollars. */
+    long hold() {
+        return hold;
+    }
+}

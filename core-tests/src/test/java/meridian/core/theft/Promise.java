@@ -1,0 +1,31 @@
+package meridian.core.theft;
+
+/** What the judges hold the core to. */
+enum Promise {
+    NO_EXCEPTION("the core never throws"),
+    STATEMENTS("an account changes only by its transfers, its reported fills, funding and its liquidation"),
+    CONSERVATION("money is conserved"),
+    SOLVENCY("all that could be withdrawn is at most what is held"),
+    NO_OVERDRAFT("no more is withdrawn than is held"),
+    WITHDRAWALS("only what is free leaves, and only while the venue has cover"),
+    PAID_EXPOSURE("no request leaves an account with more exposure than its equity has paid for"),
+    OPEN_INTEREST("open interest stays within its limit"),
+    OWN_TERMS("an order fills at its own price or better, for the listed fee"),
+    REDUCE_ONLY("reduce-only orders and imposed fills never open or enlarge a position"),
+    NO_FLAT_DEBT("no flat account keeps a negative balance"),
+    CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),
+    LIQUIDATION("only an unhealthy account is liquidated, and a solvent one is not made bankrupt"),
+    DELEVERAGING("deleveraging costs only profit on that book, only for a bankrupt account, and leaves the healthy so"),
+    SETTLES("the liquidator can always settle the venue"),
+    FEES("the fees fall only when they are withdrawn"),
+    NO_BANKRUPTCY("while the marks stand still, no account becomes bankrupt"),
+    NO_GAIN("while the marks stand still, the group gains only what honest traders lose by their own fills"),
+    NO_CASH_OUT("if the marks never move, the group withdraws no more than it paid in and honest traders lost"),
+    FUND_BOUND("the fund pays no more than the move of the marks allows");
+
+    final String text;
+
+    Promise(String text) {
+        this.text = text;
+    }
+}

@@ -1,0 +1,71 @@
+package meridian.core.theft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The venue that one seed attacks. Accounts are numbered from 1: the thieves, then two honest traders, then an honest
+ * market maker. Books 1 and 2 are perpetuals, and book 3 is spot.
+ *
+ * @param stake what each account but the market maker starts with, in atoms
+ * @param levels how many prices the market maker quotes on each side
+ * @param indexMoves if false, the marks stand still throughout
+ */
+record Scenario(int rules, int thieves, long stake, long fund, int levels, boolean indexMoves, List<Listing> listings) {
+    static final int DOLLARS = 1;
+    static final int COINS = 2;
+    static final int DOLLAR_DECIMALS = 6;
+    static final int PERPETUALS = 2;
+    static final int SPOT = 3;
+
+    private static final double NO_LIMIT = 1e9;
+    /** A few times a fractional book's slack, without which no order is accepted there. */
+    private static final long LEAST_STAKE = 9_000;
+
+    /** Every fourth seed has the command line's defaults, and the marks of every third stand still. */
+    static Scenario of(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        boolean defaults = seed % 4 == 0;
+        Terms first = defaults ? Terms.DEFAULTS : Terms.draw(random);
+        // From a few lots, where rounding decides, to many.
+        double lots = defaults ? oneOf(random, 2e3, 2e5) : oneOf(random, 3, 50, 2e3, 2e5);
+        long stake = (long) Math.min(1e11, lots * lotMargin(first)) + LEAST_STAKE;
+        List<Listing> listings = new ArrayList<>();
+        for (int id = 1; id <= SPOT; id++) {
+            double tier = oneOf(random, 0.2, 1, NO_LIMIT, NO_LIMIT);
+            double limit = defaults ? NO_LIMIT : oneOf(random, 1, NO_LIMIT, NO_LIMIT, NO_LIMIT);
+            Terms terms = id == 1 || defaults ? first : affordable(random, stake, first);
+            listings.add(Listing.of(id, id != SPOT, terms, stake, tier, limit));
+        }
+        return new Scenario(
+                random.nextInt(1, 3),
+                random.nextInt(2, 5),
+                stake,
+                (long) (stake * oneOf(random, 0, 0.05, 10, 1_000)),
+                (int) oneOf(random, 0, 1, 6),
+                seed % 3 != 0,
+                listings);
+    }
+
+    private static Terms affordable(SplittableRandom random, long stake, Terms otherwise) {
+        Terms terms = Terms.draw(random);
+        return 2 * lotMargin(terms) <= stake ? terms : otherwise;
+    }
+
+    private static long lotMargin(Terms terms) {
+        return Listing.of(1, true, terms, 1, 1, 1).initial(terms.units().price(), terms.units().lot());
+    }
+
+    private static double oneOf(SplittableRandom random, double... values) {
+        return values[random.nextInt(values.length)];
+    }
+
+    int accounts() {
+        return thieves + 3;
+    }
+
+    int marketMaker() {
+        return accounts();
+    }
+}

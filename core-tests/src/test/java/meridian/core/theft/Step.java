@@ -1,0 +1,100 @@
+package meridian.core.theft;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import meridian.protocol.sbe.Side;
+
+/**
+ * One move in a plan. Every step has every field, and uses those that its kind needs, so any two can be mixed.
+ *
+ * @param other a second account: the other side of a trade, or the first that the liquidator names
+ * @param choice picks among what there is, such as the account's open orders, counted from the newest
+ */
+record Step(Kind kind, int account, int other, int book, Side side, Price price, Size size, Style style, int choice) {
+    enum Kind {
+        ORDER(12, false),
+        /** One account rests an order and another takes it. */
+        TRADE(5, false),
+        REPLACE(4, false),
+        CANCEL(3, false),
+        CANCEL_ALL(1, false),
+        /** Cancels all, and sends a reduce-only market order for the whole position. */
+        CLOSE(1, false),
+        WITHDRAW(3, false),
+        DEPOSIT(1, false),
+        /** One proposal, for an account and with counterparties of the thieves' choosing. */
+        LIQUIDATE(2, false),
+        /** The liquidator does all that it must. */
+        SETTLE(1, false),
+        /** The market maker quotes afresh. */
+        QUOTE(1, false),
+        MOVE_INDEX(3, true),
+        /** Moves the index to where an account has a chosen share of its maintenance margin. */
+        AIM_INDEX(3, true),
+        /** Time passes, and the same index is sent again, so the premium and funding move. */
+        WAIT(1, true);
+
+        private final int weight;
+        private final boolean movesMarks;
+
+        Kind(int weight, boolean movesMarks) {
+            this.weight = weight;
+            this.movesMarks = movesMarks;
+        }
+    }
+
+    private static final Kind[] WEIGHTED_KINDS = Arrays.stream(Kind.values())
+            .flatMap(kind -> Arrays.stream(new int[kind.weight]).mapToObj(each -> kind))
+            .toArray(Kind[]::new);
+
+    static Side opposite(Side side) {
+        return side == Side.Buy ? Side.Sell : Side.Buy;
+    }
+
+    static Step draw(SplittableRandom random, Scenario scenario) {
+        Kind kind;
+        do {
+            kind = WEIGHTED_KINDS[random.nextInt(WEIGHTED_KINDS.length)];
+        } while (kind.movesMarks && !scenario.indexMoves());
+        int book = random.nextInt(3) > 0 ? 1 : random.nextInt(3) > 0 ? 2 : Scenario.SPOT;
+        return new Step(
+                kind,
+                drawAccount(random, scenario),
+                drawAccount(random, scenario),
+                book,
+                random.nextBoolean() ? Side.Buy : Side.Sell,
+                Price.draw(random, scenario.listings().get(book - 1).rates()),
+                Size.draw(random),
+                Style.draw(random, scenario.rules()),
+                random.nextInt(1 << random.nextInt(1, 5)));
+    }
+
+    /** Mostly a thief. Honest traders' steps are searched too, since they may do anything that is unlucky for the venue. */
+    private static int drawAccount(SplittableRandom random, Scenario scenario) {
+        return 1 + random.nextInt(random.nextInt(3) > 0 ? scenario.thieves() : scenario.marketMaker() - 1);
+    }
+
+    /** Takes each field from the other step, one time in {@code odds}. */
+    Step mixedWith(Step fresh, SplittableRandom random, int odds) {
+        return new Step(
+                random.nextInt(odds) == 0 ? fresh.kind : kind,
+                random.nextInt(odds) == 0 ? fresh.account : account,
+                random.nextInt(odds) == 0 ? fresh.other : other,
+                random.nextInt(odds) == 0 ? fresh.book : book,
+                random.nextInt(odds) == 0 ? fresh.side : side,
+                random.nextInt(odds) == 0 ? fresh.price : price,
+                random.nextInt(odds) == 0 ? fresh.size : size,
+                random.nextInt(odds) == 0 ? fresh.style : style,
+                random.nextInt(odds) == 0 ? fresh.choice : choice);
+    }
+
+    Step nudged(SplittableRandom random) {
+        return random.nextBoolean()
+                ? new Step(kind, account, other, book, side, price.nudged(random), size, style, choice)
+                : new Step(kind, account, other, book, side, price, size.nudged(random), style, choice);
+    }
+
+    Step by(int newAccount, int newBook, Side newSide) {
+        return new Step(kind, newAccount, other, newBook, newSide, price, size, style, choice);
+    }
+}

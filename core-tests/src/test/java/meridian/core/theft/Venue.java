@@ -1,0 +1,163 @@
+package meridian.core.theft;
+
+import java.util.List;
+import java.util.function.Supplier;
+import meridian.core.fixture.Sender;
+import meridian.core.theft.Request.Kind;
+import meridian.core.view.ExchangeView;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+
+/** A fresh core with a scenario's books and accounts. Every record sent through it is judged, and no time passes by itself. */
+final class Venue {
+    private static final int MAX_OPEN_ORDERS = 1_000;
+
+    final Ledger ledger;
+    /** For the thieves to look at. They may believe its margin figures; the judges do not. */
+    final ExchangeView view;
+
+    private final Verdict verdict;
+    private final Transcript transcript;
+    private final Bookkeeper bookkeeper;
+    private final Sender send;
+    private final List<Judge> judges;
+
+    Venue(Scenario scenario, Driver.Factory drivers, Verdict verdict, Transcript transcript) {
+        this.verdict = verdict;
+        this.transcript = transcript;
+        ledger = new Ledger(scenario);
+        bookkeeper = new Bookkeeper(ledger, verdict, transcript);
+        Driver driver = drivers.start(bookkeeper);
+        view = driver.view();
+        send = new Sender(driver.records());
+        judges = List.of(
+                new MoneyJudge(view, ledger, verdict), new TheftJudge(ledger, verdict), new MarginJudge(ledger, verdict));
+        open(scenario);
+    }
+
+    private void open(Scenario scenario) {
+        send.genesis(scenario.rules());
+        send.listAsset(Scenario.DOLLARS, Scenario.DOLLAR_DECIMALS);
+        send.listAsset(Scenario.COINS, ledger.book(Scenario.SPOT).listing.coinDecimals());
+        for (Listing listing : scenario.listings()) {
+            listing.encode(send.write(new ListInstrumentEncoder()::wrapAndApplyHeader));
+            send.request(Sender.OPERATOR);
+        }
+        for (Account account : ledger.accounts) {
+            send.write(new OpenAccountEncoder()::wrapAndApplyHeader)
+                    .accountId(account.id)
+                    .maxOpenOrders(MAX_OPEN_ORDERS)
+                    .maxIcebergs(MAX_OPEN_ORDERS);
+            send.request(Sender.OPERATOR);
+            send.openSession(account.session(), SessionKind.Trader, account.id);
+        }
+        if (bookkeeper.rejection() != null) {
+            throw new IllegalArgumentException(bookkeeper.rejection() + " in setting up " + scenario);
+        }
+    }
+
+    void order(Account account, Book book, Side side, long price, long quantity, Style style) {
+        boolean reduceOnly = style.reduceOnly() && book.listing.perpetual();
+        boolean closes = reduceOnly
+                && style.market()
+                && style.timeInForce() == TimeInForce.ImmediateOrCancel
+                && account.size(book) == (side == Side.Buy ? -quantity : quantity);
+        long lot = book.listing.units().lot();
+        long display = style.iceberg() && quantity > lot ? (quantity / lot + 49) / 50 * lot : 0;
+        send.order(book.id(), side, style.market() ? 0 : price, quantity)
+                .orderType(style.market() ? OrderType.Market : OrderType.Limit)
+                .timeInForce(style.timeInForce())
+                .selfTradeRule(style.selfTradeRule())
+                .reduceOnly(reduceOnly ? Flag.Yes : Flag.No)
+                .displayQuantity(display);
+        apply(
+                new Request(closes ? Kind.CLOSE : Kind.ORDER, account, new OpenOrder(book, side, reduceOnly)),
+                () -> send.request(account.session()),
+                () -> "%s %s %d on %s at %s%s"
+                        .formatted(account, Transcript.verb(side), quantity, book, style.market() ? "market" : price, style));
+    }
+
+    void replace(Account account, OpenOrder order, long price, long total) {
+        apply(
+                new Request(Kind.ORDER, account, order),
+                () -> send.replace(account.session(), order.ref, price, total),
+                () -> "%s replaces order %d with %d at %d".formatted(account, order.ref, total, price));
+    }
+
+    void cancel(Account account, OpenOrder order) {
+        apply(
+                new Request(Kind.CANCEL, account, null),
+                () -> send.cancel(account.session(), order.ref),
+                () -> account + " cancels order " + order.ref);
+    }
+
+    void cancelAll(Account account) {
+        if (!account.orders.isEmpty()) {
+            apply(
+                    new Request(Kind.CANCEL, account, null),
+                    () -> send.massCancel(account.session(), 0),
+                    () -> account + " cancels all its orders");
+        }
+    }
+
+    /** A deposit, or if the amount is negative a withdrawal. No account means the venue's fees. */
+    void transfer(Account account, int asset, long amount) {
+        int id = account == null ? 0 : account.id;
+        boolean dollars = asset == Scenario.DOLLARS;
+        if (amount != 0) {
+            apply(
+                    new Request(Kind.TRANSFER, account, null, dollars ? amount : 0, dollars ? 0 : amount),
+                    amount > 0 ? () -> send.deposit(id, asset, amount) : () -> send.withdraw(id, asset, -amount),
+                    () -> "%s %s %d%s"
+                            .formatted(
+                                    account == null ? "the venue" : account,
+                                    amount > 0 ? "deposits" : "withdraws",
+                                    Math.abs(amount),
+                                    dollars ? "" : " coins"));
+        }
+    }
+
+    void fund(long amount) {
+        apply(new Request(Kind.FUND, null, null, amount, 0), () -> send.fundInsurance(amount), () -> "the fund is paid");
+    }
+
+    /** Returns whether the price was taken for suspect. */
+    boolean index(Book book, long price) {
+        apply(new Request(Kind.INDEX, null, null), () -> send.index(book.id(), price), () -> book + " has index " + price);
+        return bookkeeper.rejection() == RejectReason.SuspectIndex;
+    }
+
+    void liquidate(Account account, Book book, List<Account> counterparties) {
+        int[] ids = counterparties.stream().mapToInt(other -> other.id).toArray();
+        apply(
+                new Request(Kind.LIQUIDATE, account, null),
+                () -> send.liquidate(account.id, book.id(), account.liquidations, ids),
+                () -> "the liquidator takes %s on %s, naming %s".formatted(account, book, counterparties));
+    }
+
+    void pass(long millis) {
+        if (verdict.breach() == null) {
+            send.advance(millis * 1_000_000);
+            transcript.record(() -> millis + " ms pass");
+        }
+    }
+
+    private void apply(Request request, Runnable sending, Supplier<String> text) {
+        if (verdict.breach() != null) {
+            return;
+        }
+        transcript.record(text);
+        ledger.accounts.forEach(account -> account.before = account.now());
+        judges.forEach(judge -> judge.before(request));
+        bookkeeper.expect(request);
+        sending.run();
+        verdict.countRecord();
+        judges.forEach(judge -> judge.after(request, bookkeeper.rejection() != null));
+    }
+}
