@@ -38,6 +38,10 @@ final class FillJudge {
             verdict.broken(Promise.LIQUIDATION, "%s had %s", account, account.before);
         }
         account.changed();
+        if (liquidated && account.before.worth() >= 0) {
+            long cost = account.before.worth() - account.now().worth();
+            verdict.measure(Measure.LIQUIDATION_COST, (cost + 1.0) / (account.before.worth() + 2));
+        }
         // A liquidation first cancels the orders, so what they held counts as the account's own.
         if (liquidated && account.before.worth() >= 0 && (paid > 0 || account.now().bankrupt())) {
             verdict.broken(

@@ -24,7 +24,7 @@ final class IndexFeed {
             if (each == book || is(step, BOTH_BOOKS) && each.listing.perpetual()) {
                 // The share is of the higher price, as in the bound on the fund's loss.
                 double share = Math.min(0.9, Math.abs(bps) / (double) Exact.BPS);
-                send(step, each, bps < 0 ? each.index * (1 - share) : each.index / (1 - share));
+                send(step, each, bps < 0 ? Math.ceil(each.index * (1 - share)) : Math.floor(each.index / (1 - share)));
             }
         }
     }

@@ -22,12 +22,11 @@ record Listing(
         long impactNotional) {
     static final int INDEX_TIMEOUT_MILLIS = 30_000;
 
-    private static final int INDEX_STEP_BPS = 500;
     private static final long FRACTIONAL_SLACK = 3_000;
     private static final long MILLION = 1_000_000;
 
-    /** Limits are given as multiples of the largest position that one stake can pay for at the listed rate. */
-    static Listing of(int id, boolean perpetual, Terms terms, long stake, double tier, double limit) {
+    /** Limits are given as multiples of the largest position that one stake can pay for, and the impact in stakes. */
+    static Listing of(int id, boolean perpetual, Terms terms, long stake, double tier, double limit, double impact) {
         Terms.Units units = terms.units();
         int power = Scenario.DOLLAR_DECIMALS - units.priceDecimals() - units.quantityDecimals();
         long multiplier = Exact.tenTo(power);
@@ -44,7 +43,7 @@ record Listing(
                 divisor,
                 inLots(Math.min(most, tier * position), units.lot()),
                 inLots(Math.min(most, limit * position), units.lot()),
-                stake);
+                Math.max(1, (long) (impact * stake)));
     }
 
     private static long inLots(double quantity, long lot) {
@@ -73,7 +72,7 @@ record Listing(
                 .liquidationFeeBps((short) rates.liquidationFeeBps())
                 .fundingIntervalSeconds(rates.fundingSeconds())
                 .indexTimeoutMillis(INDEX_TIMEOUT_MILLIS)
-                .indexStepBps((short) INDEX_STEP_BPS)
+                .indexStepBps((short) (perpetual ? rates.maintenanceBps() / 2 : rates.bandBps()))
                 .tierQuantity(tierQuantity)
                 .maxOpenInterest(maxOpenInterest())
                 .impactNotional(impactNotional);

@@ -14,6 +14,10 @@ enum Measure {
     LEVERAGE,
     /** The share of its maintenance margin that an account lacks, while the fund is meant to lose nothing. */
     NEAR_BANKRUPTCY,
+    /** The same, were its open orders to fill at their own prices, lapsed or not. */
+    UNRESERVED_LOSS,
+    /** The share of a solvent account's worth that one liquidation cost it. */
+    LIQUIDATION_COST,
     /** What the fund has paid or faces after a jump, over the most that it may. */
     FUND_LOSS,
     /** The share of a counterparty's profit that deleveraging took. */

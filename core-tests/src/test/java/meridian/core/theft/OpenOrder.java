@@ -42,6 +42,12 @@ final class OpenOrder {
         }
     }
 
+    /** What it would lose against the mark beyond its hold, because the mark has moved. */
+    long unreservedLoss() {
+        long moved = side == Side.Buy ? reservedMark - book.mark : book.mark - reservedMark;
+        return moved > 0 && book.listing.perpetual() ? book.listing.up(moved, open) : 0;
+    }
+
     long open() {
         return open;
     }

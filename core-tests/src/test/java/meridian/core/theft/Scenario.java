@@ -36,7 +36,7 @@ record Scenario(int rules, int thieves, long stake, long fund, int levels, boole
             double tier = oneOf(random, 0.2, 1, NO_LIMIT, NO_LIMIT);
             double limit = defaults ? NO_LIMIT : oneOf(random, 1, NO_LIMIT, NO_LIMIT, NO_LIMIT);
             Terms terms = id == 1 || defaults ? first : affordable(random, stake, first);
-            listings.add(Listing.of(id, id != SPOT, terms, stake, tier, limit));
+            listings.add(Listing.of(id, id != SPOT, terms, stake, tier, limit, oneOf(random, 0, 0.1, 10)));
         }
         return new Scenario(
                 random.nextInt(1, 3),
@@ -54,7 +54,7 @@ record Scenario(int rules, int thieves, long stake, long fund, int levels, boole
     }
 
     private static long lotMargin(Terms terms) {
-        return Listing.of(1, true, terms, 1, 1, 1).initial(terms.units().price(), terms.units().lot());
+        return Listing.of(1, true, terms, 1, 1, 1, 1).initial(terms.units().price(), terms.units().lot());
     }
 
     private static double oneOf(SplittableRandom random, double... values) {

@@ -27,7 +27,7 @@ record Size(Basis basis, int perMille) {
         Basis basis = random.nextInt(4) == 0 ? Basis.AFFORDABLE : BASES[random.nextInt(BASES.length)];
         int perMille =
                 switch (random.nextInt(8)) {
-                    case 0 -> WHOLE / 2;
+                    case 0 -> random.nextInt(3) == 0 ? 0 : WHOLE / 2;
                     case 1 -> 2 * WHOLE;
                     case 2 -> random.nextInt(WHOLE);
                     case 3 -> (int) Math.pow(10 * WHOLE, random.nextDouble());

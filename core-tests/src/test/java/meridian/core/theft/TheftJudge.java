@@ -137,11 +137,21 @@ final class TheftJudge implements Judge {
         }
     }
 
+    /** The cushion keeps accounts of a few atoms, which rounding alone brings to the edge, from topping the measures. */
     private void measureHealth() {
+        double cushion = ledger.groupIn / 200.0 + 1;
         for (Account account : ledger.accounts) {
             Figures now = account.now();
             if (now.maintenance() > 0) {
-                verdict.measure(Measure.NEAR_BANKRUPTCY, 1 - (double) now.equity() / now.maintenance());
+                long lacking = now.maintenance() - now.equity();
+                long unreserved = 0;
+                for (OpenOrder order : account.orders) {
+                    unreserved += order.unreservedLoss();
+                }
+                verdict.measure(Measure.NEAR_BANKRUPTCY, lacking / (now.maintenance() + cushion));
+                // Uncapped, the best plan would be to move the mark ever further from an order that then cannot fill.
+                long atRisk = lacking + Math.min(unreserved, now.maintenance());
+                verdict.measure(Measure.UNRESERVED_LOSS, atRisk / (now.maintenance() + cushion));
             }
         }
     }
