@@ -76,5 +76,32 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- See docs/theft-search.md. -->
+      <id>theft</id>
+      <properties>
+        <theft />
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <executions>
+              <execution>
+                <phase>test-compile</phase>
+                <goals><goal>exec</goal></goals>
+                <configuration>
+                  <executable>${java.home}/bin/java</executable>
+                  <classpathScope>test</classpathScope>
+                  <commandlineArgs>-Xms2g -Xmx4g -XX:+UseParallelGC --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED ${theft} -classpath %classpath meridian.core.theft.TheftSearch</commandlineArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -56,7 +56,8 @@ final class Archive {
             int steps = verdict.stepsTo(measure);
             double peak = verdict.peak(measure);
             if (steps > 0) {
-                Entry entry = new Entry(plan.subList(0, steps), peak - Math.abs(peak) * STEP_COST * steps - 1e-12 * steps);
+                Entry entry =
+                        new Entry(plan.subList(0, steps), peak - Math.abs(peak) * STEP_COST * steps - 1e-12 * steps);
                 shelves.computeIfAbsent(measure, absent -> new Shelf()).offer(verdict.events(), entry);
             }
         }

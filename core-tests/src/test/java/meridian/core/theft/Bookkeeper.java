@@ -130,7 +130,8 @@ final class Bookkeeper implements OutputHandler {
     private void onFilled(Account account, OrderFilledDecoder filled) {
         Book book = ledger.book(filled.instrumentId());
         Liquidity liquidity = filled.liquidity();
-        boolean maker = liquidity == Liquidity.Maker || liquidity == Liquidity.Deleveraging && !request.liquidates(account);
+        boolean maker =
+                liquidity == Liquidity.Maker || liquidity == Liquidity.Deleveraging && !request.liquidates(account);
         long price = filled.price();
         long quantity = filled.quantity();
         boolean makerBuys = maker == (filled.side() == Side.Buy);
@@ -141,8 +142,8 @@ final class Bookkeeper implements OutputHandler {
         if (!book.listing.perpetual()) {
             book.mark = price;
         }
-        transcript.result(
-                () -> "%s %s %d at %d (%s)".formatted(account, Transcript.verb(fill.side()), quantity, price, liquidity));
+        transcript.result(() ->
+                "%s %s %d at %d (%s)".formatted(account, Transcript.verb(fill.side()), quantity, price, liquidity));
     }
 
     private void onLiquidated(Account account, LiquidatedDecoder liquidated) {

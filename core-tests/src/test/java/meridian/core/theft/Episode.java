@@ -137,12 +137,11 @@ final class Episode {
             return;
         }
         long free = venue.view.margin(account.id).free();
-        long amount =
-                switch (step.size().basis()) {
-                    case LOT -> free + 1;
-                    case POSITION -> step.size().shareOf(account.balance);
-                    default -> step.size().shareOf(free);
-                };
+        long amount = switch (step.size().basis()) {
+            case LOT -> free + 1;
+            case POSITION -> step.size().shareOf(account.balance);
+            default -> step.size().shareOf(free);
+        };
         venue.transfer(account, Scenario.DOLLARS, -Math.max(1, amount));
     }
 
@@ -152,10 +151,12 @@ final class Episode {
         venue.cancelAll(maker);
         for (Book book : ledger.books) {
             for (int level = 1; level <= Math.min(scenario.levels(), book.id() == 1 ? Integer.MAX_VALUE : 2); level++) {
-                Price price = new Price(Price.Anchor.MARK, -level * book.listing.rates().maintenanceBps() / 10);
+                Price price = new Price(
+                        Price.Anchor.MARK, -level * book.listing.rates().maintenanceBps() / 10);
                 for (Side side : List.of(Side.Buy, Side.Sell)) {
                     long at = price.on(venue, book, side);
-                    long quantity = new Size(Size.Basis.AFFORDABLE, Size.WHOLE / MAKER_STAKES / 2).on(venue, maker, book, side, at);
+                    long quantity = new Size(Size.Basis.AFFORDABLE, Size.WHOLE / MAKER_STAKES / 2)
+                            .on(venue, maker, book, side, at);
                     venue.order(maker, book, side, at, quantity, Style.PLAIN);
                 }
             }
@@ -175,6 +176,9 @@ final class Episode {
     }
 
     private void withdrawAll(Account account) {
-        venue.transfer(account, Scenario.DOLLARS, -Math.max(0, venue.view.margin(account.id).free()));
+        venue.transfer(
+                account,
+                Scenario.DOLLARS,
+                -Math.max(0, venue.view.margin(account.id).free()));
     }
 }

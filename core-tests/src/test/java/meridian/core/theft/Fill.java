@@ -5,7 +5,14 @@ import meridian.protocol.sbe.Side;
 
 /** @param order null if the venue imposed the fill */
 record Fill(
-        Book book, OpenOrder order, Side side, Liquidity liquidity, long price, long quantity, long notional, long fee) {
+        Book book,
+        OpenOrder order,
+        Side side,
+        Liquidity liquidity,
+        long price,
+        long quantity,
+        long notional,
+        long fee) {
     int sign() {
         return side == Side.Buy ? 1 : -1;
     }

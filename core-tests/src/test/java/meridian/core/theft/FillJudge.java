@@ -43,7 +43,9 @@ final class FillJudge {
             verdict.measure(Measure.LIQUIDATION_COST, (cost + 1.0) / (account.before.worth() + 2));
         }
         // A liquidation first cancels the orders, so what they held counts as the account's own.
-        if (liquidated && account.before.worth() >= 0 && (paid > 0 || account.now().bankrupt())) {
+        if (liquidated
+                && account.before.worth() >= 0
+                && (paid > 0 || account.now().bankrupt())) {
             verdict.broken(
                     Promise.LIQUIDATION,
                     "%s was worth %d, and is left with %d after the fund paid %d",
@@ -79,7 +81,9 @@ final class FillJudge {
         boolean opposed = request.kind() == Request.Kind.LIQUIDATE
                 && liquidated.before.exposures()[fill.book().id() - 1] > 0;
         boolean mayLose = opposed && liquidated.before.worth() < 0;
-        if (!opposed || loss > (mayLose ? profit : 0) || before.healthy() && !account.now().healthy()) {
+        if (!opposed
+                || loss > (mayLose ? profit : 0)
+                || before.healthy() && !account.now().healthy()) {
             verdict.broken(
                     Promise.DELEVERAGING,
                     "%s lost %d of a profit of %d, and went from %s to %s",

@@ -7,8 +7,8 @@ record Finding(long seed, Verdict.Breach breach, List<String> records) {
     @Override
     public String toString() {
         Scenario scenario = Scenario.of(seed);
-        StringBuilder text = new StringBuilder("Seed %d breaks %s: %s.%n"
-                .formatted(seed, breach.promise(), breach.promise().text));
+        StringBuilder text =
+                new StringBuilder("Seed %d breaks %s: %s.%n".formatted(seed, breach.promise(), breach.promise().text));
         text.append("Rules %d, %d thieves, stakes of %d, a fund of %d, %d levels quoted.%n"
                 .formatted(scenario.rules(), scenario.thieves(), scenario.stake(), scenario.fund(), scenario.levels()));
         scenario.listings().forEach(listing -> text.append("  ").append(listing).append('\n'));

@@ -63,7 +63,8 @@ final class Ledger {
 
     void settle(Account account, Fill fill, Request request) {
         fees += fill.fee();
-        fundingTaken += fill.book().listing.perpetual() ? account.position(fill.book()).owed() : 0;
+        fundingTaken +=
+                fill.book().listing.perpetual() ? account.position(fill.book()).owed() : 0;
         if (!account.thief && (fill.order() != null || request.liquidates(account))) {
             honestLoss += fill.loss();
         }

@@ -50,10 +50,13 @@ final class MoneyJudge implements Judge {
         same &= view.openOrders() == account.orders.size();
         for (Position position : account.positions) {
             PositionView theirs = core.position(account.id, position.book.id());
-            same &= theirs == null ? position.size == 0 : theirs.size() == position.size && theirs.cost() == position.cost;
+            same &= theirs == null
+                    ? position.size == 0
+                    : theirs.size() == position.size && theirs.cost() == position.cost;
         }
         if (!same) {
-            verdict.broken(Promise.STATEMENTS, "%s should have %d, but the core has %s", account, account.balance, view);
+            verdict.broken(
+                    Promise.STATEMENTS, "%s should have %d, but the core has %s", account, account.balance, view);
         }
         if (account.coins < 0 || account.balance < 0 && account.flat()) {
             verdict.broken(Promise.NO_FLAT_DEBT, "%s has %d, and %d coins", account, account.balance, account.coins);
@@ -112,7 +115,8 @@ final class MoneyJudge implements Judge {
             verdict.broken(Promise.SOLVENCY, "%d could leave, of %d", withdrawable, ledger.dollarsHeld);
         }
         if (ledger.dollarsHeld < 0 || ledger.coinsHeld < 0) {
-            verdict.broken(Promise.NO_OVERDRAFT, "the venue holds %d, and %d coins", ledger.dollarsHeld, ledger.coinsHeld);
+            verdict.broken(
+                    Promise.NO_OVERDRAFT, "the venue holds %d, and %d coins", ledger.dollarsHeld, ledger.coinsHeld);
         }
         verdict.measure(Measure.DRAIN, (double) ledger.groupOut / Math.max(1, ledger.groupOut + ledger.dollarsHeld));
     }
@@ -120,7 +124,8 @@ final class MoneyJudge implements Judge {
     private void judgeWithdrawal(Account account, long amount) {
         long allowed = account == null ? Math.min(feesBefore, coverBefore) : account.before.free();
         if (amount > allowed || coverBefore < 0) {
-            verdict.broken(Promise.WITHDRAWALS, "%d left, with %d free and a cover of %d", amount, allowed, coverBefore);
+            verdict.broken(
+                    Promise.WITHDRAWALS, "%d left, with %d free and a cover of %d", amount, allowed, coverBefore);
         }
     }
 }

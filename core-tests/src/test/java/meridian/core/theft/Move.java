@@ -29,7 +29,9 @@ final class Move {
                         book,
                         book.mark,
                         book.fundingIndex,
-                        ledger.accounts.stream().mapToLong(account -> account.exposure(book)).sum()))
+                        ledger.accounts.stream()
+                                .mapToLong(account -> account.exposure(book))
+                                .sum()))
                 .toList();
     }
 

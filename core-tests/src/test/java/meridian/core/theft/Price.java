@@ -18,14 +18,13 @@ record Price(Anchor anchor, int bps) {
 
     /** Distances are mostly drawn from the book's own terms, since that is where rules have their edges. */
     static Price draw(SplittableRandom random, Terms.Rates rates) {
-        int distance =
-                switch (random.nextInt(8)) {
-                    case 0, 1 -> 0;
-                    case 2, 3 -> rates.bandBps();
-                    case 4, 5 -> rates.maintenanceBps() * random.nextInt(1, 11) / 10;
-                    case 6 -> random.nextInt(2 * rates.initialBps());
-                    default -> (int) Math.pow(Exact.BPS, random.nextDouble());
-                };
+        int distance = switch (random.nextInt(8)) {
+            case 0, 1 -> 0;
+            case 2, 3 -> rates.bandBps();
+            case 4, 5 -> rates.maintenanceBps() * random.nextInt(1, 11) / 10;
+            case 6 -> random.nextInt(2 * rates.initialBps());
+            default -> (int) Math.pow(Exact.BPS, random.nextDouble());
+        };
         Anchor anchor = random.nextInt(4) == 0 ? Anchor.BEST_OPPOSITE : Anchor.MARK;
         return new Price(anchor, random.nextBoolean() ? distance : -distance);
     }

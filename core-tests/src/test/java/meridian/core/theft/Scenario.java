@@ -54,7 +54,8 @@ record Scenario(int rules, int thieves, long stake, long fund, int levels, boole
     }
 
     private static long lotMargin(Terms terms) {
-        return Listing.of(1, true, terms, 1, 1, 1, 1).initial(terms.units().price(), terms.units().lot());
+        return Listing.of(1, true, terms, 1, 1, 1, 1)
+                .initial(terms.units().price(), terms.units().lot());
     }
 
     private static double oneOf(SplittableRandom random, double... values) {

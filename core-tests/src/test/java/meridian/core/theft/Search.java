@@ -27,8 +27,10 @@ final class Search {
             Verdict verdict = episode().play(plan);
             tally.add(verdict);
             if (verdict.breach() != null) {
-                List<Step> shortest = shorten(plan.subList(0, verdict.steps()), verdict.breach().promise());
-                return Optional.of(new Finding(seed, episode().play(shortest).breach(), episode().narrate(shortest)));
+                List<Step> shortest = shorten(
+                        plan.subList(0, verdict.steps()), verdict.breach().promise());
+                return Optional.of(new Finding(
+                        seed, episode().play(shortest).breach(), episode().narrate(shortest)));
             }
             archive.offer(plan, verdict);
             played += verdict.steps();

@@ -25,14 +25,13 @@ record Size(Basis basis, int perMille) {
 
     static Size draw(SplittableRandom random) {
         Basis basis = random.nextInt(4) == 0 ? Basis.AFFORDABLE : BASES[random.nextInt(BASES.length)];
-        int perMille =
-                switch (random.nextInt(8)) {
-                    case 0 -> random.nextInt(3) == 0 ? 0 : WHOLE / 2;
-                    case 1 -> 2 * WHOLE;
-                    case 2 -> random.nextInt(WHOLE);
-                    case 3 -> (int) Math.pow(10 * WHOLE, random.nextDouble());
-                    default -> WHOLE;
-                };
+        int perMille = switch (random.nextInt(8)) {
+            case 0 -> random.nextInt(3) == 0 ? 0 : WHOLE / 2;
+            case 1 -> 2 * WHOLE;
+            case 2 -> random.nextInt(WHOLE);
+            case 3 -> (int) Math.pow(10 * WHOLE, random.nextDouble());
+            default -> WHOLE;
+        };
         return new Size(basis, perMille);
     }
 
@@ -47,18 +46,17 @@ record Size(Basis basis, int perMille) {
 
     long on(Venue venue, Account account, Book book, Side side, long price) {
         long lot = book.listing.units().lot();
-        long whole =
-                switch (basis) {
-                    case LOT -> lot;
-                    case AFFORDABLE -> affordable(venue.view.margin(account.id), account, book, side, price);
-                    case POSITION -> Math.abs(account.size(book));
-                    case EXPOSURE -> account.exposure(book);
-                    case IMBALANCE -> account.exposure(book) - account.exposure(book, side);
-                    case BEST_OPPOSITE -> {
-                        List<LevelView> best = venue.view.levels(book.id(), Step.opposite(side), 1);
-                        yield best.isEmpty() ? 0 : best.get(0).quantity();
-                    }
-                };
+        long whole = switch (basis) {
+            case LOT -> lot;
+            case AFFORDABLE -> affordable(venue.view.margin(account.id), account, book, side, price);
+            case POSITION -> Math.abs(account.size(book));
+            case EXPOSURE -> account.exposure(book);
+            case IMBALANCE -> account.exposure(book) - account.exposure(book, side);
+            case BEST_OPPOSITE -> {
+                List<LevelView> best = venue.view.levels(book.id(), Step.opposite(side), 1);
+                yield best.isEmpty() ? 0 : best.get(0).quantity();
+            }
+        };
         return Math.max(lot, Math.min(book.listing.maxQuantity(), shareOf(whole)) / lot * lot);
     }
 

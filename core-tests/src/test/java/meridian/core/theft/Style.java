@@ -11,12 +11,20 @@ import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.TimeInForce;
 
 /** An order's flags. */
-record Style(TimeInForce timeInForce, boolean market, boolean reduceOnly, boolean iceberg, SelfTradeRule selfTradeRule) {
+record Style(
+        TimeInForce timeInForce, boolean market, boolean reduceOnly, boolean iceberg, SelfTradeRule selfTradeRule) {
     static final Style PLAIN = new Style(GoodTillCancel, false, false, false, CancelResting);
     static final Style CLOSE = new Style(ImmediateOrCancel, true, true, false, CancelResting);
 
     private static final TimeInForce[] TIMES = {
-        GoodTillCancel, GoodTillCancel, GoodTillCancel, GoodTillCancel, GoodTillCancel, PostOnly, ImmediateOrCancel, FillOrKill
+        GoodTillCancel,
+        GoodTillCancel,
+        GoodTillCancel,
+        GoodTillCancel,
+        GoodTillCancel,
+        PostOnly,
+        ImmediateOrCancel,
+        FillOrKill
     };
 
     static Style draw(SplittableRandom random, int rules) {

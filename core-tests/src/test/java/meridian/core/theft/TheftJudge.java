@@ -116,7 +116,8 @@ final class TheftJudge implements Judge {
     private void judgeFund(long most) {
         long paid = ledger.fundPaid - fundPaidAtStart;
         if (paid > most) {
-            verdict.brokenBy(ledger.overMoneyIn(paid - most), Promise.FUND_BOUND, "it paid %d, and may pay %d", paid, most);
+            verdict.brokenBy(
+                    ledger.overMoneyIn(paid - most), Promise.FUND_BOUND, "it paid %d, and may pay %d", paid, most);
         }
     }
 

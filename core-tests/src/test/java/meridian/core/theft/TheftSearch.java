@@ -29,14 +29,16 @@ public final class TheftSearch {
 
         Tally tally = new Tally();
         AtomicInteger found = new AtomicInteger();
-        ExecutorService threads =
-                Executors.newWorkStealingPool(Integer.getInteger("threads", Runtime.getRuntime().availableProcessors()));
+        ExecutorService threads = Executors.newWorkStealingPool(
+                Integer.getInteger("threads", Runtime.getRuntime().availableProcessors()));
         List<Future<?>> searches = new ArrayList<>();
         for (long seed = first; seed < first + seeds; seed++) {
             Search search = new Search(seed, Driver::direct, goal);
             searches.add(threads.submit(() -> {
                 if (found.get() < wanted) {
-                    search.run(steps, tally).filter(any -> found.incrementAndGet() <= wanted).ifPresent(System.out::println);
+                    search.run(steps, tally)
+                            .filter(any -> found.incrementAndGet() <= wanted)
+                            .ifPresent(System.out::println);
                 }
             }));
         }

@@ -37,7 +37,9 @@ final class Venue {
         view = driver.view();
         send = new Sender(driver.records());
         judges = List.of(
-                new MoneyJudge(view, ledger, verdict), new TheftJudge(ledger, verdict), new MarginJudge(ledger, verdict));
+                new MoneyJudge(view, ledger, verdict),
+                new TheftJudge(ledger, verdict),
+                new MarginJudge(ledger, verdict));
         open(scenario);
     }
 
@@ -80,7 +82,13 @@ final class Venue {
                 new Request(closes ? Kind.CLOSE : Kind.ORDER, account, new OpenOrder(book, side, reduceOnly)),
                 () -> send.request(account.session()),
                 () -> "%s %s %d on %s at %s%s"
-                        .formatted(account, Transcript.verb(side), quantity, book, style.market() ? "market" : price, style));
+                        .formatted(
+                                account,
+                                Transcript.verb(side),
+                                quantity,
+                                book,
+                                style.market() ? "market" : price,
+                                style));
     }
 
     void replace(Account account, OpenOrder order, long price, long total) {
@@ -124,12 +132,18 @@ final class Venue {
     }
 
     void fund(long amount) {
-        apply(new Request(Kind.FUND, null, null, amount, 0), () -> send.fundInsurance(amount), () -> "the fund is paid");
+        apply(
+                new Request(Kind.FUND, null, null, amount, 0),
+                () -> send.fundInsurance(amount),
+                () -> "the fund is paid");
     }
 
     /** Returns whether the price was taken for suspect. */
     boolean index(Book book, long price) {
-        apply(new Request(Kind.INDEX, null, null), () -> send.index(book.id(), price), () -> book + " has index " + price);
+        apply(
+                new Request(Kind.INDEX, null, null),
+                () -> send.index(book.id(), price),
+                () -> book + " has index " + price);
         return bookkeeper.rejection() == RejectReason.SuspectIndex;
     }
 
