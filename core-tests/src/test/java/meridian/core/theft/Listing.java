@@ -23,6 +23,7 @@ record Listing(
     static final int INDEX_TIMEOUT_MILLIS = 30_000;
 
     private static final long FRACTIONAL_SLACK = 3_000;
+    private static final long HIGHEST_TIER = 18;
     private static final long MILLION = 1_000_000;
 
     /** Limits are given as multiples of the largest position that one stake can pay for, and the impact in stakes. */
@@ -62,7 +63,7 @@ record Listing(
                 .lotSize(units.lot())
                 .maxPrice(maxPrice())
                 .maxQuantity(maxQuantity)
-                .maxNotional(up(maxPrice(), maxQuantity))
+                .maxNotional(up(2 * units.price(), maxQuantity))
                 .referencePrice(units.price())
                 .bandBps((short) rates.bandBps())
                 .makerFeeBps((short) rates.makerFeeBps())
@@ -125,7 +126,8 @@ record Listing(
     }
 
     private long margin(long mark, long exposure, long listedBps, long highestBps) {
-        long tier = (exposure - 1) / tierQuantity;
-        return Exact.ceil(up(mark, exposure), Math.min(highestBps, listedBps * (2 + tier) / 2), BPS);
+        long tier = Math.min(HIGHEST_TIER, (exposure - 1) / tierQuantity);
+        long rate = Math.min(highestBps, listedBps * (2 + tier) / 2);
+        return exposure == 0 ? 0 : Exact.ceil(up(mark, exposure), rate, BPS) + slack();
     }
 }

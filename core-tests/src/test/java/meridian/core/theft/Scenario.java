@@ -21,7 +21,7 @@ record Scenario(int rules, int thieves, long stake, long fund, int levels, boole
 
     private static final double NO_LIMIT = 1e9;
     /** A few times a fractional book's slack, without which no order is accepted there. */
-    private static final long LEAST_STAKE = 9_000;
+    private static final long LEAST_STAKE = 15_000;
 
     /** Every fourth seed has the command line's defaults, and the marks of every third stand still. */
     static Scenario of(long seed) {
