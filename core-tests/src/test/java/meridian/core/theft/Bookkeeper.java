@@ -122,6 +122,7 @@ final class Bookkeeper implements OutputHandler {
         account.orders.remove(account.order(cancelled.orderRef()));
         switch (cancelled.reason()) {
             case ReduceOnly -> verdict.reached(Event.TRIMMED);
+            case MatchLimit -> verdict.reached(Event.MATCH_LIMIT);
             case MarkMoved -> verdict.reached(Event.LAPSED);
             default -> {}
         }

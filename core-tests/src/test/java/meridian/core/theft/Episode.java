@@ -8,6 +8,8 @@ import meridian.protocol.sbe.Side;
 /** Plays one plan on a fresh venue, and ends with everybody taking out what they can. */
 final class Episode {
     private static final int MAKER_STAKES = 100;
+    /** In one episode: a little more than one incoming order may meet. */
+    private static final int DUST_ORDERS = 1_100;
 
     private final Scenario scenario;
     private final Verdict verdict;
@@ -16,6 +18,7 @@ final class Episode {
     private final Ledger ledger;
     private final Liquidator liquidator;
     private final IndexFeed feed;
+    private long dustLeft = DUST_ORDERS;
 
     Episode(Scenario scenario, Driver.Factory drivers, Verdict.Goal goal) {
         this.scenario = scenario;
@@ -70,6 +73,7 @@ final class Episode {
         switch (step.kind()) {
             case ORDER -> order(step, account, book);
             case TRADE -> trade(step, account, book);
+            case DUST -> dust(step, account, book);
             case REPLACE, CANCEL -> amend(step, account, book);
             case CANCEL_ALL -> venue.cancelAll(account);
             case CLOSE -> close(account);
@@ -95,6 +99,16 @@ final class Episode {
         long quantity = step.size().on(venue, account, book, step.side(), price);
         venue.order(ledger.account(step.other()), book, Step.opposite(step.side()), price, quantity, Style.PLAIN);
         venue.order(account, book, step.side(), price, quantity, step.style());
+    }
+
+    private void dust(Step step, Account account, Book book) {
+        long price = step.price().on(venue, book, step.side());
+        long quantity = (1 + step.choice()) * book.listing.units().lot();
+        long orders = Math.min(dustLeft, step.size().shareOf(DUST_ORDERS / 2));
+        dustLeft -= orders;
+        for (int count = 0; count < orders; count++) {
+            venue.order(account, book, step.side(), price, quantity, step.style());
+        }
     }
 
     /** An account that has no order to amend places one. */

@@ -22,9 +22,9 @@ final class IndexFeed {
         int bps = step.side() == Side.Buy ? step.price().bps() : -step.price().bps();
         for (Book each : venue.ledger.books) {
             if (each == book || is(step, BOTH_BOOKS) && each.listing.perpetual()) {
-                // The share is of the higher price, as in the bound on the fund's loss.
-                double share = Math.min(0.9, Math.abs(bps) / (double) Exact.BPS);
-                send(step, each, bps < 0 ? Math.ceil(each.index * (1 - share)) : Math.floor(each.index / (1 - share)));
+                // The share is of the lower price, and is not overshot, as in the bound on the fund's loss.
+                double ratio = 1 + Math.abs(bps) / (double) Exact.BPS;
+                send(step, each, bps < 0 ? Math.ceil(each.index / ratio) : Math.floor(each.index * ratio));
             }
         }
     }

@@ -16,9 +16,17 @@ final class Move {
             return Math.max(Math.abs(ofMark), Math.abs(ofMark - (book.fundingIndex - fundingIndex)));
         }
 
-        /** A fifth of the maintenance rate, of the higher mark, in the same unit. */
-        long fifthOfMaintenance() {
-            return Math.max(mark, book.mark) * book.listing.rates().maintenanceBps() * (MILLION / Exact.BPS / 5);
+        boolean isJump() {
+            return distance() > 2 * fifthOfMaintenance(Math.min(mark, book.mark));
+        }
+
+        long mostLoss() {
+            long uncovered = Math.max(0, distance() - fifthOfMaintenance(Math.max(mark, book.mark)));
+            return book.listing.upMillionths(uncovered, exposure);
+        }
+
+        private long fifthOfMaintenance(long price) {
+            return price * book.listing.rates().maintenanceBps() * (MILLION / Exact.BPS / 5);
         }
     }
 
@@ -40,16 +48,11 @@ final class Move {
     }
 
     boolean isJump() {
-        return starts.stream().anyMatch(start -> start.distance() > 2 * start.fifthOfMaintenance());
+        return starts.stream().anyMatch(Start::isJump);
     }
 
     /** For a jump. */
     long mostLoss() {
-        long loss = 0;
-        for (Start start : starts) {
-            long uncovered = Math.max(0, start.distance() - start.fifthOfMaintenance());
-            loss += start.book.listing.upMillionths(uncovered, start.exposure);
-        }
-        return loss;
+        return starts.stream().mapToLong(Start::mostLoss).sum();
     }
 }

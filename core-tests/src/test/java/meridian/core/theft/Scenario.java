@@ -11,8 +11,17 @@ import java.util.SplittableRandom;
  * @param stake what each account but the market maker starts with, in atoms
  * @param levels how many prices the market maker quotes on each side
  * @param indexMoves if false, the marks stand still throughout
+ * @param dust whether plans may fill a book with tiny orders, which makes them slow to play
  */
-record Scenario(int rules, int thieves, long stake, long fund, int levels, boolean indexMoves, List<Listing> listings) {
+record Scenario(
+        int rules,
+        int thieves,
+        long stake,
+        long fund,
+        int levels,
+        boolean indexMoves,
+        boolean dust,
+        List<Listing> listings) {
     static final int DOLLARS = 1;
     static final int COINS = 2;
     static final int DOLLAR_DECIMALS = 6;
@@ -45,6 +54,7 @@ record Scenario(int rules, int thieves, long stake, long fund, int levels, boole
                 (long) (stake * oneOf(random, 0, 0.05, 10, 1_000)),
                 (int) oneOf(random, 0, 1, 6),
                 seed % 3 != 0,
+                seed % 5 == 1,
                 listings);
     }
 
@@ -54,8 +64,8 @@ record Scenario(int rules, int thieves, long stake, long fund, int levels, boole
     }
 
     private static long lotMargin(Terms terms) {
-        return Listing.of(1, true, terms, 1, 1, 1, 1)
-                .initial(terms.units().price(), terms.units().lot());
+        Listing listing = Listing.of(1, true, terms, 1, 1, 1, 1);
+        return listing.initial(terms.units().price(), terms.units().lot()) - listing.slack();
     }
 
     private static double oneOf(SplittableRandom random, double... values) {

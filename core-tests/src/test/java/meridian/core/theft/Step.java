@@ -15,6 +15,8 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         ORDER(12, false),
         /** One account rests an order and another takes it. */
         TRADE(5, false),
+        /** Hundreds of orders of a few lots, so that rounding adds up and the limits on one record's work are met. */
+        DUST(1, false),
         REPLACE(4, false),
         CANCEL(3, false),
         CANCEL_ALL(1, false),
@@ -55,7 +57,7 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         Kind kind;
         do {
             kind = WEIGHTED_KINDS[random.nextInt(WEIGHTED_KINDS.length)];
-        } while (kind.movesMarks && !scenario.indexMoves());
+        } while (kind.movesMarks && !scenario.indexMoves() || kind == Kind.DUST && !scenario.dust());
         int book = random.nextInt(3) > 0 ? 1 : random.nextInt(3) > 0 ? 2 : Scenario.SPOT;
         return new Step(
                 kind,

@@ -16,7 +16,7 @@ import meridian.protocol.sbe.TimeInForce;
 
 /** A fresh core with a scenario's books and accounts. Every record sent through it is judged, and no time passes by itself. */
 final class Venue {
-    private static final int MAX_OPEN_ORDERS = 1_000;
+    private static final int MAX_OPEN_ORDERS = 2_000;
 
     final Ledger ledger;
     /** For the thieves to look at. They may believe its margin figures; the judges do not. */
