@@ -17,6 +17,7 @@ public final class TheftSearch {
     public static void main(String[] arguments) throws InterruptedException, ExecutionException {
         long first = Long.getLong("first", 0);
         long seeds = Long.getLong("seeds", 400);
+        long every = Long.getLong("every", 1);
         long steps = Long.getLong("steps", 250_000);
         int wanted = Integer.getInteger("findings", 1);
         String names = System.getProperty("promises", ".*");
@@ -32,8 +33,8 @@ public final class TheftSearch {
         ExecutorService threads = Executors.newWorkStealingPool(
                 Integer.getInteger("threads", Runtime.getRuntime().availableProcessors()));
         List<Future<?>> searches = new ArrayList<>();
-        for (long seed = first; seed < first + seeds; seed++) {
-            Search search = new Search(seed, Driver::direct, goal);
+        for (long count = 0; count < seeds; count++) {
+            Search search = new Search(first + count * every, Driver::direct, goal);
             searches.add(threads.submit(() -> {
                 if (found.get() < wanted) {
                     search.run(steps, tally)
