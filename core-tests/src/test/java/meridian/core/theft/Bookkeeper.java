@@ -46,6 +46,9 @@ final class Bookkeeper implements OutputHandler {
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         int template = header.wrap(message, offset).templateId();
+        if (template != RejectedDecoder.TEMPLATE_ID) {
+            verdict.tookEffect();
+        }
         switch (template) {
             case RejectedDecoder.TEMPLATE_ID ->
                 onRejected(new RejectedDecoder().wrapAndApplyHeader(message, offset, header));
@@ -80,7 +83,9 @@ final class Bookkeeper implements OutputHandler {
     private void onRejected(RejectedDecoder rejected) {
         rejection = rejected.reason();
         transcript.result(() -> "rejected: " + rejection);
-        if (rejection != RejectReason.SuspectIndex) {
+        if (rejection == RejectReason.SuspectIndex) {
+            verdict.tookEffect();
+        } else {
             transcript.changedNothing();
         }
         switch (rejection) {

@@ -43,8 +43,9 @@ final class Episode {
             begin();
             transcript.switchOn(narrated);
             for (int index = 0; index < plan.size() && verdict.breach() == null; index++) {
-                verdict.countStep();
+                verdict.beginStep(plan.get(index));
                 play(plan.get(index));
+                verdict.endStep();
             }
             cashOut();
         } catch (RuntimeException e) {

@@ -38,9 +38,6 @@ final class MarginJudge implements Judge {
     private void judgeExposure(Account account) {
         Figures now = account.now();
         double unpaid = ledger.overMoneyIn(now.initial() - now.equity());
-        if (account.thief) {
-            verdict.measure(Measure.UNPAID_MARGIN, unpaid);
-        }
         if (now.equity() < now.initial()) {
             verdict.brokenBy(unpaid, Promise.PAID_EXPOSURE, "%s has %s", account, now);
         }

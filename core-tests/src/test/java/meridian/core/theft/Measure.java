@@ -8,9 +8,9 @@ enum Measure {
     CASH,
     /** The share of the venue's dollars that has been paid out to the group. */
     DRAIN,
-    /** The initial margin that a thief lacks after a request of its own, over the group's money in. */
+    /** If the marks never move, the initial margin that a thief lacks, over the group's money in. */
     UNPAID_MARGIN,
-    /** If the marks never move, the value of the group's positions over its money in. */
+    /** Likewise, the value of a thief's positions. */
     LEVERAGE,
     /** The share of its maintenance margin that an account lacks, while the fund is meant to lose nothing. */
     NEAR_BANKRUPTCY,

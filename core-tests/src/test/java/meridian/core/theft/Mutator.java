@@ -32,8 +32,8 @@ final class Mutator {
     private void mutate(List<Step> plan) {
         int at = random.nextInt(plan.size());
         int end = Math.min(plan.size(), at + few());
-        switch (random.nextInt(10)) {
-            case 0, 1 -> insertFresh(plan, plan.size(), few() + few());
+        switch (random.nextInt(12)) {
+            case 0, 1, 10, 11 -> insertFresh(plan, plan.size(), random.nextInt(1, 40));
             case 2 -> insertFresh(plan, at, few());
             case 3 -> plan.set(at, plan.get(at).mixedWith(Step.draw(random, scenario), random, 4));
             case 4 -> plan.set(at, plan.get(at).nudged(random));
@@ -45,13 +45,21 @@ final class Mutator {
         }
     }
 
-    /** Half of the time the steps are all one account's on one book, since few schemes are made of unrelated steps. */
+    /**
+     * Often the steps are all one account's on one book, and of only a kind or two. Few schemes are made of unrelated steps,
+     * and a long run of every kind would cancel or close whatever the plan had built.
+     */
     private void insertFresh(List<Step> plan, int at, int count) {
-        Step theme = at > 0 && random.nextBoolean() ? plan.get(at - 1) : Step.draw(random, scenario);
-        boolean themed = count < 10 && random.nextBoolean();
-        for (int index = 0; index < count; index++) {
+        Step theme = at > 0 && random.nextInt(4) > 0 ? plan.get(at - 1) : Step.draw(random, scenario);
+        boolean oneAccount = at > 0 && random.nextInt(3) > 0;
+        Step.Kind first = Step.draw(random, scenario).kind();
+        Step.Kind second = Step.draw(random, scenario).kind();
+        boolean fewKinds = at > 0 && random.nextBoolean();
+        for (int index = 0; index < count; ) {
             Step step = Step.draw(random, scenario);
-            plan.add(at, themed ? step.by(theme.account(), theme.book(), step.side()) : step);
+            if (!fewKinds || step.kind() == first || step.kind() == second) {
+                plan.add(at + index++, oneAccount ? step.by(theme.account(), theme.book(), step.side()) : step);
+            }
         }
     }
 

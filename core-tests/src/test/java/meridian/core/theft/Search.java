@@ -32,7 +32,7 @@ final class Search {
                 return Optional.of(new Finding(
                         seed, episode().play(shortest).breach(), episode().narrate(shortest)));
             }
-            archive.offer(plan, verdict);
+            archive.offer(verdict);
             played += verdict.steps();
         }
         return Optional.empty();

@@ -18,9 +18,7 @@ final class Tally {
         for (Event event : Event.values()) {
             episodesWith.merge(event, verdict.hasReached(event) ? 1L : 0L, Long::sum);
         }
-        for (Measure measure : Measure.values()) {
-            peaks.merge(measure, verdict.peak(measure), Math::max);
-        }
+        verdict.peaks().forEach(peak -> peaks.merge(peak.measure, peak.value, Math::max));
     }
 
     synchronized Map<Event, Long> episodesWith() {

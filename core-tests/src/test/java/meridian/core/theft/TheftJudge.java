@@ -13,6 +13,7 @@ final class TheftJudge implements Judge {
 
     private final Ledger ledger;
     private final Verdict verdict;
+    private final SteppingStones stones;
     private Marks marks = Marks.STILL;
     private boolean everMoved;
     private boolean wasSettled;
@@ -25,6 +26,7 @@ final class TheftJudge implements Judge {
     TheftJudge(Ledger ledger, Verdict verdict) {
         this.ledger = ledger;
         this.verdict = verdict;
+        this.stones = new SteppingStones(ledger, verdict);
     }
 
     @Override
@@ -89,11 +91,10 @@ final class TheftJudge implements Judge {
             }
         }
         judgeFund(0);
-        measureHealth();
+        measureAccounts();
         judgeTakings(gain() - gainAtStart, Measure.GAIN, Promise.NO_GAIN);
         if (!everMoved) {
             judgeTakings(cash(), Measure.CASH, Promise.NO_CASH_OUT);
-            measureLeverage();
         }
     }
 
@@ -106,7 +107,7 @@ final class TheftJudge implements Judge {
             verdict.measure(Measure.FUND_LOSS, (double) faced / Math.max(1, most));
         } else {
             judgeFund(slack);
-            measureHealth();
+            measureAccounts();
         }
         if (!ledger.settled()) {
             verdict.reached(jump ? Event.JUMP_UNSETTLES : Event.SMALL_MOVE_UNSETTLES);
@@ -138,33 +139,12 @@ final class TheftJudge implements Judge {
         }
     }
 
-    /** The cushion keeps accounts of a few atoms, which rounding alone brings to the edge, from topping the measures. */
-    private void measureHealth() {
-        double cushion = ledger.groupIn / 200.0 + 1;
+    private void measureAccounts() {
         for (Account account : ledger.accounts) {
-            Figures now = account.now();
-            if (now.maintenance() > 0) {
-                long lacking = now.maintenance() - now.equity();
-                long unreserved = 0;
-                for (OpenOrder order : account.orders) {
-                    unreserved += order.unreservedLoss();
-                }
-                verdict.measure(Measure.NEAR_BANKRUPTCY, lacking / (now.maintenance() + cushion));
-                // Uncapped, the best plan would be to move the mark ever further from an order that then cannot fill.
-                long atRisk = lacking + Math.min(unreserved, now.maintenance());
-                verdict.measure(Measure.UNRESERVED_LOSS, atRisk / (now.maintenance() + cushion));
+            if (account.now() != account.before && account.now().maintenance() > 0) {
+                stones.measure(account, everMoved);
             }
         }
-    }
-
-    private void measureLeverage() {
-        long value = 0;
-        for (Account account : ledger.accounts) {
-            for (Position position : account.positions) {
-                value += account.thief ? position.book.listing.up(position.book.mark, Math.abs(position.size)) : 0;
-            }
-        }
-        verdict.measure(Measure.LEVERAGE, ledger.overMoneyIn(value));
     }
 
     private long cash() {

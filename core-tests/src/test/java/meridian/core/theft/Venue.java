@@ -158,6 +158,7 @@ final class Venue {
     void pass(long millis) {
         if (verdict.breach() == null) {
             send.advance(millis * 1_000_000);
+            verdict.tookEffect();
             transcript.record(() -> millis + " ms pass");
         }
     }

@@ -1,14 +1,18 @@
 package meridian.core.theft;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** What came of one episode: the first breach that the goal asks for, the peak of each measure, and the events. */
 final class Verdict {
     private final Goal goal;
-    private final double[] peaks = new double[Measure.values().length];
-    private final int[] peakSteps = new int[peaks.length];
+    private final Peaks peaks = new Peaks();
+    private final List<Step> effectiveSteps = new ArrayList<>();
+    /** The step being played, until one of its records is accepted. */
+    private Step pending;
+
     private long events;
     private int steps;
     private long records;
@@ -23,7 +27,6 @@ final class Verdict {
 
     Verdict(Goal goal) {
         this.goal = goal;
-        Arrays.fill(peaks, Double.NEGATIVE_INFINITY);
     }
 
     void broken(Promise promise, String format, Object... arguments) {
@@ -38,18 +41,32 @@ final class Verdict {
     }
 
     void measure(Measure measure, double value) {
-        if (value > peaks[measure.ordinal()]) {
-            peaks[measure.ordinal()] = value;
-            peakSteps[measure.ordinal()] = steps;
-        }
+        measure(measure, Shape.NONE, value);
+    }
+
+    void measure(Measure measure, int shape, double value) {
+        peaks.note(measure, shape, value, effectiveSteps.size());
     }
 
     void reached(Event event) {
         events |= 1L << event.ordinal();
     }
 
-    void countStep() {
+    void beginStep(Step step) {
         steps++;
+        pending = step;
+    }
+
+    void endStep() {
+        pending = null;
+    }
+
+    /** The core accepted something. */
+    void tookEffect() {
+        if (pending != null) {
+            effectiveSteps.add(pending);
+        }
+        pending = null;
     }
 
     void countRecord() {
@@ -60,13 +77,13 @@ final class Verdict {
         return breach;
     }
 
-    double peak(Measure measure) {
-        return peaks[measure.ordinal()];
+    List<Peaks.Peak> peaks() {
+        return peaks.all();
     }
 
-    /** How many steps it took to reach the peak. */
-    int stepsTo(Measure measure) {
-        return peakSteps[measure.ordinal()];
+    /** The plan without the steps that changed nothing. */
+    List<Step> effectiveSteps() {
+        return effectiveSteps;
     }
 
     boolean hasReached(Event event) {
