@@ -161,7 +161,7 @@ final class Bookkeeper implements OutputHandler {
             verdict.reached(Event.PARTIAL_LIQUIDATION);
         }
         if (paid > 0) {
-            verdict.reached(Event.FUND_PAID);
+            verdict.reached(request.liquidates(account) ? Event.FUND_PAID : Event.SHORTFALL_OUTSIDE_LIQUIDATION);
             transcript.result(() -> "the fund pays " + paid + " for " + account);
         }
     }

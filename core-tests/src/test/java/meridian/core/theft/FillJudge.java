@@ -30,6 +30,14 @@ final class FillJudge {
         } else {
             judgeCounterparty(account, fill, request, settlement);
         }
+        if (!request.liquidates(account)
+                && fill.book().listing.perpetual()
+                && account.now().worth() < 0) {
+            long left = account.positions.stream()
+                    .mapToLong(position -> Math.abs(position.size))
+                    .sum();
+            verdict.measure(Measure.CLOSED_IN_DEBT, (double) fill.quantity() / (fill.quantity() + left));
+        }
     }
 
     void judgeLiquidation(Account account, Request request, long penalty, long paid) {

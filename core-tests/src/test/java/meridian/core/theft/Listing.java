@@ -83,8 +83,9 @@ record Listing(
         return 20 * units.price() / units.tick() * units.tick();
     }
 
+    /** The least that is allowed, so that it is met wherever the quantity is limited. */
     long maxOpenInterest() {
-        return 2 * maxQuantity;
+        return maxQuantity;
     }
 
     boolean fractional() {

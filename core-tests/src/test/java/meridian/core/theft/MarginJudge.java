@@ -17,6 +17,9 @@ final class MarginJudge implements Judge {
                 judgeExposure(account);
             }
         }
+        if (request.order() != null) {
+            judgeHealth(request.account(), request.order().book);
+        }
         if (request.kind() == Request.Kind.CLOSE) {
             judgeClose(request.account(), rejected);
         }
@@ -40,6 +43,14 @@ final class MarginJudge implements Judge {
         double unpaid = ledger.overMoneyIn(now.initial() - now.equity());
         if (now.equity() < now.initial()) {
             verdict.brokenBy(unpaid, Promise.PAID_EXPOSURE, "%s has %s", account, now);
+        }
+    }
+
+    /** The margin that a closing order frees is a difference of two rounded figures, so it can be an atom short. */
+    private void judgeHealth(Account account, Book book) {
+        Figures now = account.now();
+        if (account.before.healthy() && now.equity() + book.listing.slack() + 1 < now.maintenance()) {
+            verdict.broken(Promise.STAYS_HEALTHY, "%s has %s", account, now);
         }
     }
 

@@ -18,6 +18,8 @@ enum Measure {
     UNRESERVED_LOSS,
     /** The share of a solvent account's worth that one liquidation cost it. */
     LIQUIDATION_COST,
+    /** The share of its positions that an account in debt closed in one fill, outside its own liquidation. */
+    CLOSED_IN_DEBT,
     /** What the fund has paid or faces after a jump, over the most that it may. */
     FUND_LOSS,
     /** The share of a counterparty's profit that deleveraging took. */

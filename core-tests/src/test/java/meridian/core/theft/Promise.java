@@ -9,6 +9,7 @@ enum Promise {
     NO_OVERDRAFT("no more is withdrawn than is held"),
     WITHDRAWALS("only what is free leaves, and only while the venue has cover"),
     PAID_EXPOSURE("no request leaves an account with more exposure than its equity has paid for"),
+    STAYS_HEALTHY("a healthy account's own order leaves it healthy, apart from rounding"),
     OPEN_INTEREST("open interest stays within its limit"),
     OWN_TERMS("an order fills at its own price or better, for the listed fee"),
     REDUCE_ONLY("reduce-only orders and imposed fills never open or enlarge a position"),

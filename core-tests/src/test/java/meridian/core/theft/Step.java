@@ -25,7 +25,7 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         WITHDRAW(3, false),
         DEPOSIT(1, false),
         /** One proposal, for an account and with counterparties of the thieves' choosing. */
-        LIQUIDATE(2, false),
+        LIQUIDATE(3, false),
         /** The liquidator does all that it must. */
         SETTLE(1, false),
         /** The market maker quotes afresh. */

@@ -21,8 +21,8 @@ final class Tally {
         verdict.peaks().forEach(peak -> peaks.merge(peak.measure, peak.value, Math::max));
     }
 
-    synchronized Map<Event, Long> episodesWith() {
-        return new EnumMap<>(episodesWith);
+    synchronized long episodesWith(Event event) {
+        return episodesWith.get(event);
     }
 
     synchronized double peak(Measure measure) {
