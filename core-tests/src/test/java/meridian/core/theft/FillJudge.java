@@ -5,6 +5,8 @@ import meridian.protocol.sbe.Liquidity;
 /** Judges each fill as it is reported: the only ways in which other people can touch an account. */
 final class FillJudge {
     private final Verdict verdict;
+    /** An atom for each fill of the current liquidation on a fractional book, where it is the taker for rounding. */
+    private long rounding;
 
     FillJudge(Verdict verdict) {
         this.verdict = verdict;
@@ -26,6 +28,7 @@ final class FillJudge {
             if (account.before.healthy()) {
                 verdict.broken(Promise.LIQUIDATION, "%s had %s", account, account.before);
             }
+            rounding += fill.book().listing.fractional() ? 1 : 0;
             settlement.run();
         } else {
             judgeCounterparty(account, fill, request, settlement);
@@ -53,7 +56,7 @@ final class FillJudge {
         // A liquidation first cancels the orders, so what they held counts as the account's own.
         if (liquidated
                 && account.before.worth() >= 0
-                && (paid > 0 || account.now().bankrupt())) {
+                && paid + Math.max(0, -account.now().equity()) > Math.max(0, rounding - account.before.worth())) {
             verdict.broken(
                     Promise.LIQUIDATION,
                     "%s was worth %d, and is left with %d after the fund paid %d",
@@ -62,6 +65,7 @@ final class FillJudge {
                     account.now().equity(),
                     paid);
         }
+        rounding = liquidated ? 0 : rounding;
     }
 
     private void judgeTerms(Account account, Fill fill) {

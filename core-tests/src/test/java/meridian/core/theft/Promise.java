@@ -15,7 +15,7 @@ enum Promise {
     REDUCE_ONLY("reduce-only orders and imposed fills never open or enlarge a position"),
     NO_FLAT_DEBT("no flat account keeps a negative balance"),
     CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),
-    LIQUIDATION("only an unhealthy account is liquidated, and a solvent one is not made bankrupt"),
+    LIQUIDATION("only an unhealthy account is liquidated, and only rounding can make a solvent one bankrupt"),
     DELEVERAGING("deleveraging costs only profit on that book, only for a bankrupt account, and leaves the healthy so"),
     SETTLES("the liquidator can always settle the venue"),
     FEES("the fees fall only when they are withdrawn"),
