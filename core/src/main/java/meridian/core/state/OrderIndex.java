@@ -8,7 +8,7 @@ import meridian.core.store.Store;
 
 /**
  * A small hash table for each account, which leads to its open orders: to each by its session and reference, and to the
- * oldest of each of its {@link OrderRings}.
+ * newest of each of its {@link OrderRings}.
  *
  * <p>An entry is a word: a <i>key</i>, which is the top of a hash and a tag that says which kind of ring it is for, if
  * any, and then the order's row. Two orders can share a key, so the caller checks each that it is led to. A table is at

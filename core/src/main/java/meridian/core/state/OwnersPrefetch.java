@@ -27,7 +27,7 @@ final class OwnersPrefetch {
         return expectKey(session, OrderIndex.orderKey(session, orderRef));
     }
 
-    /** As {@link #expect}, for the oldest of the session's orders on a book. */
+    /** As {@link #expect}, for the newest of the session's orders on a book. */
     int expectRing(int session, int instrument) {
         return expectKey(session, OrderIndex.ringKey(session, instrument));
     }

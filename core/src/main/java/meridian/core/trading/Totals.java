@@ -27,10 +27,11 @@ public final class Totals {
     /** Counts a position in (1) or out (-1). */
     void count(Instrument perpetual, Position position, int sign) {
         long profit = position.unrealised(perpetual);
+        long exposure = position.exposure();
         unrealised += sign * profit;
         losses += sign * Math.max(0, -profit);
-        initial += sign * MarginRates.initial(perpetual, position.exposure());
-        maintenance += sign * MarginRates.maintenance(perpetual, position.exposure());
+        initial += sign * MarginRates.initial(perpetual, exposure);
+        maintenance += sign * MarginRates.maintenance(perpetual, exposure);
         gross += sign * perpetual.up(perpetual.referencePrice(), Math.abs(position.size()));
         positions += sign;
     }
