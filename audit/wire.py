@@ -20,7 +20,7 @@ REJECT = enumeration("""UnknownRequest Malformed NotPermitted FeatureNotActive I
     OutsidePriceBand TooManyOpenOrders InsufficientFunds InsufficientMargin PositionLimit WouldNotReduce StaleIndex
     WouldTake WouldNotFill UnknownOrder InvalidDisplayQuantity TooManyIcebergs UnknownAsset UnknownAccount
     UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules OpenInterestLimit SuspectIndex DuplicateReference
-    DuplicateSymbol SessionDisabled PasswordChanged VenueFull VenueShortfall""")
+    DuplicateSymbol SessionDisabled LoginEnded VenueFull VenueShortfall""")
 CANCEL = enumeration("""Requested MassCancel Disconnected Unfilled SelfTrade MatchLimit ReduceOnly AccountBlocked
     Liquidation Deleveraging Delisted RulesChanged MarkMoved SessionDisabled""")
 ENUMERATIONS = {
@@ -57,7 +57,7 @@ ListInstrument = message(21, "ListInstrument", """clientOrderId instrumentId:h k
     fundingIntervalSeconds:i indexTimeoutMillis:i indexStepBps:h tierQuantity maxOpenInterest impactNotional""")
 OpenAccount = message(22, "OpenAccount", "clientOrderId accountId:i clearingSessionId:i maxOpenOrders:i maxIcebergs:i")
 OpenSession = message(23, "OpenSession", """clientOrderId sessionId:i kind:B accountId:i cancelOnDisconnect:B
-    ordersPerSecond:i burst:i credential:48s""")
+    ordersPerSecond:i burst:i credential:48s firmBps:h""")
 Deposit = message(25, "Deposit", "clientOrderId accountId:i assetId:h amount reference")
 Activate = message(30, "Activate", "clientOrderId rules:B books:128s")
 TRADING = (NewOrder, CancelOrder, ReplaceOrder)

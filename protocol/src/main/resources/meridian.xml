@@ -116,7 +116,7 @@
       <validValue name="DuplicateReference">35</validValue>
       <validValue name="DuplicateSymbol">36</validValue>
       <validValue name="SessionDisabled">37</validValue>
-      <validValue name="PasswordChanged">38</validValue>
+      <validValue name="LoginEnded">38</validValue>
       <validValue name="VenueFull">39</validValue>
       <validValue name="VenueShortfall">40</validValue>
     </enum>
@@ -217,6 +217,7 @@
     <field name="ordersPerSecond" id="6" type="int32"/>
     <field name="burst" id="7" type="int32"/>
     <field name="credential" id="8" type="CredentialBytes"/>
+    <field name="firmBps" id="9" type="int16"/>
   </sbe:message>
   <sbe:message name="ChangeCredential" id="24">
     <field name="clientOrderId" id="1" type="int64"/>

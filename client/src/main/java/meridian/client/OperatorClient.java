@@ -77,6 +77,19 @@ public final class OperatorClient implements AutoCloseable {
             int ordersPerSecond,
             int burst,
             byte[] credential) {
+        return openSession(sessionId, kind, accountId, cancelOnDisconnect, ordersPerSecond, burst, credential, 0);
+    }
+
+    /** @param firmBps the move of a mark for which its resting orders hold money, so that they do not lapse in it */
+    public CompletableFuture<Response.Done> openSession(
+            int sessionId,
+            SessionKind kind,
+            int accountId,
+            boolean cancelOnDisconnect,
+            int ordersPerSecond,
+            int burst,
+            byte[] credential,
+            int firmBps) {
         return call(buffer -> new OpenSessionEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .sessionId(sessionId)
@@ -85,6 +98,7 @@ public final class OperatorClient implements AutoCloseable {
                 .cancelOnDisconnect(flag(cancelOnDisconnect))
                 .ordersPerSecond(ordersPerSecond)
                 .burst(burst)
+                .firmBps((short) Math.max(-1, Math.min(Short.MAX_VALUE, firmBps)))
                 .putCredential(checked(credential), 0, Credential.LENGTH));
     }
 

@@ -89,7 +89,10 @@ class LimitsTest {
 
         send.disable(alice.session(), Flag.No);
         alice.buys(1).at(90);
-        alice.hears("accepted #3: Buy 1 at 90");
+        alice.isRefused(RejectReason.LoginEnded);
+        send.login(alice.session());
+        alice.buys(1).at(90);
+        alice.hears("accepted #4: Buy 1 at 90");
     }
 
     @Test
@@ -99,7 +102,7 @@ class LimitsTest {
         send.changeCredential(Sender.OPERATOR);
         exchange.expectOperator("done", "logged out: epoch 1");
         send.deposit(alice.account(), DOLLARS, 1);
-        exchange.expectOperator("rejected: PasswordChanged 0");
+        exchange.expectOperator("rejected: LoginEnded 0");
 
         send.login(Sender.OPERATOR);
         send.deposit(alice.account(), DOLLARS, 1);

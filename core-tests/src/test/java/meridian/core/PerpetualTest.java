@@ -87,6 +87,20 @@ class PerpetualTest {
     }
 
     @Test
+    void aFirmSessionPaysForItsOrdersToStand() {
+        Trader firm = exchange.session(bob.account(), PERPETUAL, session -> session.firmBps((short) 1_000));
+        firm.buys(5).at(100);
+        firm.has(DOLLARS, 1_000_000, 50);
+        send.index(PERPETUAL, 89);
+
+        exchange.trader(PERPETUAL, 1_000).sells(1).at(89);
+        firm.hears("filled #1: 1 at 100 as Maker, 4 open, fee 0");
+
+        send.index(PERPETUAL, 87);
+        firm.hears("cancelled #1: 4 MarkMoved");
+    }
+
+    @Test
     void marginRisesWithSizeAndOnlyATakerIsHeldToTheOpenInterest() {
         Exchange small =
                 new Exchange(2, terms -> terms.tierQuantity(10).maxQuantity(30).maxOpenInterest(30));

@@ -108,7 +108,7 @@ final class Requests {
     /** Every request is paid for, whatever becomes of it, except that a trader can always cancel what is open. */
     private RejectReason admit(long clientOrderId) {
         if (session.isDisabled() || session.isLocked()) {
-            return session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.PasswordChanged;
+            return session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.LoginEnded;
         }
         barred = whyBarred();
         boolean cancel = input.templateId() == CancelOrderDecoder.TEMPLATE_ID

@@ -37,7 +37,7 @@ class EndedAccessTest {
 
         BareClient successor = new BareClient(venue, 2).logIn(OPERATOR, "brand.new", 3);
         venue.runMillis(10);
-        assertThat(((Response.Rejected) successor.responses.get(0)).reason()).isEqualTo(RejectReason.PasswordChanged);
+        assertThat(((Response.Rejected) successor.responses.get(0)).reason()).isEqualTo(RejectReason.LoginEnded);
         successor.request(deposit(2));
         venue.runMillis(10);
         assertThat(successor.last()).isInstanceOf(Response.Done.class);

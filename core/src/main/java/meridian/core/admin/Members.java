@@ -29,6 +29,7 @@ public final class Members {
     private static final int FIRST_OPERATOR = 1;
     private static final int MAX_OPEN_ORDERS = 1_000_000;
     private static final int MAX_ICEBERGS = 20_000;
+    private static final int MAX_FIRM_BPS = 9_000;
 
     private final Accounts accounts;
     private final Sessions sessions;
@@ -71,7 +72,8 @@ public final class Members {
                 && Input.isValid(request.kind(), SessionKind.SBE_UNKNOWN)
                 && Input.isValid(request.cancelOnDisconnect(), Flag.SBE_UNKNOWN)
                 && within(request.ordersPerSecond(), 0, Sessions.MAX_ORDERS_PER_SECOND)
-                && request.burst() >= 1;
+                && request.burst() >= 1
+                && within(request.firmBps(), 0, MAX_FIRM_BPS);
         if (!valid) {
             return RejectReason.InvalidField;
         }
@@ -93,6 +95,7 @@ public final class Members {
                 request.cancelOnDisconnect() == Flag.Yes,
                 request.ordersPerSecond(),
                 request.burst());
+        session.setFirmBps(request.firmBps());
         request.getCredential(credential, 0, credential.length);
         logins.setCredential(sessionId, credential);
         if (trader) {
@@ -132,6 +135,8 @@ public final class Members {
         logins.noteAccessChange();
         responses.done(sender, clientOrderId);
         if (session.isDisabled()) {
+            // What its old connection sent must not execute, however soon it is enabled again.
+            session.setLocked(true);
             cancels.ofSession(session, CancelReason.SessionDisabled);
             logOut();
         }
@@ -157,7 +162,7 @@ public final class Members {
             onLogout(sessionId);
             logins.logIn(sessionId, login.gatewayId(), login.gatewayIncarnation());
             responses.loggedIn(session, logins.epoch(sessionId), login.token());
-            session.setLocked(false);
+            session.setLocked(session.isDisabled());
             // The login has been numbered, so its epoch counts even if it raced with the operator.
             if (session.isDisabled()) {
                 onLogout(sessionId);

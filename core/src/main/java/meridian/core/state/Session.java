@@ -16,6 +16,7 @@ public final class Session extends Cursor {
     private static final Column LOCKED = LAYOUT.unsigned("locked", Layout.FLAG_BITS);
     private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
     private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
+    private static final Column FIRM_BPS = LAYOUT.unsigned("firmBps", Short.SIZE);
     private static final Column DUE = LAYOUT.number("dueNanos");
     private static final Column REQUESTS = LAYOUT.number("requests");
     private static final Column RESPONSES = LAYOUT.number("responses");
@@ -72,6 +73,15 @@ public final class Session extends Cursor {
         return getInt(BURST);
     }
 
+    /** How large a move of the mark its resting orders reserve for, so that they do not lapse in it. */
+    public int firmBps() {
+        return getInt(FIRM_BPS);
+    }
+
+    public void setFirmBps(int bps) {
+        set(FIRM_BPS, bps);
+    }
+
     public boolean isDisabled() {
         return is(DISABLED);
     }
@@ -80,7 +90,7 @@ public final class Session extends Cursor {
         set(DISABLED, disabled);
     }
 
-    /** Whether its password has changed since it last logged in. */
+    /** Whether an operator has ended its access since it last logged in. */
     public boolean isLocked() {
         return is(LOCKED);
     }

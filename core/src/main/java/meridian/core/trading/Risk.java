@@ -31,7 +31,7 @@ final class Risk {
     /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
     RejectReason check(Ticket ticket, Side side, long price, long quantity, boolean reduceOnly, boolean mayRest) {
         Instrument instrument = ticket.instrument();
-        long hold = hold(instrument, side, price, reservedMark(instrument, side, price), quantity);
+        long hold = hold(instrument, side, price, reservedMark(ticket, side, price, mayRest), quantity);
         if (!instrument.isPerpetual()) {
             long needed = hold + (side == Side.Buy ? instrument.slack() : 0);
             boolean funded = margin.hasFree(ticket.account, instrument.heldAsset(side), ticket.held.unheld(), needed);
@@ -63,7 +63,8 @@ final class Risk {
     void reserve(Ticket ticket, long quantity) {
         Order order = ticket.order;
         if (ticket.instrument().isPerpetual()) {
-            order.setReservedMark(reservedMark(ticket.instrument(), order.side(), order.price()));
+            order.setReservedMark(
+                    reservedMark(ticket, order.side(), order.price(), Matching.mayRest(order.timeInForce())));
         }
         setOpen(ticket, quantity);
     }
@@ -116,9 +117,11 @@ final class Risk {
         return affordable ? null : RejectReason.InsufficientMargin;
     }
 
-    private static long reservedMark(Instrument instrument, Side side, long price) {
-        long mark = instrument.referencePrice();
-        return side == Side.Buy ? Math.min(price, mark) : Math.max(price, mark);
+    private static long reservedMark(Ticket ticket, Side side, long price, boolean mayRest) {
+        long mark = ticket.instrument().referencePrice();
+        long reserved = side == Side.Buy ? Math.min(price, mark) : Math.max(price, mark);
+        long firmness = mayRest ? bps(reserved, ticket.session.firmBps()) : 0;
+        return ticket.instrument().clampPrice(reserved - Sides.signed(side, firmness));
     }
 
     private static long hold(Instrument instrument, Side side, long price, long reservedMark, long quantity) {

@@ -41,7 +41,7 @@ public final class Waste {
     /** The sequence charges nothing for the first four. The others are not requests at all, and a session may have no rate limit. */
     private static final Set<RejectReason> REFUSALS = EnumSet.of(
             RejectReason.SessionDisabled,
-            RejectReason.PasswordChanged,
+            RejectReason.LoginEnded,
             RejectReason.AccountBlocked,
             RejectReason.RateLimit,
             RejectReason.Malformed,

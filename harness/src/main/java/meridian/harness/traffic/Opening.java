@@ -24,6 +24,9 @@ public final class Opening {
     private static final long MONEY_SUPPLY = 800_000_000_000_000_000L;
     private static final long INSURANCE_FUND = 1_000_000_000L;
 
+    /** Accounts with money to spare stand behind their orders in any fall, so those trade and do not lapse. */
+    private static final int FIRM_BPS = 9_000;
+
     private final Workload workload;
     private final Market market;
     private final Passwords passwords;
@@ -83,8 +86,16 @@ public final class Opening {
 
     private void openSession(int sessionId, SessionKind kind, int accountId, boolean cancelOnDisconnect) {
         byte[] credential = Credential.of(passwords.of(sessionId));
+        int firmBps = kind == SessionKind.Trader && !market.isLeveraged(accountId) ? FIRM_BPS : 0;
         expect(operator.openSession(
-                sessionId, kind, accountId, cancelOnDisconnect, ORDERS_PER_SECOND, ORDERS_PER_SECOND, credential));
+                sessionId,
+                kind,
+                accountId,
+                cancelOnDisconnect,
+                ORDERS_PER_SECOND,
+                ORDERS_PER_SECOND,
+                credential,
+                firmBps));
     }
 
     private void expect(CompletableFuture<?> outcome) {

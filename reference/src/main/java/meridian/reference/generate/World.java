@@ -126,7 +126,7 @@ final class World implements OutputHandler {
             requestsBySession.put(key, (int) outcomeOf);
             lastRequestPassed = Messages.template(message) != RejectedDecoder.TEMPLATE_ID;
             if (!lastRequestPassed
-                    && Messages.read(new RejectedDecoder(), message).reason() == RejectReason.PasswordChanged) {
+                    && Messages.read(new RejectedDecoder(), message).reason() == RejectReason.LoginEnded) {
                 lockedSessionId = key;
             }
         }

@@ -52,7 +52,7 @@ final class Requests {
 
     void perform(Session session, Payload payload, int length) {
         require(!session.disabled, RejectReason.SessionDisabled);
-        require(!session.locked, RejectReason.PasswordChanged);
+        require(!session.locked, RejectReason.LoginEnded);
 
         // Checks 3 to 7 change nothing, so they can run early, to tell whether this is a useful cancel.
         Kind<?> kind = null;

@@ -56,6 +56,13 @@ public final class AccountCommands {
         @Option(names = "--burst", paramLabel = "N", description = "Orders allowed at once. Default: ${DEFAULT-VALUE}.")
         private int burst = 1_000;
 
+        @Option(
+                names = "--firm-bps",
+                paramLabel = "N",
+                description =
+                        "Its resting orders on perpetuals hold enough to stand through such a move of the mark. Default: ${DEFAULT-VALUE}.")
+        private int firmBps;
+
         @Override
         public Integer call() {
             String password = Credential.newPassword();
@@ -69,7 +76,8 @@ public final class AccountCommands {
                             cancelOnDisconnect,
                             ordersPerSecond,
                             burst,
-                            Credential.of(password)));
+                            Credential.of(password),
+                            firmBps));
             venue().passwords().put(newSessionId, password);
             return 0;
         }
