@@ -1,9 +1,11 @@
 package meridian.core;
 
 import static meridian.core.fixture.Exchange.COIN;
+import static meridian.core.fixture.Exchange.COINS;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.PERPETUAL;
+import static meridian.core.fixture.Exchange.SPOT;
 import static meridian.core.fixture.Exchange.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +67,8 @@ class KnownAttacksTest {
 
         send.withdraw(winner.account(), DOLLARS, winner.margin().free());
 
+        exchange.expectOperator("rejected: VenueShortfall 0");
+        send.withdraw(winner.account(), COINS, 1);
         exchange.expectOperator("rejected: VenueShortfall 0");
     }
 
@@ -181,6 +185,76 @@ class KnownAttacksTest {
 
         assertThat(loser.size()).isZero();
         assertThat(maker.size()).isEqualTo(-10 * COIN);
+    }
+
+    @Test
+    void butEndlessDustCannotHoldItUpForEver() {
+        Trader loser = longTenCoinsWith(61_000);
+        Trader duster = trader(100_000);
+        send.fundInsurance(1_000_000 * USD);
+        exchange.jump(PERPETUAL, 5_390_000);
+        dust(duster, 1_000, 100);
+
+        for (int stalls = 1; stalls < 7; stalls++) {
+            loser.isLiquidated(maker);
+        }
+        assertThat(maker.size()).isEqualTo(-10 * COIN);
+
+        loser.isLiquidated(maker);
+        assertThat(maker.size()).isGreaterThan(-10 * COIN);
+    }
+
+    @Test
+    void nothingSmallerThanTheLeastNotionalCanRest() {
+        Exchange strict = Exchange.bitcoin(terms -> terms.minNotional(10 * USD));
+        Trader duster = strict.trader(PERPETUAL, 1_000 * USD);
+        strict.trader(PERPETUAL, 1_000 * USD).sells(2).at(MARK);
+        duster.buys(2).at(MARK);
+
+        duster.buys(100).showing(1).at(MARK);
+        duster.isRefused(RejectReason.NotionalTooSmall);
+        duster.sells(1).reduceOnly().at(MARK);
+        duster.isRefused(RejectReason.NotionalTooSmall);
+        duster.sells(1).reduceOnly().atMarket();
+        duster.hears("accepted #4: Sell 1 at 5850000", "cancelled #4: 1 Unfilled");
+    }
+
+    @Test
+    void anAccountThatIsBarelyBankruptBringsItsAccompliceNoGift() {
+        send.fundInsurance(1_000_000 * USD);
+        Trader loser = longTenCoinsWith(60_300);
+        exchange.jump(PERPETUAL, 5_399_400);
+        trader(1_000_000).buys(10 * COIN).at(5_346_000);
+
+        loser.isLiquidated(maker);
+
+        assertThat(exchange.core.insuranceFund()).isEqualTo((1_000_000 - 60) * USD);
+    }
+
+    @Test
+    void aCounterpartyNeverPaysMoreThanTheShortfall() {
+        Trader loser = trader(60_301);
+        maker.sells(10 * COIN).at(MARK);
+        loser.buys(10 * COIN).at(MARK);
+        send.withdraw(loser.account(), DOLLARS, 1);
+        exchange.jump(PERPETUAL, 5_399_990);
+
+        loser.isLiquidated(maker);
+
+        assertThat(loser.margin().equity()).isZero();
+        assertThat(exchange.core.insuranceFund()).isEqualTo(-1);
+    }
+
+    @Test
+    void tradesCannotCarryASpotBandAwayFromALiveIndex() {
+        maker.on(SPOT).buys(1).at(MARK * 11 / 10);
+        Trader seller = trader(1).on(SPOT);
+        send.deposit(seller.account(), COINS, 10_000);
+        seller.sells(1).at(MARK * 11 / 10);
+
+        maker.on(SPOT).buys(1).at(MARK * 12 / 10);
+
+        maker.isRefused(RejectReason.OutsidePriceBand);
     }
 
     @Test

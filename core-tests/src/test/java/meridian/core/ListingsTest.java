@@ -99,18 +99,26 @@ class ListingsTest {
         Exchange.checkInvariants(core);
     }
 
-    @Test
-    void marksStandStillOnceTheVenueOwesTooMuchToCount() {
+    /** A loser who keeps a position on another book is never flat, and its debt stays in its balance. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksStandStillOnceTheVenueOwesTooMuchToCount(boolean neverFlat) {
         long top = 1_000_000_000;
         long size = 100_000_000;
         Exchange exchange = new Exchange(
                 2,
                 terms ->
                         terms.maxPrice(top).maxQuantity(size).tierQuantity(size).maxOpenInterest(size));
+        exchange.send.listing(3, InstrumentKind.Perpetual, 0, 100);
+        exchange.send.request(Sender.OPERATOR);
         for (int round = 0; round < 2; round++) {
-            Trader shortSeller = exchange.trader(PERPETUAL, 10 * size);
+            Trader shortSeller = exchange.trader(PERPETUAL, 10 * size + 10);
             Trader winner = exchange.trader(PERPETUAL, 10 * size);
-            Trader next = exchange.trader(PERPETUAL, top * size / 10);
+            Trader next = exchange.trader(PERPETUAL, top * size / 10 + 10);
+            if (neverFlat) {
+                shortSeller.on(3).sells(1).at(100);
+                next.on(3).buys(1).at(100);
+            }
             shortSeller.sells(size).at(100);
             winner.buys(size).at(100);
             exchange.jump(PERPETUAL, top);

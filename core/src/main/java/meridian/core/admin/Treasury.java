@@ -73,7 +73,7 @@ public final class Treasury {
         if (fees ? amount > state.assets.fees(asset) : !margin.hasFree(account, asset, amount)) {
             return RejectReason.InsufficientFunds;
         }
-        if (asset == Assets.MARGIN_ASSET && Shortfalls.cover(state, margin) < (fees ? amount : 0)) {
+        if (Shortfalls.cover(state, margin) < (fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
             return RejectReason.VenueShortfall;
         }
         if (fees) {

@@ -17,6 +17,7 @@ public final class Account extends Cursor {
     private static final Column FIRST_SESSION = LAYOUT.unsigned("firstSessionId", Layout.ID_BITS);
     private static final Column BLOCKED = LAYOUT.unsigned("blocked", Layout.FLAG_BITS);
     private static final Column MAX_OPEN_ORDERS = LAYOUT.unsigned("maxOpenOrders", Layout.ID_BITS);
+    private static final Column STALLS = LAYOUT.unsigned("stalls", 3);
     private static final Column LIQUIDATIONS = LAYOUT.unsigned("liquidationCount", Integer.SIZE);
     private static final Column MAX_ICEBERGS = LAYOUT.unsigned("maxIcebergs", ICEBERG_BITS);
     private static final Column ICEBERGS = LAYOUT.derived("icebergs", ICEBERG_BITS);
@@ -108,6 +109,16 @@ public final class Account extends Cursor {
 
     public void countLiquidation() {
         set(LIQUIDATIONS, liquidationCount() + 1 & LIQUIDATIONS.ones());
+    }
+
+    /** Counts a liquidation that ran out of meetings, and returns whether there have been too many to wait for the book. */
+    public boolean countStall() {
+        set(STALLS, Math.min(get(STALLS) + 1, STALLS.ones()));
+        return get(STALLS) == STALLS.ones();
+    }
+
+    public void forgetStalls() {
+        set(STALLS, 0);
     }
 
     /** An estimate of initial margin less unrealised profit. Each of its terms is valued at the mark of its own time. */

@@ -16,6 +16,7 @@ public final class Assets extends DenseTable {
     private static final Column DECIMALS = LAYOUT.unsigned("decimals", Byte.SIZE);
     private static final Column SUPPLY = LAYOUT.number("supply");
     private static final Column FEES = LAYOUT.number("fees");
+    private static final Column OVERDRAWN = LAYOUT.number("overdrawn");
     private static final Column[] SYMBOL = LAYOUT.numbers("symbol", ListAssetDecoder.symbolLength() / Long.BYTES);
 
     Assets(Store store) {
@@ -46,6 +47,15 @@ public final class Assets extends DenseTable {
 
     public void addSupply(int asset, long amount) {
         add(asset, SUPPLY, amount);
+    }
+
+    /** The sum of the negative balances, as a positive amount. */
+    public long overdrawn(int asset) {
+        return get(check(asset), OVERDRAWN);
+    }
+
+    void addOverdrawn(int asset, long amount) {
+        add(check(asset), OVERDRAWN, amount);
     }
 
     public long fees(int asset) {

@@ -5,10 +5,12 @@ import meridian.core.store.Store;
 
 /** The table of {@link Balance}s, and the ways to use one in passing. */
 public final class Balances extends AccountTable {
+    private final Assets assets;
     private final Balance asked = new Balance(this);
 
-    Balances(Store store, Accounts accounts) {
+    Balances(Store store, Accounts accounts, Assets assets) {
         super(store, Balance.LAYOUT, accounts);
+        this.assets = assets;
     }
 
     public long balance(int account, int asset) {
@@ -22,6 +24,11 @@ public final class Balances extends AccountTable {
     /** Returns the new balance. */
     public long credit(int account, int asset, long amount) {
         asked.find(account, asset).addIfAbsent(account, asset);
-        return asked.credit(amount);
+        long before = asked.amount();
+        long after = asked.credit(amount);
+        if ((before | after) < 0) {
+            assets.addOverdrawn(asset, Math.min(0, before) - Math.min(0, after));
+        }
+        return after;
     }
 }

@@ -168,7 +168,7 @@ public final class Instrument extends Cursor {
         return number;
     }
 
-    /** The middle of the band: a perpetual's mark, or a spot book's last trade or index price. */
+    /** The middle of the band: a perpetual's mark, or a spot book's index price, or its last trade if that is stale. */
     public long referencePrice() {
         return get(REFERENCE_PRICE);
     }
@@ -224,7 +224,11 @@ public final class Instrument extends Cursor {
 
     /** Spot trading needs no index. */
     public boolean trustsIndex(long nowNanos) {
-        return !isPerpetual() || suspectPrice() == 0 && nowNanos - indexTimeNanos() <= get(INDEX_TIMEOUT) * 1_000_000;
+        return !isPerpetual() || suspectPrice() == 0 && hasLiveIndex(nowNanos);
+    }
+
+    public boolean hasLiveIndex(long nowNanos) {
+        return get(INDEX_TIMEOUT) > 0 && nowNanos - indexTimeNanos() <= get(INDEX_TIMEOUT) * 1_000_000;
     }
 
     /** In millionths of a price unit. */

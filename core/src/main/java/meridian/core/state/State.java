@@ -16,7 +16,7 @@ public final class State {
     public final Accounts accounts = store.add(new Accounts(store));
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));
-    public final Balances balances = store.add(new Balances(store, accounts));
+    public final Balances balances = store.add(new Balances(store, accounts, assets));
     public final Positions positions = store.add(new Positions(store, accounts));
     final Levels levels = store.add(new Levels(store));
     public final Orders orders = store.add(new Orders(this));

@@ -49,7 +49,7 @@ final class Closeout {
 
     /** How far from the mark the other side must close, in the account's favour, for the fund to be enough. */
     long concession() {
-        return Math.max(0, -room);
+        return room >= 0 ? 0 : Math.max(0, -room(ticket.instrument(), totals()));
     }
 
     /** Whether waiting for the book any longer would put the fund at risk. */
@@ -100,11 +100,11 @@ final class Closeout {
             return share(perpetual, exact, Math.max(0, equity - perpetual.slack()), BPS);
         }
         if (withFund >= 0) {
-            return share(perpetual, exact, withFund, perpetual.maintenanceMarginBps() / 5);
+            return share(perpetual, exact, Math.min(-equity, withFund), perpetual.maintenanceMarginBps() / 5);
         }
         long loss = Math.max(0, -ticket.position.unrealised(perpetual));
         long unpaid = loss == 0 ? 0 : floor(Math.min(exact.losses(), -withFund), loss, exact.losses());
-        return Math.max(-perpetual.maxPrice(), perpetual.priceOf(-unpaid, ticket.order.open()));
+        return -Math.min(perpetual.maxPrice(), perpetual.priceOf(unpaid, ticket.order.open()));
     }
 
     /** Money is shared among the positions as their maintenance margin is, so that closing one leaves the rest no worse off. */

@@ -35,20 +35,20 @@ final class Deleveraging {
     void close(Closeout closeout, LiquidateDecoder proposal) {
         Instrument perpetual = closeout.ticket.instrument();
         Side side = Sides.opposite(closeout.ticket.order.side());
+        long concession = closeout.concession();
         for (int index = 0; index < LiquidateDecoder.counterpartiesLength(); index++) {
             if (counterparty.find(proposal.counterparties(index))) {
                 long held = position.find(counterparty.id(), perpetual.id()).opposite(side);
                 long quantity = Math.min(held, closeout.wantedAt(perpetual.referencePrice()));
                 if (quantity > 0) {
-                    execute(closeout, side, quantity);
+                    execute(closeout, side, quantity, affordable(concession, perpetual, quantity));
                 }
             }
         }
     }
 
-    private void execute(Closeout closeout, Side side, long quantity) {
+    private void execute(Closeout closeout, Side side, long quantity, long concession) {
         Instrument perpetual = closeout.ticket.instrument();
-        long concession = affordable(closeout.concession(), perpetual, quantity);
         long price = perpetual.clampPrice(perpetual.referencePrice() + Sides.signed(side, concession));
         execution.begin(perpetual, price, quantity, side);
         feed.traded(perpetual, execution, Feed.NO_ORDER, side, 0);

@@ -1,6 +1,7 @@
 package meridian.core.trading;
 
 import meridian.core.state.Arithmetic;
+import meridian.core.state.Assets;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Pricing;
@@ -14,9 +15,10 @@ import meridian.protocol.sbe.RejectReason;
 /** Takes the outside world's prices, but believes a jump only once a second message has confirmed it. */
 public final class IndexPrices {
     /** Marks stand still beyond this debt, so that no run of bankruptcies can take an amount past 64 bits. */
-    private static final long LOWEST_FUND = -100_000_000_000_000_000L;
+    private static final long MOST_DEBT = 100_000_000_000_000_000L;
 
     private final Venue venue;
+    private final Assets assets;
     private final Instruments instruments;
     private final Pricing pricing;
     private final MarkPrices marks;
@@ -24,6 +26,7 @@ public final class IndexPrices {
 
     IndexPrices(State state, MarkPrices marks, Feed feed) {
         this.venue = state.venue;
+        this.assets = state.assets;
         this.instruments = state.instruments;
         this.pricing = state.pricing;
         this.marks = marks;
@@ -42,7 +45,7 @@ public final class IndexPrices {
         if (instrument.clampPrice(price) != price) {
             return RejectReason.InvalidPrice;
         }
-        if (instrument.isPerpetual() && venue.insuranceFund() < LOWEST_FUND) {
+        if (instrument.isPerpetual() && assets.overdrawn(Assets.MARGIN_ASSET) - venue.insuranceFund() > MOST_DEBT) {
             return RejectReason.VenueShortfall;
         }
         pricing.check(instrument.id());

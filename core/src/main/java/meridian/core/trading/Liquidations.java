@@ -61,6 +61,9 @@ public final class Liquidations {
             shortfalls.moveToFund(account.id(), penalty);
         }
         long paid = shortfalls.pay(account.id());
+        if (margin.isHealthy(account)) {
+            account.forgetStalls();
+        }
         responses.liquidated(
                 firstSession.moveTo(account.firstSession()), proposal.instrumentId(), closed, penalty, paid);
     }
@@ -75,8 +78,12 @@ public final class Liquidations {
     private void close(Instrument perpetual, LiquidateDecoder proposal) {
         Order order = closeout.ticket.order;
         matching.sweep(closeout.ticket, closeout.wanted);
-        // If dust has used up the meetings, the next proposal goes on to the real orders behind it.
-        if (order.open() > 0 && !state.books.crosses(perpetual, order.side(), order.price()) && closeout.isUrgent()) {
+        if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
+            return;
+        }
+        // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
+        boolean stalled = state.books.crosses(perpetual, order.side(), order.price());
+        if ((!stalled || account.countStall()) && closeout.isUrgent()) {
             deleveraging.close(closeout, proposal);
         }
     }

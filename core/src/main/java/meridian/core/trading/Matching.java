@@ -9,6 +9,7 @@ import meridian.core.state.Order;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
+import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
@@ -24,6 +25,7 @@ final class Matching {
 
     private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
 
+    private final Venue venue;
     private final OpenOrders openOrders;
     private final Books books;
     private final Settlement settlement;
@@ -33,6 +35,7 @@ final class Matching {
     private final Ticket resting;
 
     Matching(State state, Settlement settlement, Cancels cancels, Feed feed) {
+        this.venue = state.venue;
         this.openOrders = state.openOrders;
         this.books = state.books;
         this.settlement = settlement;
@@ -129,7 +132,7 @@ final class Matching {
             settlement.settle(resting, execution, Liquidity.Maker, instrument.makerFeeBps());
             settlement.settle(incoming, execution, Liquidity.Taker, instrument.takerFeeBps());
         }
-        if (!instrument.isPerpetual() && execution.price() != instrument.referencePrice()) {
+        if (!instrument.isPerpetual() && !instrument.hasLiveIndex(venue.nowNanos())) {
             instrument.setReferencePrice(execution.price());
         }
     }

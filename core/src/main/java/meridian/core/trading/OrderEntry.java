@@ -182,7 +182,7 @@ public final class OrderEntry {
         TimeInForce timeInForce = request.timeInForce();
         boolean mayRest = Matching.mayRest(timeInForce);
 
-        RejectReason refusal = checkTerms(instrument, side, price, quantity, reduceOnly);
+        RejectReason refusal = checkTerms(instrument, side, price, quantity, reduceOnly, mayRest);
         if (refusal == null) {
             refusal = instrument
                     .rules()
@@ -193,6 +193,9 @@ public final class OrderEntry {
                             mayRest,
                             account.icebergs() < account.maxIcebergs(),
                             openOrders.icebergs());
+        }
+        if (refusal == null) {
+            refusal = checkSlice(instrument, price, request.displayQuantity());
         }
         if (refusal == null && mayRest) {
             refusal = checkRoom(account, instrument, reduceOnly);
@@ -225,12 +228,22 @@ public final class OrderEntry {
         if (instrument.status() != InstrumentStatus.Open) {
             return RejectReason.InstrumentNotOpen;
         }
-        RejectReason refusal = checkTerms(instrument, order.side(), price, total, order.isReduceOnly());
-        return refusal != null ? refusal : instrument.rules().checkReplacedDisplay(order.display(), total);
+        RejectReason refusal = checkTerms(instrument, order.side(), price, total, order.isReduceOnly(), true);
+        if (refusal == null) {
+            refusal = instrument.rules().checkReplacedDisplay(order.display(), total);
+        }
+        return refusal != null ? refusal : checkSlice(instrument, price, order.display());
+    }
+
+    /** Whatever rests must be worth meeting, or dust could use up other orders' meetings for nothing. */
+    private static RejectReason checkSlice(Instrument instrument, long price, long display) {
+        return display != 0 && instrument.down(price, display) < instrument.minNotional()
+                ? RejectReason.NotionalTooSmall
+                : null;
     }
 
     private static RejectReason checkTerms(
-            Instrument instrument, Side side, long price, long quantity, boolean reduceOnly) {
+            Instrument instrument, Side side, long price, long quantity, boolean reduceOnly, boolean mayRest) {
         if (price <= 0 || price > instrument.maxPrice() || price % instrument.tickSize() != 0) {
             return RejectReason.InvalidPrice;
         }
@@ -238,7 +251,7 @@ public final class OrderEntry {
             return RejectReason.InvalidQuantity;
         }
         long notional = instrument.down(price, quantity);
-        if (notional < instrument.minNotional() && !reduceOnly) {
+        if (notional < instrument.minNotional() && (mayRest || !reduceOnly)) {
             return RejectReason.NotionalTooSmall;
         }
         if (notional > instrument.maxNotional() && !reduceOnly) {

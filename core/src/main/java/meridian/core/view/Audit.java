@@ -37,8 +37,9 @@ final class Audit {
     }
 
     Solvency solvency(int asset) {
-        long cover = asset == MARGIN_ASSET ? cover() : Long.MAX_VALUE;
-        long withdrawable = Math.max(0, Math.min(state.assets.fees(asset), cover));
+        long cover = cover();
+        long withdrawable =
+                cover < 0 ? 0 : Math.min(state.assets.fees(asset), asset == MARGIN_ASSET ? cover : Long.MAX_VALUE);
         for (int account = 1; account <= state.accounts.highestRow() && cover >= 0; account++) {
             long free = asset == MARGIN_ASSET ? margin.exact(account).free() : state.balances.unheld(account, asset);
             withdrawable += Math.max(0, free);

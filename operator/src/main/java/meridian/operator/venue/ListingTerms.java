@@ -71,7 +71,7 @@ public final class ListingTerms {
 
     @Option(
             names = "--index-timeout-ms",
-            description = "Perpetuals: when the index is stale. Default: ${DEFAULT-VALUE}.")
+            description = "When the index is stale. Default: ${DEFAULT-VALUE}.")
     int indexTimeoutMillis = 30_000;
 
     @Option(
@@ -136,6 +136,7 @@ public final class ListingTerms {
                 .maxPrice(highestPrice)
                 .maxQuantity(largest)
                 .minNotional(minNotional(quote))
+                .indexTimeoutMillis(indexTimeoutMillis)
                 .maxNotional(ListingLimits.MAX_NOTIONAL)
                 .referencePrice(reference)
                 .bandBps(bandBps)
@@ -150,7 +151,6 @@ public final class ListingTerms {
                     .maintenanceMarginBps(maintenanceMarginBps)
                     .liquidationFeeBps(liquidationFeeBps)
                     .fundingIntervalSeconds(fundingIntervalSeconds)
-                    .indexTimeoutMillis(indexTimeoutMillis)
                     .tierQuantity(tierQuantity(units, reference, lotSize))
                     .maxOpenInterest(maxOpenInterest == null ? Math.max(openInterest, largest) : openInterest)
                     .impactNotional(positive("--impact-notional", impactNotional, quote.decimals()));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
@@ -24,9 +25,12 @@ final class DeleveragingQueues {
     private static final Comparator<Holder> FIRST_TO_GO =
             Comparator.comparingDouble(Holder::score).reversed().thenComparingInt(Holder::accountId);
 
+    /** Holders below this share of a position come last, so that a proposal closes an eighth of it whatever dust there is. */
+    private static final int SMALLEST_SHARE = 8 * LiquidateEncoder.counterpartiesLength();
+
     private record BookSide(int instrumentId, int sign) {}
 
-    private record Holder(int accountId, double score) {}
+    private record Holder(int accountId, double score, long size) {}
 
     private final Core core;
     private final Map<BookSide, Ranking> rankings = new HashMap<>();
@@ -46,7 +50,16 @@ final class DeleveragingQueues {
             rankings.put(side, ranking);
             unfinished.add(ranking);
         }
-        return ranking.complete ? ranking.first() : null;
+        return ranking.complete ? ranking.first(Math.abs(size)) : null;
+    }
+
+    /** The holders may have changed, since those that were named did not get this position closed. */
+    void forget(int instrumentId, long size) {
+        Ranking ranking = rankings.get(new BookSide(instrumentId, -Long.signum(size)));
+        if (ranking != null && ranking.complete) {
+            rankings.remove(ranking.side);
+            finished.remove(ranking);
+        }
     }
 
     void step(long nowNanos) {
@@ -71,6 +84,7 @@ final class DeleveragingQueues {
     private final class Ranking {
         private final BookSide side;
         private final List<Holder> holders = new ArrayList<>();
+        private List<Holder> largest = List.of();
         private int nextAccountId = 1;
         private boolean complete;
         private long completedAtNanos;
@@ -82,30 +96,36 @@ final class DeleveragingQueues {
         boolean advance(long nowNanos) {
             for (int effort = 0; effort < EFFORT_PER_STEP && nextAccountId <= core.highestAccountId(); effort++) {
                 int accountId = nextAccountId++;
-                if (holds(accountId)) {
+                if (held(accountId) > 0) {
                     PositionView position = core.position(accountId, side.instrumentId());
-                    holders.add(new Holder(accountId, score(position, core.margin(accountId))));
+                    holders.add(
+                            new Holder(accountId, score(position, core.margin(accountId)), Math.abs(position.size())));
                     effort += EFFORT_PER_HOLDER;
                 }
             }
             if (nextAccountId > core.highestAccountId()) {
                 holders.sort(FIRST_TO_GO);
+                largest = holders.stream()
+                        .sorted(Comparator.comparingLong(Holder::size).reversed())
+                        .toList();
                 complete = true;
                 completedAtNanos = nowNanos;
             }
             return complete;
         }
 
-        int[] first() {
-            return holders.stream()
-                    .mapToInt(Holder::accountId)
-                    .filter(this::holds)
+        int[] first(long size) {
+            IntStream ranked =
+                    holders.stream().mapToInt(Holder::accountId).filter(id -> held(id) > size / SMALLEST_SHARE);
+            return IntStream.concat(
+                            ranked, largest.stream().mapToInt(Holder::accountId).filter(id -> held(id) > 0))
+                    .distinct()
                     .limit(LiquidateEncoder.counterpartiesLength())
                     .toArray();
         }
 
-        private boolean holds(int accountId) {
-            return Long.signum(core.positionSize(accountId, side.instrumentId())) == side.sign();
+        private long held(int accountId) {
+            return side.sign() * core.positionSize(accountId, side.instrumentId());
         }
     }
 }

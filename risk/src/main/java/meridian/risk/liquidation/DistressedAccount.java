@@ -10,9 +10,9 @@ import meridian.core.view.PositionView;
 import meridian.protocol.sbe.InstrumentStatus;
 
 /**
- * Decides what to try next for an account below its maintenance margin. Its largest position goes first: to the book,
- * and then, if the account is still below half of that margin, to the deleveraging queue. A position that would not
- * shrink is passed over until all have been tried, and each such round is followed by a longer rest. With no position
+ * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest
+ * first, so that none can shield another. Each goes to the book, and then, if the account is still below half of that
+ * margin, to the deleveraging queue. A round that closes nothing is followed by a longer and longer rest. With no position
  * to close, the proposal names instrument 0, and only cancels the account's orders.
  */
 final class DistressedAccount {
@@ -25,7 +25,8 @@ final class DistressedAccount {
     private final Core core;
     private final DeleveragingQueues deleveraging;
     private final int id;
-    private final BitSet passedOver = new BitSet();
+    private final BitSet tried = new BitSet();
+    private boolean progressed;
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
     private Proposal last;
@@ -66,22 +67,31 @@ final class DistressedAccount {
                     return propose(account, instrumentId, counterparties, nowNanos);
                 }
             }
-            if (Math.abs(size) < Math.abs(last.size())) {
-                restNanos = FIRST_REST_NANOS;
-            } else {
-                passedOver.set(instrumentId);
+            if (size != 0 && last.counterparties().length > 0 && isUrgent(account.margin())) {
+                deleveraging.forget(instrumentId, size);
             }
+            progressed |= Math.abs(size) < Math.abs(last.size());
+            tried.set(instrumentId);
             last = null;
         }
-
         int largest = largestPosition(account);
+        if (largest == 0 && progressed) {
+            startRound();
+            restNanos = FIRST_REST_NANOS;
+            largest = largestPosition(account);
+        }
         if (largest != 0 || account.openOrders() > 0) {
             return propose(account, largest, NOBODY, nowNanos);
         }
-        passedOver.clear();
+        startRound();
         dueAtNanos = nowNanos + restNanos;
-        restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
+        restNanos = Math.min(2 * restNanos, isUrgent(account.margin()) ? FIRST_REST_NANOS : LONGEST_REST_NANOS);
         return null;
+    }
+
+    private void startRound() {
+        tried.clear();
+        progressed = false;
     }
 
     private static boolean isUrgent(MarginView margin) {
@@ -100,7 +110,7 @@ final class DistressedAccount {
         int largest = 0;
         long largestValue = 0;
         for (PositionView position : account.positions()) {
-            if (position.size() == 0 || passedOver.get(position.instrumentId())) {
+            if (position.size() == 0 || tried.get(position.instrumentId())) {
                 continue;
             }
             InstrumentView instrument = core.instrument(position.instrumentId());

@@ -30,7 +30,7 @@ public final class Liquidator {
     private final Core core;
     private final DeleveragingQueues deleveraging;
     private final PassSchedule passes;
-    private final Queue<DistressedAccount> distressed = new ArrayDeque<>();
+    private final ReviewQueue distressed = new ReviewQueue();
     private final BitSet distressedIds = new BitSet();
     private final Queue<Proposal> uncertified = new ArrayDeque<>();
     private final UnsafeBuffer message =
@@ -74,7 +74,9 @@ public final class Liquidator {
         for (; nextAccountId <= last; nextAccountId++) {
             if (!distressedIds.get(nextAccountId) && core.belowMaintenance(nextAccountId)) {
                 distressedIds.set(nextAccountId);
-                distressed.add(new DistressedAccount(core, deleveraging, nextAccountId, nowNanos));
+                distressed.add(
+                        new DistressedAccount(core, deleveraging, nextAccountId, nowNanos),
+                        core.margin(nextAccountId).maintenance());
             }
         }
         if (nextAccountId > core.highestAccountId()
@@ -89,7 +91,7 @@ public final class Liquidator {
         for (int left = Math.min(REVIEWS_PER_STEP, distressed.size());
                 left > 0 && proposals < PROPOSALS_PER_STEP;
                 left--) {
-            DistressedAccount account = distressed.remove();
+            DistressedAccount account = distressed.take();
             if (account.due(nowNanos)) {
                 if (!core.belowMaintenance(account.id())) {
                     distressedIds.clear(account.id());
@@ -101,7 +103,7 @@ public final class Liquidator {
                     proposals++;
                 }
             }
-            distressed.add(account);
+            distressed.putBack(account);
         }
     }
 
