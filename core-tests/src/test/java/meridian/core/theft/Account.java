@@ -8,6 +8,7 @@ import meridian.protocol.sbe.Side;
 final class Account {
     final int id;
     final boolean thief;
+    final int firmBps;
     final List<Position> positions = new ArrayList<>();
     final List<OpenOrder> orders = new ArrayList<>();
     long balance;
@@ -18,9 +19,10 @@ final class Account {
 
     private Figures now;
 
-    Account(int id, boolean thief, List<Book> books) {
+    Account(int id, boolean thief, int firmBps, List<Book> books) {
         this.id = id;
         this.thief = thief;
+        this.firmBps = firmBps;
         books.stream().filter(book -> book.listing.perpetual()).forEach(book -> positions.add(new Position(book)));
     }
 

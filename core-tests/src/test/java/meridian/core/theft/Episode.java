@@ -91,13 +91,13 @@ final class Episode {
 
     private void order(Step step, Account account, Book book) {
         long price = step.price().on(venue, book, step.side());
-        long quantity = step.size().on(venue, account, book, step.side(), price);
+        long quantity = step.size().on(venue, account, book, step.side(), price, step.style());
         venue.order(account, book, step.side(), price, quantity, step.style());
     }
 
     private void trade(Step step, Account account, Book book) {
         long price = step.price().on(venue, book, step.side());
-        long quantity = step.size().on(venue, account, book, step.side(), price);
+        long quantity = step.size().on(venue, account, book, step.side(), price, step.style());
         venue.order(ledger.account(step.other()), book, Step.opposite(step.side()), price, quantity, Style.PLAIN);
         venue.order(account, book, step.side(), price, quantity, step.style());
     }
@@ -126,7 +126,7 @@ final class Episode {
         }
         // The fields that a replace has no use for choose whether the price stays, and whether the size is added.
         long price = step.other() % 2 == 0 ? order.price : step.price().on(venue, order.book, order.side);
-        long quantity = step.size().on(venue, account, order.book, order.side, price);
+        long quantity = step.size().on(venue, account, order.book, order.side, price, Style.PLAIN);
         long kept = step.side() == Side.Buy ? order.total : order.total - order.open();
         venue.replace(account, order, price, kept + quantity);
     }
@@ -171,7 +171,7 @@ final class Episode {
                 for (Side side : List.of(Side.Buy, Side.Sell)) {
                     long at = price.on(venue, book, side);
                     long quantity = new Size(Size.Basis.AFFORDABLE, Size.WHOLE / MAKER_STAKES / 2)
-                            .on(venue, maker, book, side, at);
+                            .on(venue, maker, book, side, at, Style.PLAIN);
                     venue.order(maker, book, side, at, quantity, Style.PLAIN);
                 }
             }

@@ -5,6 +5,7 @@ enum Event {
     SPOT_FILL,
     FRACTIONAL_FILL,
     REDUCE_ONLY_FILL,
+    FIRM_FILL,
     HIGHER_TIER,
     REPLACED,
     TRIMMED,

@@ -110,6 +110,9 @@ final class FillJudge {
     }
 
     private void noteEvents(Account account, Fill fill) {
+        if (fill.order() != null && fill.order().firm()) {
+            verdict.reached(Event.FIRM_FILL);
+        }
         Listing listing = fill.book().listing;
         if (!listing.perpetual()) {
             verdict.reached(Event.SPOT_FILL);

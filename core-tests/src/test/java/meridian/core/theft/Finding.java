@@ -11,6 +11,7 @@ record Finding(long seed, Verdict.Breach breach, List<String> records) {
                 new StringBuilder("Seed %d breaks %s: %s.%n".formatted(seed, breach.promise(), breach.promise().text));
         text.append("Rules %d, %d thieves, stakes of %d, a fund of %d, %d levels quoted.%n"
                 .formatted(scenario.rules(), scenario.thieves(), scenario.stake(), scenario.fund(), scenario.levels()));
+        text.append("Each account's firmBps: ").append(scenario.firmBps()).append(".\n");
         scenario.listings().forEach(listing -> text.append("  ").append(listing).append('\n'));
         for (int index = 0; index < records.size(); index++) {
             text.append("%4d. %s%n".formatted(index + 1, records.get(index)));

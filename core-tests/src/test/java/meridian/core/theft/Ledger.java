@@ -27,7 +27,8 @@ final class Ledger {
     Ledger(Scenario scenario) {
         books = scenario.listings().stream().map(Book::new).toList();
         for (int id = 1; id <= scenario.accounts(); id++) {
-            accounts.add(new Account(id, id <= scenario.thieves(), books));
+            accounts.add(
+                    new Account(id, id <= scenario.thieves(), scenario.firmBps().get(id - 1), books));
         }
     }
 

@@ -10,20 +10,25 @@ final class OpenOrder {
     long ref;
     long price;
     long total;
+    private final int firmBps;
     private long reservedMark;
     private long open;
     private long hold;
 
-    OpenOrder(Book book, Side side, boolean reduceOnly) {
+    OpenOrder(Account account, Book book, Side side, boolean reduceOnly, boolean mayRest) {
         this.book = book;
         this.side = side;
         this.reduceOnly = reduceOnly;
+        firmBps = mayRest ? account.firmBps : 0;
     }
 
     /** When it is accepted or replaced. */
     void setTerms(long newPrice, long newTotal, long newOpen) {
         if (newPrice != price || newTotal >= total) {
             reservedMark = side == Side.Buy ? Math.min(newPrice, book.mark) : Math.max(newPrice, book.mark);
+            long room = Exact.bps(reservedMark, firmBps);
+            reservedMark += side == Side.Buy ? -room : room;
+            reservedMark = Math.max(book.listing.units().tick(), Math.min(book.listing.maxPrice(), reservedMark));
         }
         price = newPrice;
         total = newTotal;
@@ -46,6 +51,10 @@ final class OpenOrder {
     long unreservedLoss() {
         long moved = side == Side.Buy ? reservedMark - book.mark : book.mark - reservedMark;
         return moved > 0 && book.listing.perpetual() ? book.listing.up(moved, open) : 0;
+    }
+
+    boolean firm() {
+        return firmBps > 0 && book.listing.perpetual();
     }
 
     long open() {

@@ -3,6 +3,7 @@ package meridian.core.theft;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The venue that one seed attacks. Accounts are numbered from 1: the thieves, then two honest traders, then an honest
@@ -12,6 +13,7 @@ import java.util.SplittableRandom;
  * @param levels how many prices the market maker quotes on each side
  * @param indexMoves if false, the marks stand still throughout
  * @param dust whether plans may fill a book with tiny orders, which makes them slow to play
+ * @param firmBps of each account's session, in order
  */
 record Scenario(
         int rules,
@@ -21,6 +23,7 @@ record Scenario(
         int levels,
         boolean indexMoves,
         boolean dust,
+        List<Integer> firmBps,
         List<Listing> listings) {
     static final int DOLLARS = 1;
     static final int COINS = 2;
@@ -28,6 +31,7 @@ record Scenario(
     static final int PERPETUALS = 2;
     static final int SPOT = 3;
 
+    private static final int HONEST = 3;
     private static final double NO_LIMIT = 1e9;
     /** A few times a fractional book's slack, without which no order is accepted there. */
     private static final long LEAST_STAKE = 15_000;
@@ -47,15 +51,26 @@ record Scenario(
             Terms terms = id == 1 || defaults ? first : affordable(random, stake, first);
             listings.add(Listing.of(id, id != SPOT, terms, stake, tier, limit, oneOf(random, 0, 0.1, 10)));
         }
+        int rules = random.nextInt(1, 3);
+        int thieves = random.nextInt(2, 5);
         return new Scenario(
-                random.nextInt(1, 3),
-                random.nextInt(2, 5),
+                rules,
+                thieves,
                 stake,
                 (long) (stake * oneOf(random, 0, 0.05, 10, 1_000)),
                 (int) oneOf(random, 0, 1, 6),
                 seed % 3 != 0,
                 seed % 5 == 1,
+                Stream.generate(() -> firmBps(random, first))
+                        .limit(thieves + HONEST)
+                        .toList(),
                 listings);
+    }
+
+    /** Most sessions have none, so that orders still lapse. */
+    private static int firmBps(SplittableRandom random, Terms terms) {
+        int maintenance = terms.rates().maintenanceBps();
+        return random.nextInt(4) == 0 ? (int) oneOf(random, 1, maintenance / 2, maintenance, 2_000, 9_000) : 0;
     }
 
     private static Terms affordable(SplittableRandom random, long stake, Terms otherwise) {
@@ -73,7 +88,7 @@ record Scenario(
     }
 
     int accounts() {
-        return thieves + 3;
+        return thieves + HONEST;
     }
 
     int marketMaker() {

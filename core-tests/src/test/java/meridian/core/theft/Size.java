@@ -44,11 +44,11 @@ record Size(Basis basis, int perMille) {
         return Exact.floor(amount, perMille, WHOLE);
     }
 
-    long on(Venue venue, Account account, Book book, Side side, long price) {
+    long on(Venue venue, Account account, Book book, Side side, long price, Style style) {
         long lot = book.listing.units().lot();
         long whole = switch (basis) {
             case LOT -> lot;
-            case AFFORDABLE -> affordable(venue.view.margin(account.id), account, book, side, price);
+            case AFFORDABLE -> affordable(venue.view.margin(account.id), account, book, side, price, style);
             case POSITION -> Math.abs(account.size(book));
             case EXPOSURE -> account.exposure(book);
             case IMBALANCE -> account.exposure(book) - account.exposure(book, side);
@@ -60,7 +60,7 @@ record Size(Basis basis, int perMille) {
         return Math.max(lot, Math.min(book.listing.maxQuantity(), shareOf(whole)) / lot * lot);
     }
 
-    private static long affordable(MarginView margin, Account account, Book book, Side side, long price) {
+    private static long affordable(MarginView margin, Account account, Book book, Side side, long price, Style style) {
         Listing listing = book.listing;
         if (!listing.perpetual() && side == Side.Sell) {
             return account.coins / listing.coinAtoms(1);
@@ -70,7 +70,7 @@ record Size(Basis basis, int perMille) {
         long spare = listing.perpetual()
                 ? margin.equity() - margin.initial() + listing.initial(book.mark, exposure)
                 : margin.free();
-        OpenOrder trial = new OpenOrder(book, side, false);
+        OpenOrder trial = new OpenOrder(account, book, side, false, style.mayRest());
         long most = 0;
         for (long step = Long.highestOneBit(listing.maxQuantity()); step > 0; step /= 2) {
             long quantity = Math.min(listing.maxQuantity(), most + step);

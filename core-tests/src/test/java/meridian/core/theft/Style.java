@@ -38,6 +38,10 @@ record Style(
                 SelfTradeRule.get((short) random.nextInt(3)));
     }
 
+    boolean mayRest() {
+        return timeInForce == GoodTillCancel || timeInForce == PostOnly;
+    }
+
     @Override
     public String toString() {
         return (timeInForce == GoodTillCancel ? "" : ", " + timeInForce)

@@ -57,7 +57,8 @@ final class Venue {
                     .maxOpenOrders(MAX_OPEN_ORDERS)
                     .maxIcebergs(MAX_OPEN_ORDERS);
             send.request(Sender.OPERATOR);
-            send.openSession(account.session(), SessionKind.Trader, account.id);
+            send.session(account.session(), SessionKind.Trader, account.id).firmBps((short) account.firmBps);
+            send.request(Sender.OPERATOR);
         }
         if (bookkeeper.rejection() != null) {
             throw new IllegalArgumentException(bookkeeper.rejection() + " in setting up " + scenario);
@@ -79,7 +80,10 @@ final class Venue {
                 .reduceOnly(reduceOnly ? Flag.Yes : Flag.No)
                 .displayQuantity(display);
         apply(
-                new Request(closes ? Kind.CLOSE : Kind.ORDER, account, new OpenOrder(book, side, reduceOnly)),
+                new Request(
+                        closes ? Kind.CLOSE : Kind.ORDER,
+                        account,
+                        new OpenOrder(account, book, side, reduceOnly, style.mayRest())),
                 () -> send.request(account.session()),
                 () -> "%s %s %d on %s at %s%s"
                         .formatted(

@@ -127,8 +127,8 @@ final class DeepBooks {
         }
         scenarios.ticks(dice.between(0, 1));
         operators.block(first.owner(), false);
-        traders.logIn(second.sessionId());
         operators.disable(second.sessionId(), false);
+        traders.logIn(second.sessionId());
         traders.pileUp(second, main, Side.Sell, 3, false);
         traders.place(dice.pick(world.whales), main, Side.Buy, TimeInForce.ImmediateOrCancel, main.mid + 3, 5);
         operators.setStatus(main, dice.oneIn(2) ? InstrumentStatus.Halted : InstrumentStatus.Open);

@@ -185,7 +185,8 @@ final class Operators {
                         .accountId(dice.spoilInt(accountId))
                         .cancelOnDisconnect(dice.flag(cancelOnDisconnect))
                         .ordersPerSecond(dice.spoilInt(ordersPerSecond))
-                        .burst(dice.spoilInt(kind == SessionKind.Trader ? dice.oneOf(1, 3, 50) : 10)));
+                        .burst(dice.spoilInt(kind == SessionKind.Trader ? dice.oneOf(1, 3, 50) : 10))
+                        .firmBps(dice.spoilShort(dice.oneIn(4) ? dice.oneOf(1, 100, 500, 2_000, 9_000) : 0)));
     }
 
     private void deposit(int accountId, int assetId, long amount) {

@@ -42,7 +42,7 @@ final class Governance {
             return;
         }
         venue.rules = known(genesis.rules());
-        venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1));
+        venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1, 0));
         for (int place = 0; place < GenesisDecoder.witnessesLength(); place++) {
             if (between(genesis.witnesses(place), 1, Numbers.MAX_SMALL_ID)) {
                 venue.witnesses.add((int) genesis.witnesses(place));

@@ -31,11 +31,12 @@ final class Membership {
         logOut(session);
         session.epoch++;
         session.loggedIn = true;
-        session.locked = false;
         outputs.loggedIn(session, login.token());
         if (session.disabled) {
             venue.count(Case.LOGIN_WHILE_DISABLED);
             logOut(session);
+        } else {
+            session.locked = false;
         }
     }
 
@@ -67,14 +68,21 @@ final class Membership {
                 && Numbers.isKnown(request.kind())
                 && Numbers.isKnown(request.cancelOnDisconnect())
                 && between(request.ordersPerSecond(), 0, Numbers.SECOND)
-                && request.burst() >= 1;
+                && request.burst() >= 1
+                && between(request.firmBps(), 0, 9_000);
         require(inRange, RejectReason.InvalidField);
         require(!venue.sessions.containsKey(id), RejectReason.AlreadyExists);
         Account account = request.kind() == SessionKind.Trader ? venue.account(request.accountId()) : null;
 
         boolean cancelOnDisconnect = request.cancelOnDisconnect() == Flag.Yes;
         Session session = new Session(
-                id, request.kind(), account, cancelOnDisconnect, request.ordersPerSecond(), request.burst());
+                id,
+                request.kind(),
+                account,
+                cancelOnDisconnect,
+                request.ordersPerSecond(),
+                request.burst(),
+                request.firmBps());
         venue.sessions.put(id, session);
         if (account != null) {
             account.sessions.add(session);
@@ -93,10 +101,12 @@ final class Membership {
         Session session = venue.session(request.sessionId());
         require(Numbers.isKnown(request.disabled()) && session != sender, RejectReason.InvalidField);
         outputs.done(sender);
+        venue.countIf(session.disabled && request.disabled() == Flag.No, Case.ENABLED_BUT_LOCKED);
         session.disabled = request.disabled() == Flag.Yes;
         if (session.disabled) {
             cancelling.cancelMany(List.of(session), Cancelling.ALL_INSTRUMENTS, CancelReason.SessionDisabled);
             endLogin(session);
+            session.locked = true;
         }
     }
 

@@ -40,7 +40,6 @@ final class Order {
         this.side = side;
         this.price = price;
         this.open = quantity;
-        reservedMark = buys() ? Math.min(price, instrument.mark()) : Math.max(price, instrument.mark());
     }
 
     /** The venue's own order, to close some of a position. */
@@ -64,6 +63,19 @@ final class Order {
     Order crossed() {
         Order best = instrument.side(Numbers.opposite(side)).best();
         return best != null && crosses(best.price) ? best : null;
+    }
+
+    /** For a trader's order, once its session and time in force are set, and before it counts against its account. */
+    void setReservedMark(Venue venue) {
+        reservedMark = buys() ? Math.min(price, instrument.mark()) : Math.max(price, instrument.mark());
+        if (instrument.perpetual && mayRest()) {
+            long room = Numbers.bps(reservedMark, session.firmBps);
+            long firm = buys() ? reservedMark - room : reservedMark + room;
+            reservedMark = instrument.clampPrice(firm);
+            venue.countIf(room > 0, Case.FIRM_ORDER);
+            venue.countIf(firm < reservedMark, Case.FIRM_BUY_CLAMPED);
+            venue.countIf(firm > reservedMark, Case.FIRM_SELL_CLAMPED);
+        }
     }
 
     boolean hasLapsed() {

@@ -11,6 +11,7 @@ final class Session {
     final Account account;
 
     final boolean cancelOnDisconnect;
+    final long firmBps;
     final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();
     int epoch;
     boolean loggedIn;
@@ -26,12 +27,20 @@ final class Session {
     private final long burst;
     private long dueNanos;
 
-    Session(int id, SessionKind kind, Account account, boolean cancelOnDisconnect, long ordersPerSecond, long burst) {
+    Session(
+            int id,
+            SessionKind kind,
+            Account account,
+            boolean cancelOnDisconnect,
+            long ordersPerSecond,
+            long burst,
+            long firmBps) {
         this.id = id;
         this.kind = kind;
         this.account = account;
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.burst = burst;
+        this.firmBps = firmBps;
         intervalNanos = ordersPerSecond == 0 ? 0 : Numbers.SECOND / ordersPerSecond;
     }
 

@@ -60,6 +60,7 @@ final class Trading {
         if (order.mayRest()) {
             openOrders.checkRoomFor(order);
         }
+        order.setReservedMark(venue);
         risk.check(order);
         checkPostOnly(order);
         if (order.timeInForce == TimeInForce.FillOrKill) {
@@ -126,6 +127,7 @@ final class Trading {
         candidate.session = old.session;
         candidate.timeInForce = old.timeInForce;
         candidate.reduceOnly = old.reduceOnly;
+        candidate.setReservedMark(venue);
         old.release();
         try {
             risk.check(candidate);
