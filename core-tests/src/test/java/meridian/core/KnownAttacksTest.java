@@ -141,6 +141,7 @@ class KnownAttacksTest {
         Trader victim = longTenCoinsWith(60_400);
         exchange.jump(PERPETUAL, 5_680_000);
         trader(1_000_000).buys(10 * COIN).at(5_112_000);
+        trader(1_000_000).buys(10 * COIN).at(5_420_000);
 
         victim.isLiquidated(maker);
         assertThat(victim.size()).isEqualTo(10 * COIN);

@@ -69,6 +69,20 @@ class PricesTest {
     }
 
     @Test
+    void soIsTheSameFallInStepsTooLargeToBelieveAlone() {
+        for (int step = 1; step <= 12; step++) {
+            long index = MARK - MARK * step / 36;
+            exchange.send.advance(5 * SECOND_NANOS);
+            exchange.send.index(PERPETUAL, index);
+            assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(step == 1 ? MARK : index);
+            assertThat(exchange.core.instrument(PERPETUAL).staleIndex()).isEqualTo(step == 1);
+        }
+
+        exchange.send.index(PERPETUAL, 1);
+        exchange.expectOperator("rejected: SuspectIndex 0");
+    }
+
+    @Test
     void oneLotCannotMoveTheMark() {
         maker.buys(100 * COIN).at(MARK - 12_000);
         maker.sells(100 * COIN).at(MARK + 12_000);

@@ -3,6 +3,7 @@ package meridian.core.state;
 import static meridian.core.store.Invariant.invariant;
 
 import meridian.core.store.Blocks;
+import meridian.core.store.HashSalt;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
@@ -30,7 +31,8 @@ final class OrderIndex {
     }
 
     static long orderKey(int session, long orderRef) {
-        return (session * 0xD6E8FEB86659FD93L + orderRef) * 0x9E3779B97F4A7C15L & -1L << HASH_SHIFT;
+        long mixed = (session * 0xD6E8FEB86659FD93L + orderRef + HashSalt.VALUE) * 0x9E3779B97F4A7C15L;
+        return (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L & -1L << HASH_SHIFT;
     }
 
     static long ringKey(int session, int instrument) {

@@ -13,6 +13,7 @@ public final class Pricing extends DenseTable {
     private static final Column FUNDING_INTERVAL = LAYOUT.signed("fundingIntervalSeconds", Integer.SIZE);
     private static final Column IMPACT_NOTIONAL = LAYOUT.number("impactNotional");
     private static final Column SUSPECT_PRICES = LAYOUT.number("suspectPrices");
+    private static final Column PACE = LAYOUT.number("pace");
     private static final Column PREMIUM = LAYOUT.number("premiumPpm");
     private static final Column ACCRUED = LAYOUT.number("accrued");
     private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
@@ -47,6 +48,15 @@ public final class Pricing extends DenseTable {
 
     public void countSuspectPrice(int id) {
         add(id, SUSPECT_PRICES, 1);
+    }
+
+    /** The index's last move if that was a jump, and otherwise 0. */
+    public long pace(int id) {
+        return get(id, PACE);
+    }
+
+    public void setPace(int id, long move) {
+        set(id, PACE, move);
     }
 
     public long premiumPpm(int id) {

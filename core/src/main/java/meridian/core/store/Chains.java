@@ -33,7 +33,7 @@ public final class Chains {
     }
 
     public static int hash(long key) {
-        long mixed = (key >>> LINE_BITS) * 0x9E3779B97F4A7C15L;
+        long mixed = ((key >>> LINE_BITS) + HashSalt.VALUE) * 0x9E3779B97F4A7C15L;
         int line = (int) ((mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L >>> 32);
         return line << LINE_BITS | (int) key & LINE_BUCKETS - 1;
     }

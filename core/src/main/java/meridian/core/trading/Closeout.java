@@ -97,7 +97,11 @@ final class Closeout {
         long equity = exact.equity();
         long withFund = equity + Math.max(0, state.venue.insuranceFund());
         if (equity >= 0) {
-            return share(perpetual, exact, Math.max(0, equity - perpetual.slack()), BPS);
+            return share(
+                    perpetual,
+                    exact,
+                    Math.max(0, equity - perpetual.slack()),
+                    2 * perpetual.maintenanceMarginBps() / 5);
         }
         if (withFund >= 0) {
             return share(perpetual, exact, Math.min(-equity, withFund), perpetual.maintenanceMarginBps() / 5);

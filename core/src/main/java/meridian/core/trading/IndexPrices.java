@@ -63,23 +63,31 @@ public final class IndexPrices {
     private long believe(Instrument instrument, long price) {
         long index = instrument.indexPrice();
         long suspect = instrument.suspectPrice();
-        if (isNear(instrument, price, index)) {
+        if (follows(instrument, price, index, pricing.pace(instrument.id()))) {
             return price;
         }
         if (suspect == 0 || suspect > index != price > index) {
             return 0;
         }
         long confirmed = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
-        return isNear(instrument, price, confirmed) ? price : confirmed;
+        return follows(instrument, price, confirmed, confirmed - index) ? price : confirmed;
     }
 
-    private boolean isNear(Instrument instrument, long price, long other) {
-        long step = Arithmetic.bps(other, pricing.indexStepBps(instrument.id()));
-        return Math.abs(price - other) <= Math.max(instrument.tickSize(), step);
+    /** A steep fall must not wait for a second message at every step, or margins would always be a message late. */
+    private boolean follows(Instrument instrument, long price, long from, long pace) {
+        long step = step(instrument, from);
+        long onward = Long.signum(price - from) == Long.signum(pace) ? Math.min(2 * Math.abs(pace), 4 * step) : 0;
+        return Math.abs(price - from) <= Math.max(step, onward);
+    }
+
+    private long step(Instrument instrument, long from) {
+        return Math.max(instrument.tickSize(), Arithmetic.bps(from, pricing.indexStepBps(instrument.id())));
     }
 
     private void setIndex(Instrument instrument, long index) {
         long elapsedMillis = venue.nowNanos() / 1_000_000 - instrument.indexTimeNanos() / 1_000_000;
+        long move = index - instrument.indexPrice();
+        pricing.setPace(instrument.id(), Math.abs(move) > step(instrument, instrument.indexPrice()) ? move : 0);
         instrument.setIndexPrice(index, venue.nowNanos());
         if (instrument.isPerpetual()) {
             marks.onNewIndex(instrument, elapsedMillis);

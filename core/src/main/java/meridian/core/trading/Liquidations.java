@@ -72,7 +72,7 @@ public final class Liquidations {
         return perpetual != null
                 && state.positions.size(account.id(), perpetual.id()) != 0
                 && perpetual.status() == InstrumentStatus.Open
-                && perpetual.trustsIndex(state.venue.nowNanos());
+                && perpetual.hasLiveIndex(state.venue.nowNanos());
     }
 
     private void close(Instrument perpetual, LiquidateDecoder proposal) {

@@ -69,9 +69,7 @@ public final class ListingTerms {
     @Option(names = "--funding-interval-s", description = "Perpetuals. Default: ${DEFAULT-VALUE}.")
     int fundingIntervalSeconds = 3_600;
 
-    @Option(
-            names = "--index-timeout-ms",
-            description = "When the index is stale. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--index-timeout-ms", description = "When the index is stale. Default: ${DEFAULT-VALUE}.")
     int indexTimeoutMillis = 30_000;
 
     @Option(

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
-import meridian.core.view.InstrumentView;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -105,7 +104,7 @@ final class DistressedAccount {
         return last;
     }
 
-    /** The instrument of the most valuable position that the core would act on, or 0. */
+    /** The instrument of the most valuable position that is open for trading and not yet tried, or 0. */
     private int largestPosition(AccountView account) {
         int largest = 0;
         long largestValue = 0;
@@ -113,9 +112,8 @@ final class DistressedAccount {
             if (position.size() == 0 || tried.get(position.instrumentId())) {
                 continue;
             }
-            InstrumentView instrument = core.instrument(position.instrumentId());
             long value = Math.max(1, Math.abs(position.cost() + position.unrealised()));
-            if (value > largestValue && instrument.status() == InstrumentStatus.Open && !instrument.staleIndex()) {
+            if (value > largestValue && core.instrument(position.instrumentId()).status() == InstrumentStatus.Open) {
                 largest = position.instrumentId();
                 largestValue = value;
             }
