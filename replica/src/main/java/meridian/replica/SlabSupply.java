@@ -6,16 +6,16 @@ import meridian.core.Core;
 import meridian.core.store.SpareSlabs;
 
 /** Has a growing core's memory made in the background, where the first touch of fresh pages keeps no order waiting. */
-final class SlabSupply {
+public final class SlabSupply {
     private final Executor background;
     private final AtomicReference<SpareSlabs> made = new AtomicReference<>();
     private boolean ordered;
 
-    SlabSupply(Executor background) {
+    public SlabSupply(Executor background) {
         this.background = background;
     }
 
-    void poll(Core core) {
+    public void poll(Core core) {
         if (made.get() != null) {
             core.receive(made.getAndSet(null));
             ordered = false;

@@ -116,8 +116,7 @@ public final class Bench {
     }
 
     private static void write(Report report, Path json) throws IOException {
-        Files.createDirectories(json.getParent());
-        report.writeJson(json);
+        Report.writeJson(report, json);
         HtmlReport.write(
                 report, json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".html"));
     }

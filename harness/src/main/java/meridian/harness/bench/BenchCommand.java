@@ -3,6 +3,9 @@ package meridian.harness.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import meridian.harness.core.CoreBench;
+import meridian.harness.report.Report;
 import meridian.harness.workload.Workload;
 import meridian.harness.workload.WorkloadException;
 import meridian.harness.workload.WorkloadFile;
@@ -10,6 +13,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.Subcommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -22,9 +26,34 @@ public final class BenchCommand implements Subcommand {
     @Mixin
     private BenchOptions options;
 
+    @Option(names = "--core-only", description = "Start no cluster: record the traffic, and time the core alone on it.")
+    private boolean coreOnly;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            split = ",",
+            description = "With --core-only: the numbers of threads to time the core with. Default: 1.")
+    private List<Integer> threads;
+
     @Override
     public Integer call() throws Exception {
+        if (coreOnly) {
+            timeCore(read());
+            return 0;
+        }
+        if (threads != null) {
+            throw new OperatorException("--threads needs --core-only");
+        }
         return new Bench(read(), options, System.out).run().passed() ? 0 : 1;
+    }
+
+    private void timeCore(Workload workload) throws IOException, InterruptedException {
+        CoreBench.Report report = new CoreBench(workload, Sizing.replicaHeapFlags(workload), System.out)
+                .run(threads == null ? List.of(1) : threads, options.data, options.keep);
+        if (options.report != null) {
+            Report.writeJson(report, options.report);
+        }
     }
 
     private Workload read() {

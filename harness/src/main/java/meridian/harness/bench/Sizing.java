@@ -91,11 +91,16 @@ record Sizing(Workload workload, int cores) {
         Launch launch = Launch.supervised()
                 .withFlags(compilerFlags().toArray(String[]::new))
                 .withFlags(seating.flagsFor(node).toArray(String[]::new));
-        long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
-        if (extraGb > 0 && node.role().isReplica()) {
-            launch = launch.withFlags("-Xms" + (4 + extraGb) + "g", "-Xmx" + (4 + extraGb) + "g");
+        if (node.role().isReplica()) {
+            launch = launch.withFlags(replicaHeapFlags(workload).toArray(String[]::new));
         }
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;
+    }
+
+    /** None, unless the books are too large for the usual heap. */
+    static List<String> replicaHeapFlags(Workload workload) {
+        long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
+        return extraGb == 0 ? List.of() : List.of("-Xms" + (4 + extraGb) + "g", "-Xmx" + (4 + extraGb) + "g");
     }
 
     /** On a few cores, twenty optimising compilers would take more of them than a light workload does. */

@@ -77,13 +77,15 @@ public record Report(
         return violations.isEmpty() && unanswered == 0;
     }
 
-    public void writeJson(Path file) throws IOException {
+    /** For this report, and for that of the core alone. */
+    public static void writeJson(Record report, Path file) throws IOException {
+        Files.createDirectories(file.toAbsolutePath().getParent());
         Files.writeString(
                 file,
                 new ObjectMapper()
                                 .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                                 .writerWithDefaultPrettyPrinter()
-                                .writeValueAsString(this)
+                                .writeValueAsString(report)
                         + "\n");
     }
 }

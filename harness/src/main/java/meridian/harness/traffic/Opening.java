@@ -3,7 +3,8 @@ package meridian.harness.traffic;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import meridian.client.OperatorClient;
+import java.util.function.IntFunction;
+import meridian.client.OperatorRequests;
 import meridian.harness.workload.Workload;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
@@ -29,15 +30,19 @@ public final class Opening {
 
     private final Workload workload;
     private final Market market;
-    private final Passwords passwords;
-    private final OperatorClient operator;
+    private final IntFunction<byte[]> credentials;
+    private final OperatorRequests operator;
     private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
     private long transfers;
 
-    public Opening(Workload workload, Passwords passwords, OperatorClient operator) {
+    public Opening(Workload workload, Passwords passwords, OperatorRequests operator) {
+        this(workload, sessionId -> Credential.of(passwords.of(sessionId)), operator);
+    }
+
+    public Opening(Workload workload, IntFunction<byte[]> credentials, OperatorRequests operator) {
         this.workload = workload;
         this.market = new Market(workload);
-        this.passwords = passwords;
+        this.credentials = credentials;
         this.operator = operator;
     }
 
@@ -85,7 +90,7 @@ public final class Opening {
     }
 
     private void openSession(int sessionId, SessionKind kind, int accountId, boolean cancelOnDisconnect) {
-        byte[] credential = Credential.of(passwords.of(sessionId));
+        byte[] credential = credentials.apply(sessionId);
         int firmBps = kind == SessionKind.Trader && !market.isLeveraged(accountId) ? FIRM_BPS : 0;
         expect(operator.openSession(
                 sessionId,

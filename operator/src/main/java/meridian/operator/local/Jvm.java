@@ -30,7 +30,7 @@ public final class Jvm {
     }
 
     /** The heap and collector of a node, followed by whatever {@code MERIDIAN_JVM_FLAGS} adds. */
-    static List<String> nodeFlags(NodeRole role) {
+    public static List<String> nodeFlags(NodeRole role) {
         List<String> flags = new ArrayList<>(options("node"));
         flags.addAll(options(role == NodeRole.SEQUENCER ? "sequencer" : "replica"));
         String extra = System.getenv().getOrDefault("MERIDIAN_JVM_FLAGS", "");

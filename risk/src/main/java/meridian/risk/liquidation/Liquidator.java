@@ -24,9 +24,7 @@ public final class Liquidator {
     /** At most 2,000 a second: under 1% of peak traffic, however many accounts a crash puts under water at once. */
     private static final int PROPOSALS_PER_STEP = 4;
 
-    private static final long MAX_PENDING_BYTES = 16 * 1024;
-
-    private final ReplicaContext replica;
+    private final Proposer proposer;
     private final Core core;
     private final DeleveragingQueues deleveraging;
     private final PassSchedule passes;
@@ -43,26 +41,30 @@ public final class Liquidator {
     private int nextAccountId = 1;
 
     public Liquidator(ReplicaContext replica) {
-        this.replica = replica;
-        this.core = replica.core();
-        this.deleveraging = new DeleveragingQueues(core);
-        stepAtNanos = replica.node().clock().nanoTime();
-        passes = new PassSchedule(core::markPrice, stepAtNanos);
+        this(replica.core(), Proposer.of(replica), replica.node().clock().nanoTime());
         Admin admin = replica.node().admin();
         admin.counter("liquidations_proposed", "Liquidations proposed by this replica", proposed::get);
         admin.gauge("accounts_distressed", "Accounts below their maintenance margin", distressedCount::get);
     }
 
+    public Liquidator(Core core, Proposer proposer, long nowNanos) {
+        this.core = core;
+        this.proposer = proposer;
+        deleveraging = new DeleveragingQueues(core);
+        stepAtNanos = nowNanos;
+        passes = new PassSchedule(core::markPrice, nowNanos);
+    }
+
     /** Returns the proposals sent. Scanning does not count as work, so that an idle replica sleeps between steps. */
     public int poll(long nowNanos) {
-        if (nowNanos - stepAtNanos < STEP_NANOS || !replica.current()) {
+        if (nowNanos - stepAtNanos < STEP_NANOS || !proposer.current()) {
             return 0;
         }
         stepAtNanos = nowNanos;
         int sent = sendCertified();
         scan(nowNanos);
         deleveraging.step(nowNanos);
-        if (replica.ingress().available() && replica.ingress().pendingBytes() < MAX_PENDING_BYTES) {
+        if (proposer.hasRoom()) {
             review(nowNanos);
         }
         distressedCount.lazySet(distressed.size());
@@ -110,7 +112,7 @@ public final class Liquidator {
         int sent = 0;
         while (sent < PROPOSALS_PER_STEP
                 && !uncertified.isEmpty()
-                && uncertified.peek().sequence() <= replica.certified()) {
+                && uncertified.peek().sequence() <= proposer.certified()) {
             Proposal proposal = uncertified.remove();
             liquidate
                     .accountId(proposal.accountId())
@@ -120,7 +122,7 @@ public final class Liquidator {
             for (int place = 0; place < LiquidateEncoder.counterpartiesLength(); place++) {
                 liquidate.counterparties(place, place < counterparties.length ? counterparties[place] : 0);
             }
-            replica.ingress().service(message, 0, message.capacity());
+            proposer.propose(message);
             proposed.incrementAndGet();
             sent++;
         }

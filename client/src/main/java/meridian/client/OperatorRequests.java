@@ -1,0 +1,208 @@
+package meridian.client;
+
+import static meridian.client.FieldValues.flag;
+import static meridian.client.FieldValues.header;
+import static meridian.client.FieldValues.int16;
+import static meridian.client.FieldValues.uint8;
+import static meridian.client.FieldValues.within;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.BlockAccountEncoder;
+import meridian.protocol.sbe.ChangeCredentialEncoder;
+import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.DisableSessionEncoder;
+import meridian.protocol.sbe.FundInsuranceEncoder;
+import meridian.protocol.sbe.IndexPriceEncoder;
+import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.ListAssetEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetCapacityEncoder;
+import meridian.protocol.sbe.SetInstrumentStatusEncoder;
+import meridian.protocol.sbe.SetWitnessEncoder;
+import meridian.protocol.sbe.WithdrawEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What an operator or a price feed can ask for, whatever carries it to the venue. See {@link OperatorClient}. */
+public abstract class OperatorRequests {
+    public CompletableFuture<Response.Done> listAsset(int assetId, String symbol, int decimals) {
+        return call(buffer -> new ListAssetEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .assetId(int16(assetId))
+                .symbol(symbol)
+                .decimals(uint8(decimals)));
+    }
+
+    /** @param listing sets every field that is not 0, except the client order ID */
+    public CompletableFuture<Response.Done> listInstrument(Consumer<ListInstrumentEncoder> listing) {
+        return call(buffer -> listing.accept(new ListInstrumentEncoder().wrapAndApplyHeader(buffer, 0, header())));
+    }
+
+    /** @param clearingSessionId 0 for none */
+    public CompletableFuture<Response.Done> openAccount(
+            int accountId, int clearingSessionId, int maxOpenOrders, int maxIcebergs) {
+        return call(buffer -> new OpenAccountEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .clearingSessionId(clearingSessionId)
+                .maxOpenOrders(maxOpenOrders)
+                .maxIcebergs(maxIcebergs));
+    }
+
+    /** @param credential from {@link Credential#of}, so that the password itself is never sent */
+    public CompletableFuture<Response.Done> openSession(
+            int sessionId,
+            SessionKind kind,
+            int accountId,
+            boolean cancelOnDisconnect,
+            int ordersPerSecond,
+            int burst,
+            byte[] credential) {
+        return openSession(sessionId, kind, accountId, cancelOnDisconnect, ordersPerSecond, burst, credential, 0);
+    }
+
+    /** @param firmBps the move of a mark for which its resting orders hold money, so that they do not lapse in it */
+    public CompletableFuture<Response.Done> openSession(
+            int sessionId,
+            SessionKind kind,
+            int accountId,
+            boolean cancelOnDisconnect,
+            int ordersPerSecond,
+            int burst,
+            byte[] credential,
+            int firmBps) {
+        return call(buffer -> new OpenSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .kind(kind)
+                .accountId(accountId)
+                .cancelOnDisconnect(flag(cancelOnDisconnect))
+                .ordersPerSecond(ordersPerSecond)
+                .burst(burst)
+                .firmBps((short) Math.max(-1, Math.min(Short.MAX_VALUE, firmBps)))
+                .putCredential(checked(credential), 0, Credential.LENGTH));
+    }
+
+    /** Disabling cancels the session's orders and ends its connections. An operator cannot name her own. */
+    public CompletableFuture<Response.Done> disableSession(int sessionId, boolean disabled) {
+        return call(buffer -> new DisableSessionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .disabled(flag(disabled)));
+    }
+
+    /** Ends the session's connections. If it is this one, that follows the outcome, and the client then fails. */
+    public CompletableFuture<Response.Done> changeCredential(int sessionId, byte[] credential) {
+        return call(buffer -> new ChangeCredentialEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .sessionId(sessionId)
+                .putCredential(checked(credential), 0, Credential.LENGTH));
+    }
+
+    /**
+     * @param reference positive, and the transfer's own: see {@link References}. A transfer that repeats the reference of one
+     *     that was carried out is rejected with {@code DuplicateReference}, so it is safe to send again when in doubt
+     */
+    public CompletableFuture<Response.Done> deposit(int accountId, int assetId, long amount, long reference) {
+        return call(buffer -> new DepositEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .assetId(int16(assetId))
+                .amount(amount)
+                .reference(reference));
+    }
+
+    /**
+     * @param accountId 0 for the venue's fees
+     * @param reference as for {@link #deposit}
+     */
+    public CompletableFuture<Response.Done> withdraw(int accountId, int assetId, long amount, long reference) {
+        return call(buffer -> new WithdrawEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .assetId(int16(assetId))
+                .amount(amount)
+                .reference(reference));
+    }
+
+    /** @param reference as for {@link #deposit} */
+    public CompletableFuture<Response.Done> fundInsurance(long amount, long reference) {
+        return call(buffer -> new FundInsuranceEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .amount(amount)
+                .reference(reference));
+    }
+
+    /** Sets how many orders may be open on the whole venue. It cancels none. */
+    public CompletableFuture<Response.Done> setCapacity(int maxOpenOrders) {
+        return call(buffer ->
+                new SetCapacityEncoder().wrapAndApplyHeader(buffer, 0, header()).maxOpenOrders(maxOpenOrders));
+    }
+
+    public CompletableFuture<Response.Done> setInstrumentStatus(int instrumentId, InstrumentStatus status) {
+        return call(buffer -> new SetInstrumentStatusEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .instrumentId(int16(instrumentId))
+                .status(status));
+    }
+
+    public CompletableFuture<Response.Done> blockAccount(int accountId, boolean blocked) {
+        return call(buffer -> new BlockAccountEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .blocked(flag(blocked)));
+    }
+
+    /** Switches the rules of these books, or with none named, of the whole venue. */
+    public CompletableFuture<Response.Done> activate(int rules, int... instrumentIds) {
+        return call(buffer -> new ActivateEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .rules(uint8(rules))
+                .putBooks(bookSet(instrumentIds), 0, ActivateEncoder.booksLength()));
+    }
+
+    public CompletableFuture<Response.Done> setWitness(int nodeId, boolean witness) {
+        return call(buffer -> new SetWitnessEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .nodeId(int16(nodeId))
+                .witness(flag(witness)));
+    }
+
+    /**
+     * The one request that a price feed's session may make. A price far from the index is rejected with {@code SuspectIndex}
+     * until a second confirms the jump, so a feed should just carry on.
+     */
+    public CompletableFuture<Response.Done> indexPrice(int instrumentId, long price) {
+        return call(buffer -> new IndexPriceEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .instrumentId(int16(instrumentId))
+                .price(price));
+    }
+
+    /** Waits until every request made so far has an outcome, be it a rejection. */
+    public abstract void awaitOutcomes(Duration timeout);
+
+    /** @param encode writes a header and request at the start of a zeroed buffer */
+    protected abstract CompletableFuture<Response.Done> call(Consumer<UnsafeBuffer> encode);
+
+    private static byte[] checked(byte[] credential) {
+        if (credential.length != Credential.LENGTH) {
+            throw new IllegalArgumentException("a credential has " + Credential.LENGTH + " bytes: use Credential.of");
+        }
+        return credential;
+    }
+
+    private static byte[] bookSet(int[] instrumentIds) {
+        byte[] books = new byte[ActivateEncoder.booksLength()];
+        for (int id : instrumentIds) {
+            books[within(id, books.length * Byte.SIZE - 1) / Byte.SIZE] |= (byte) (1 << (id % Byte.SIZE));
+        }
+        return books;
+    }
+}

@@ -1,0 +1,119 @@
+package meridian.harness.core;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import meridian.harness.workload.Workload;
+import meridian.operator.OperatorException;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
+import meridian.platform.NodeRole;
+import org.agrona.IoUtil;
+
+/** Records a workload's traffic, and times the core on it with each number of threads in turn, each time in a new JVM. */
+public final class CoreBench {
+    private static final int ROUNDS = 3;
+
+    /** In JSON the names are in snake case, and are the contract of {@code docs/bench.md}. */
+    public record Report(
+            String name,
+            long seed,
+            long requests,
+            long rejected,
+            long liquidations,
+            long restingOrders,
+            List<Row> core) {}
+
+    public record Row(int threads, List<Long> nsPerRequest, List<Long> cpuNsPerRequest, long fills, String chain) {}
+
+    private final Workload workload;
+    private final List<String> heapFlags;
+    private final PrintStream out;
+
+    /** @param heapFlags what the workload's replicas would get besides their usual options */
+    public CoreBench(Workload workload, List<String> heapFlags, PrintStream out) {
+        this.workload = workload;
+        this.heapFlags = heapFlags;
+        this.out = out;
+    }
+
+    /** @param keep whether to leave the tape in place, for a profiler */
+    public Report run(List<Integer> threadCounts, Path data, boolean keep) throws IOException, InterruptedException {
+        threadCounts.forEach(Feeding::requireSupported);
+        Path directory = Files.createTempDirectory(Files.createDirectories(data), "core-")
+                .toAbsolutePath();
+        try {
+            Path tape = Files.createDirectory(directory.resolve("tape"));
+            out.println("recording " + workload.name() + " in " + tape);
+            Traffic.Summary traffic = Traffic.record(workload, tape);
+            if (traffic.requests() == 0) {
+                throw new OperatorException(workload.name() + " has no request in a measured phase");
+            }
+            out.printf(
+                    "measured phases: %,d requests, %,d rejected, %,d liquidations; %,d resting orders at the end%n",
+                    traffic.requests(), traffic.rejected(), traffic.liquidations(), traffic.restingOrders());
+            Map<Integer, List<Timing.Result>> results = new LinkedHashMap<>();
+            for (int round = 0; round < ROUNDS; round++) {
+                for (int threads : new LinkedHashSet<>(threadCounts)) {
+                    results.computeIfAbsent(threads, none -> new ArrayList<>()).add(time(tape, threads, traffic));
+                }
+            }
+            List<Row> rows = new ArrayList<>();
+            results.forEach((threads, rounds) -> rows.add(row(threads, rounds, traffic.requests())));
+            return new Report(
+                    workload.name(),
+                    workload.seed(),
+                    traffic.requests(),
+                    traffic.rejected(),
+                    traffic.liquidations(),
+                    traffic.restingOrders(),
+                    rows);
+        } finally {
+            if (!keep) {
+                IoUtil.delete(directory.toFile(), false);
+            }
+        }
+    }
+
+    private Timing.Result time(Path tape, int threads, Traffic.Summary traffic)
+            throws IOException, InterruptedException {
+        File resultFile = tape.resolveSibling("result.json").toFile();
+        List<String> flags = new ArrayList<>(Jvm.nodeFlags(NodeRole.MATCHING));
+        flags.addAll(heapFlags);
+        List<String> arguments = List.of(tape.toString(), Integer.toString(threads), resultFile.toString());
+        Process process = Jvm.process(Distribution.current(), flags, Timing.class, arguments)
+                .redirectErrorStream(true)
+                .start();
+        process.getInputStream().transferTo(out);
+        if (process.waitFor() != 0) {
+            throw new OperatorException("the timed process ended with status " + process.exitValue());
+        }
+        Timing.Result result = new ObjectMapper().readValue(resultFile, Timing.Result.class);
+        if (result.chain() != traffic.chain()) {
+            throw new OperatorException(
+                    "with --threads " + threads + " the core ended on another chain than was recorded");
+        }
+        out.printf(
+                "threads %d: %,d ns a request, %,d ns of processor time, %,d fills%n",
+                threads, result.nanos() / traffic.requests(), result.cpuNanos() / traffic.requests(), result.fills());
+        return result;
+    }
+
+    private static Row row(int threads, List<Timing.Result> rounds, long requests) {
+        return new Row(
+                threads,
+                rounds.stream().map(round -> round.nanos() / requests).toList(),
+                rounds.stream().map(round -> round.cpuNanos() / requests).toList(),
+                rounds.get(0).fills(),
+                HexFormat.of().toHexDigits(rounds.get(0).chain()));
+    }
+}

@@ -1,0 +1,155 @@
+package meridian.harness.core;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.harness.traffic.IndexPrices;
+import meridian.harness.traffic.Market;
+import meridian.harness.traffic.Opening;
+import meridian.harness.traffic.OrderFlow;
+import meridian.harness.traffic.Schedule;
+import meridian.harness.traffic.Share;
+import meridian.harness.traffic.Timeline;
+import meridian.harness.traffic.Trader;
+import meridian.harness.workload.Workload;
+import meridian.protocol.Credential;
+import meridian.risk.liquidation.Liquidator;
+
+/** Plays a workload against an {@link InProcessVenue} in venue time, with the generator that a real run uses. */
+final class Traffic {
+    /** Everything that comes by the clock is a multiple of this, which is how often risk takes a step. */
+    private static final long STEP_NANOS = 2_000_000;
+
+    private static final long TICK_NANOS = 100_000_000;
+    private static final long BEAT_NANOS = IndexPrices.BEAT_MILLIS * 1_000_000;
+    private static final long OPENING_GAP_NANOS = 5_000;
+    private static final int OPENING_BATCH = 8;
+    private static final int RISK_REPLICAS = 2;
+
+    /** The counts are of the measured phases; the open orders and the chain are those at the end. */
+    record Summary(long requests, long rejected, long liquidations, long restingOrders, long chain) {}
+
+    private final Workload workload;
+    private final Timeline timeline;
+    private final OrderFlow flow;
+    private final Trader[] traders;
+    private final long[] clientOrderIds;
+    private final InProcessVenue venue;
+    private final IndexPrices index;
+    private final List<Liquidator> liquidators;
+    private final SplittableRandom random;
+    private long startNanos = Long.MAX_VALUE;
+    private long nextStepNanos;
+    private double reconnectsOwed;
+
+    private Traffic(Workload workload, Tape.Writer tape) {
+        this.workload = workload;
+        timeline = new Timeline(workload.phases());
+        flow = new OrderFlow(workload, new Share(0, 1));
+        traders = IntStream.range(0, workload.sessions()).mapToObj(Trader::new).toArray(Trader[]::new);
+        clientOrderIds = new long[traders.length];
+        venue = new InProcessVenue(
+                tape, (trader, message, offset) -> flow.onResponse(traders[trader], message, offset));
+        index = new IndexPrices(workload, venue.requestsOf(Market.PRICE_FEED_SESSION));
+        liquidators = Stream.generate(() -> new Liquidator(venue.core(), venue, venue.nowNanos()))
+                .limit(RISK_REPLICAS)
+                .toList();
+        random = new SplittableRandom(workload.seed());
+        nextStepNanos = venue.nowNanos();
+    }
+
+    static Summary record(Workload workload, Path directory) throws IOException {
+        try (Tape.Writer tape = new Tape.Writer(directory)) {
+            Traffic traffic = new Traffic(workload, tape);
+            traffic.open();
+            traffic.fillBooks();
+            traffic.trade();
+            return traffic.venue.summary();
+        }
+    }
+
+    private void open() {
+        venue.login(Market.OPERATOR_SESSION);
+        // Real credentials are salted at random, and the same workload should give the same chain.
+        new Opening(workload, sessionId -> new byte[Credential.LENGTH], venue.requestsOf(Market.OPERATOR_SESSION))
+                .open();
+        venue.login(Market.PRICE_FEED_SESSION);
+        advanceTo(venue.nowNanos() + TimeUnit.SECONDS.toNanos(1)); // Until every book has an index price.
+        for (int trader = 0; trader < traders.length; trader++) {
+            venue.login(Market.sessionId(trader));
+        }
+        for (int trader = 0; trader < traders.length; trader++) {
+            if (flow.writePosition(traders[trader], clientOrderIds[trader] + 1)) {
+                send(trader);
+            }
+        }
+    }
+
+    private void fillBooks() {
+        long batch = Math.min(OPENING_BATCH, Math.max(1, flow.wantedOrders() / traders.length));
+        for (long sent = 0; sent < 2 * flow.wantedOrders() && flow.openOrders() < flow.wantedOrders(); sent++) {
+            int trader = (int) (sent / batch % traders.length);
+            advanceTo(venue.nowNanos() + OPENING_GAP_NANOS);
+            flow.writeOpeningOrder(traders[trader], clientOrderIds[trader] + 1);
+            send(trader);
+        }
+    }
+
+    private void trade() {
+        startNanos = venue.nowNanos();
+        int phase = 0;
+        for (var schedule = new Schedule(workload, new Share(0, 1));
+                schedule.dueNanos() != Long.MAX_VALUE;
+                schedule.advance()) {
+            advanceTo(startNanos + schedule.dueNanos());
+            while (phase < timeline.phaseAt(schedule.dueNanos())) {
+                flow.enter(timeline.phase(++phase));
+            }
+            flow.movePrices(timeline.priceFactor(schedule.dueNanos()));
+            int trader = schedule.trader();
+            if (schedule.invalid()) {
+                flow.writeInvalid(clientOrderIds[trader] + 1, schedule.instrumentId());
+            } else {
+                flow.write(traders[trader], clientOrderIds[trader] + 1, schedule.kind(), schedule.instrumentId());
+            }
+            send(trader);
+        }
+    }
+
+    private void send(int trader) {
+        clientOrderIds[trader]++;
+        venue.traderRequest(
+                Market.sessionId(trader),
+                flow.request().buffer(),
+                flow.request().length());
+    }
+
+    private void advanceTo(long nanos) {
+        for (; nextStepNanos <= nanos; nextStepNanos += STEP_NANOS) {
+            step(nextStepNanos);
+        }
+        venue.advanceTo(nanos, timeline.isMeasured(nanos - startNanos));
+    }
+
+    private void step(long nanos) {
+        long intoPhases = nanos - startNanos;
+        venue.advanceTo(nanos, timeline.isMeasured(intoPhases));
+        if (nanos % TICK_NANOS == 0) {
+            venue.tick();
+        }
+        if (nanos % BEAT_NANOS == 0) {
+            index.publishNext(timeline.priceFactor(intoPhases));
+        }
+        liquidators.forEach(liquidator -> liquidator.poll(nanos));
+        if (intoPhases >= 0) {
+            reconnectsOwed += timeline.phase(timeline.phaseAt(intoPhases)).reconnectsPerS() * STEP_NANOS / 1e9;
+            for (; reconnectsOwed >= 1; reconnectsOwed--) {
+                venue.login(Market.sessionId(random.nextInt(traders.length)));
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package meridian.harness.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import meridian.harness.workload.Workload;
+import meridian.harness.workload.WorkloadFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoreBenchTest {
+    private static final Workload FALL = WorkloadFile.parse("""
+            name = "fall"
+            seed = 1
+            sessions = 200
+            accounts = 100
+            instruments = 4
+            perpetual_share = 0.5
+            resting_orders = 4000
+            book_levels = 50
+            [[phase]]
+            seconds = 2
+            rate = 2000
+            measured = false
+            mix = { limit = 0.5, cancel = 0.5 }
+            [[phase]]
+            seconds = 10
+            rate = 2000
+            mix = { limit = 0.5, cancel = 0.3, replace = 0.14, ioc = 0.06 }
+            sweep_levels = 2
+            price_move_pct = -10
+            reconnects_per_s = 2
+            """);
+
+    private final CoreBench bench = new CoreBench(FALL, List.of(), System.out);
+
+    @TempDir
+    Path data;
+
+    @Test
+    void timesTheMeasuredPhasesOfAFallingMarketThreeTimes() throws Exception {
+        CoreBench.Report report = bench.run(List.of(1), data, false);
+
+        assertThat(report.requests()).isBetween(19_000L, 21_000L);
+        assertThat(report.rejected()).isLessThan(report.requests() / 10);
+        assertThat(report.liquidations()).isPositive();
+        CoreBench.Row row = report.core().get(0);
+        assertThat(row.nsPerRequest()).hasSize(3).allMatch(nanos -> nanos > 0);
+        assertThat(row.fills()).isPositive();
+        assertThat(data).isEmptyDirectory();
+        assertThat(HexFormat.fromHexDigitsToLong(row.chain()))
+                .isEqualTo(Traffic.record(FALL, data).chain());
+    }
+
+    @Test
+    void refusesThreadsThatTheCoreDoesNotHave() {
+        assertThatThrownBy(() -> bench.run(List.of(1, 4), data, false)).hasMessageContaining("cannot be 4");
+    }
+}
