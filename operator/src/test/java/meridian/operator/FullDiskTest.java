@@ -23,7 +23,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** A relay is started, as systemd would after it had stopped, on a small file system that only its process sees. */
 class FullDiskTest {
     private static final String MOUNT = "mount -t tmpfs -o size=32m none \"$0\"";
-    private static final String FILL = "cat /dev/zero > \"$0/filler\"";
+
+    /** Hidden, or the node would take it for data of an older release. */
+    private static final String FILL = "cat /dev/zero > \"$0/.filler\"";
 
     @Test
     void statusNamesAFullDiskAndTheNodeCarriesOnWhenThereIsRoom(@TempDir Path directory) throws Exception {
@@ -39,7 +41,7 @@ class FullDiskTest {
                         .containsPattern("sequencer-1 +down .*a disk of its machine is full")
                         .contains("The disk is full at relay-1.");
 
-                Files.delete(Path.of("/proc/" + relay.pid() + "/root" + disk.toRealPath(), "filler"));
+                Files.delete(Path.of("/proc/" + relay.pid() + "/root" + disk.toRealPath(), ".filler"));
                 cluster.form(Set.of("relay-1"));
                 awaitStatus(directory, "2 of 2 nodes are ready.\n$");
             } finally {

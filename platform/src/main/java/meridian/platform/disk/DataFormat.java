@@ -46,9 +46,10 @@ public final class DataFormat {
         }
     }
 
-    /** Call after {@link #check}, and before anything else is written there. */
-    public static void mark(Path directory) throws IOException {
+    /** Call after {@link #check}, and before anything else is written there. A new node on a full disk waits here. */
+    public static void mark(Path directory, DiskRoom room) throws IOException {
         if (!Files.exists(directory.resolve(MARKER))) {
+            room.await();
             SharedDisk.replace(directory.resolve(MARKER), (CURRENT + "\n").getBytes(StandardCharsets.UTF_8));
         }
     }

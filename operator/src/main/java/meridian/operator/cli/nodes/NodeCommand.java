@@ -56,15 +56,15 @@ public final class NodeCommand extends ClusterCommand {
         DataFormat.check(config.directory());
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
+        node.admin().fact("build", () -> build);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("{} starts: build {} on Java {}", name, build, Runtime.version());
         if (Files.isWritable(config.directory())) {
-            DataFormat.mark(config.directory());
+            DataFormat.mark(config.directory(), node.diskRoom());
         } else {
             // Only a warning, since most replicas can serve without a disk.
             log.warn("{} cannot write to {}; under systemd, name it in ReadWritePaths", name, config.directory());
         }
-        node.admin().fact("build", () -> build);
         node.admin().recordActionsWith(ActionRecorder.start(node)::record);
         Console.serve(cluster, node.admin());
         node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));
