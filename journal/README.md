@@ -27,6 +27,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [017](017-what-a-restart-replays.md) A sequencer is ready when it has replayed its own log, and the replay stays as long as it was
 - [018](018-hidden-damage-takes-a-majority.md) Damage that passes for a torn write loses an order only on a majority
 - [019](019-a-detour-for-an-empty-machine.md) On an empty machine, replicas read another machine's relay until their own has caught up
+- [123](123-a-search-for-theft.md) A search for theft, and what it found in the new rules
 - [135](135-a-window-for-a-slow-disk.md) A follower's window counts entries, and nothing waits for room under the log's lock
 - [136](136-a-payload-that-looked-like-an-entry.md) A payload could make a torn tail look like lost data
 - [137](137-what-we-take-from-ratis.md) What we take from inside Ratis, when a log may be reopened, and why a wiped member waits
