@@ -107,7 +107,9 @@ public final class Tls {
 
     static ChannelHandler accepting(SslContext context, Newcomers.Place place, BooleanSupplier paused) {
         return new TlsAcceptor(
-                threads -> closingPromptly(context.newHandler(Buffers.ALLOCATOR, threads)), place, paused);
+                threads -> closingPromptly(new RationedTls(context.newEngine(Buffers.ALLOCATOR), threads)),
+                place,
+                paused);
     }
 
     private static SslHandler closingPromptly(SslHandler handler) {

@@ -1,0 +1,128 @@
+package meridian.operator.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLSocket;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Tls;
+import meridian.platform.net.Wire;
+import meridian.platform.node.LiveNode;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** TLS records that carry no data cost a port's thread time, and no role ever hears of them. */
+@Timeout(60)
+class EmptyRecordsTest {
+    private static final byte[] WARNING = {21, 3, 3, 0, 2, 1, 90};
+    private static final byte[] FRAME = {0, 1, 'R'};
+    private static final int HEADER_BYTES = 5;
+
+    @TempDir
+    Path directory;
+
+    private ClusterConfig cluster;
+    private LiveNode node;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster =
+                new ClusterLayout(directory).nodes(NodeRole.RELAY, 1).withKeys().build();
+        KeyMaker.makeMissing(cluster, List.of());
+        node = LiveNode.embedded(cluster, "relay-1");
+        Network network = node.newNetwork();
+        network.listen(node.config().peerAddress(), Wire.PEER, new Echo());
+        network.listen(node.config().serviceAddress(), Wire.SOUP, new Echo());
+        node.run("echo", network, nowNanos -> 0);
+    }
+
+    @AfterEach
+    void stop() {
+        assertThat(node.haltReason()).isNotDone();
+        node.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100, true", "1000, 100, false", "0, 1, false"})
+    void aHandshakeMayTakeOnlyAFewRecords(int warnings, int bytesPerRecord, boolean answered) throws Exception {
+        var bytes = new ByteArrayOutputStream();
+        for (int i = 0; i < warnings; i++) {
+            bytes.write(WARNING);
+        }
+        byte[] hello = Stranger.clientHello();
+        for (int at = HEADER_BYTES; at < hello.length; at += bytesPerRecord) {
+            int length = Math.min(bytesPerRecord, hello.length - at);
+            bytes.write(new byte[] {22, 3, 3, 0, (byte) length});
+            bytes.write(hello, at, length);
+        }
+
+        for (InetSocketAddress port :
+                List.of(node.config().peerAddress(), node.config().adminAddress())) {
+            try (Socket socket = new Socket(port.getAddress(), port.getPort())) {
+                assertThat(firstByteOfReply(socket, bytes.toByteArray()) == 22).isEqualTo(answered);
+            }
+        }
+    }
+
+    /** Once a TLS 1.3 connection is up, starting a handshake sends a KeyUpdate. */
+    @ParameterizedTest
+    @CsvSource({"1000, 200, true", "1000, 1, false"})
+    void dataDoesNotPayForKeyUpdates(int frames, int framesPerUpdate, boolean served) throws Exception {
+        InetSocketAddress port = node.config().serviceAddress();
+        try (SSLSocket socket = (SSLSocket) Tls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
+                .getSocketFactory()
+                .createSocket(port.getAddress(), port.getPort())) {
+            socket.setTcpNoDelay(true);
+            int echoed = 0;
+            try {
+                for (; echoed < frames && firstByteOfReply(socket, FRAME) == 0; echoed++) {
+                    socket.getInputStream().readNBytes(FRAME.length - 1);
+                    if (echoed % framesPerUpdate == 0) {
+                        socket.startHandshake();
+                    }
+                }
+            } catch (IOException closed) {
+                assertThat(served).isFalse();
+            }
+            assertThat(echoed == frames).isEqualTo(served);
+        }
+    }
+
+    private static int firstByteOfReply(Socket socket, byte[] bytes) {
+        try {
+            socket.getOutputStream().write(bytes);
+            return socket.getInputStream().read();
+        } catch (IOException reset) {
+            return -1;
+        }
+    }
+
+    private static final class Echo implements LinkHandler {
+        @Override
+        public void onOpen(Link link) {}
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+            link.send(frame, offset, length);
+            link.flush();
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {}
+    }
+}
