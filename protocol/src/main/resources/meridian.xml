@@ -119,6 +119,7 @@
       <validValue name="LoginEnded">38</validValue>
       <validValue name="VenueFull">39</validValue>
       <validValue name="VenueShortfall">40</validValue>
+      <validValue name="CancelUnfinished">41</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>

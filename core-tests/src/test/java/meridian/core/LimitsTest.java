@@ -157,6 +157,8 @@ class LimitsTest {
         openWithOrders(large, 25_000);
 
         large.massCancel(5, 0);
+        large.massCancel(5, 0);
+        large.massCancel(5, 2);
         assertThat(core.account(1).openOrders()).isEqualTo(15_000);
         large.order(1, Side.Buy, 90, 1);
         large.request(5);

@@ -32,9 +32,14 @@ public final class CancelJobs extends PooledTable {
         return oldest == NONE ? NONE : check(oldest);
     }
 
+    /** The checked row of the job after this one, or {@code NONE}. */
+    public int next(int job) {
+        return getInt(job, NEXT) == NONE ? NONE : check(getInt(job, NEXT));
+    }
+
     public void removeOldest() {
         int job = oldest();
-        oldest = getInt(job, NEXT);
+        oldest = next(job);
         describe(job, 0, 0, 0, 0);
         recycle(job);
     }
@@ -69,8 +74,8 @@ public final class CancelJobs extends PooledTable {
 
     @Override
     public void forEach(IntConsumer visitor) {
-        for (int job = oldest; job != NONE; job = getInt(job, NEXT)) {
-            visitor.accept(check(job));
+        for (int job = oldest(); job != NONE; job = next(job)) {
+            visitor.accept(job);
         }
     }
 
