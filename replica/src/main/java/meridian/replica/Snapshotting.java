@@ -16,6 +16,7 @@ import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotOnDemand;
+import meridian.replica.snapshot.SnapshotSchedule;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.replica.snapshot.SnapshotWriter;
@@ -35,8 +36,7 @@ final class Snapshotting implements OutputHandler {
     private final OutputArchive archive;
     private final ArchiveRefill refill;
     private final SnapshotOnDemand onDemand;
-    private final long everyMessages;
-    private final long everyNanos;
+    private final SnapshotSchedule schedule;
     private ArchiveWriter outputs;
     private CompletableFuture<Void> writing;
     private long nextAskNanos;
@@ -55,9 +55,10 @@ final class Snapshotting implements OutputHandler {
         keeper = new SnapshotKeeper(node, store, sources, ingress);
         archive = OutputArchive.start(node);
         refill = archive.newRefill(peers, replicaThread);
-        everyMessages = node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES);
-        onDemand = new SnapshotOnDemand(everyMessages);
-        everyNanos = TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S));
+        schedule = new SnapshotSchedule(
+                node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES),
+                TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S)));
+        onDemand = new SnapshotOnDemand(schedule.everyMessages());
         nextAskNanos = node.clock().nanoTime();
         node.admin().gauge("snapshot", "The newest snapshot that this process has written", writer::published);
     }
@@ -97,8 +98,7 @@ final class Snapshotting implements OutputHandler {
         Core core = follower.core();
         long marker = core.control().lastMarker();
         long sinceMarkerNanos = core.timeNanos() - core.control().lastMarkerTimeNanos();
-        boolean due = follower.applied() - marker >= everyMessages
-                || sinceMarkerNanos >= everyNanos
+        boolean due = schedule.isDue(follower.applied() - marker, sinceMarkerNanos)
                 || onDemand.wantsMarker(marker)
                 || keeper.wantsMarker(marker);
         if (due && core.control().started() && nowNanos - nextAskNanos >= 0) {
