@@ -23,6 +23,7 @@ import meridian.replica.output.RecentOutput;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
+import meridian.replica.snapshot.LaterSnapshot;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotLoader;
 import meridian.replica.snapshot.SnapshotOnDemand;
@@ -71,6 +72,7 @@ public final class Replica implements Duty {
 
     private Follower follower; // None while loading or fenced.
     private Progress progress;
+    private LaterSnapshot laterSnapshot;
     private Attester attester; // Matching replicas only.
     private Serving serving; // Only while live.
     private DamagedStateException damageFoundByRole;
@@ -234,9 +236,22 @@ public final class Replica implements Duty {
             nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;
             status.update(nowNanos, follower, progress, chains);
             lookForTwin();
-            review(nowNanos, witness);
+            if (!skipAhead(nowNanos)) {
+                review(nowNanos, witness);
+            }
         }
         return work;
+    }
+
+    /** A snapshotter never skips: its archive would lack the output between. */
+    private boolean skipAhead(long nowNanos) {
+        boolean maySkip = serving == null && snapshotting == null && !fencing.savingEvidence();
+        Core later = laterSnapshot.poll(nowNanos, follower.applied(), maySkip ? follower.behind() : 0);
+        if (later != null) {
+            node.admin().event("skipped_ahead", giveUpCore().applied(), "to the snapshot at " + later.sequence());
+            followFrom(later);
+        }
+        return later != null;
     }
 
     private int serve(long nowNanos) {
@@ -299,17 +314,22 @@ public final class Replica implements Duty {
                 node.halt(failure.getCause().getMessage());
                 return;
             }
-            LOG.info("following from {}", core.sequence());
-            startedWithoutSnapshot = core.sequence() == 0;
-            recent.restartAfter(core.sequence());
-            if (snapshotting != null) {
-                snapshotting.begin(core);
-            }
-            follower = new Follower(core, tail, chains, recent, snapshotting != null);
-            progress = new Progress(node.clock().nanoTime(), follower);
-            attester = is(NodeRole.MATCHING) ? new Attester(tail, chains) : null;
-            status.enter(ReplicaState.CATCHING_UP);
+            followFrom(core);
         }));
+    }
+
+    private void followFrom(Core core) {
+        LOG.info("following from {}", core.sequence());
+        startedWithoutSnapshot = core.sequence() == 0;
+        recent.restartAfter(core.sequence());
+        if (snapshotting != null) {
+            snapshotting.begin(core);
+        }
+        follower = new Follower(core, tail, chains, recent, snapshotting != null);
+        progress = new Progress(node.clock().nanoTime(), follower);
+        laterSnapshot = new LaterSnapshot(loader, recent, node.clock().nanoTime());
+        attester = is(NodeRole.MATCHING) ? new Attester(tail, chains) : null;
+        status.enter(ReplicaState.CATCHING_UP);
     }
 
     private void fence(String reason, List<Integer> accusers) {
@@ -329,6 +349,7 @@ public final class Replica implements Duty {
         }
         Follower givenUp = follower;
         follower = null;
+        laterSnapshot = null;
         memory.onGivenUp(givenUp.core());
         damageFoundByRole = null;
         idleNanos = IdlePace.OFF_PATH_NANOS;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import meridian.dropcopy.DropCopy;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
@@ -34,6 +35,7 @@ final class Machine implements AutoCloseable {
     private final NodeConfig config;
     private final Host host;
     private final List<SimulatedNode> lives = new ArrayList<>();
+    private UnaryOperator<StreamTail> pace = UnaryOperator.identity();
     private boolean corrupted;
 
     Machine(Venue venue, NodeConfig config) {
@@ -79,6 +81,11 @@ final class Machine implements AutoCloseable {
         admin().begin(fault, parameters);
     }
 
+    /** From its next start. */
+    void limitReplay(int recordsPerSecond) {
+        pace = tail -> new PacedTail(venue.scheduler, recordsPerSecond, tail);
+    }
+
     void wipe() {
         Disks.wipe(config.directory());
         if (is(NodeRole.SEQUENCER)) {
@@ -106,9 +113,9 @@ final class Machine implements AutoCloseable {
         }
     }
 
-    private static void startReplica(Node node, RoleFactory roles) {
+    private void startReplica(Node node, RoleFactory roles) {
         Network network = node.newNetwork();
-        StreamTail tail = new MisreadTail(node, new RelayTail(node, network));
+        StreamTail tail = new MisreadTail(node, pace.apply(new RelayTail(node, network)));
         node.run("replica", network, new Replica(node, network, tail, new SequencerClient(node, network), roles));
     }
 

@@ -9,14 +9,13 @@ import meridian.stream.StreamTail;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Damages one order on its way into a core. No seal can notice that, so only the witnesses stand in its way. */
-final class MisreadTail implements StreamTail {
+final class MisreadTail extends ForwardingTail {
     private static final int QUANTITY = Envelope.HEADER_BYTES + NewOrderDecoder.quantityEncodingOffset();
 
-    private final StreamTail tail;
     private long extraQuantity;
 
     MisreadTail(Node node, StreamTail tail) {
-        this.tail = tail;
+        super(tail);
         // By its own amount, or two witnesses could go wrong alike, which no vote can survive.
         node.admin()
                 .fault("misread", parameters -> extraQuantity = node.config().id());
@@ -25,9 +24,9 @@ final class MisreadTail implements StreamTail {
     @Override
     public int poll(RecordHandler handler, int limit) {
         if (extraQuantity == 0) {
-            return tail.poll(handler, limit);
+            return super.poll(handler, limit);
         }
-        return tail.poll(
+        return super.poll(
                 (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
                     UnsafeBuffer record = new UnsafeBuffer(Messages.copy(payload, offset, length));
                     if (kind == RecordKind.REQUEST && Envelope.templateId(record, 0) == NewOrderDecoder.TEMPLATE_ID) {
@@ -37,35 +36,5 @@ final class MisreadTail implements StreamTail {
                     handler.onRecord(sequence, timeNanos, kind, writerId, record, 0, length);
                 },
                 limit);
-    }
-
-    @Override
-    public void seek(long sequence) {
-        tail.seek(sequence);
-    }
-
-    @Override
-    public long head() {
-        return tail.head();
-    }
-
-    @Override
-    public long oldest() {
-        return tail.oldest();
-    }
-
-    @Override
-    public void attest(long sequence, long chain) {
-        tail.attest(sequence, chain);
-    }
-
-    @Override
-    public int pollAttestations(AttestationHandler handler) {
-        return tail.pollAttestations(handler);
-    }
-
-    @Override
-    public void close() {
-        tail.close();
     }
 }

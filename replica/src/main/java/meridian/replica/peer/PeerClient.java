@@ -32,7 +32,7 @@ public final class PeerClient implements LinkHandler {
         this.clock = clock;
     }
 
-    /** A peer that cannot be reached holds none. */
+    /** Gives none for a peer that cannot be reached, which may yet hold some. */
     public CompletableFuture<long[]> snapshots(NodeConfig peer) {
         return ask(peer, PeerQuestion.SNAPSHOTS, 0, 0, LIST_TIMEOUT_NANOS)
                 .handle((answer, failure) -> failure == null ? PeerQuestion.unpack(answer) : new long[0]);

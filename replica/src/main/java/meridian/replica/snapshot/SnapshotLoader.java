@@ -2,6 +2,7 @@ package meridian.replica.snapshot;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.core.Core;
@@ -35,16 +36,27 @@ public final class SnapshotLoader {
             Stream<Copy> early = copies.stream()
                     .filter(copy -> copy.sequence() <= latestStart && copy.sequence() + 1 >= oldestRecord);
             Stream<Copy> late = copies.stream().filter(copy -> copy.sequence() > latestStart && oldestRecord > 1);
-            return firstGood(Stream.concat(early, late).iterator(), outputs);
+            return firstGood(Stream.concat(early, late).iterator(), outputs)
+                    .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> new Core(outputs))));
         });
     }
 
-    private CompletableFuture<Core> firstGood(Iterator<Copy> copies, OutputHandler outputs) {
+    /** Gives nothing if no snapshot after that number can be had and verified. */
+    CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
+        return sources.survey()
+                .thenCompose(copies -> firstGood(
+                        copies.stream()
+                                .filter(copy -> copy.sequence() > sequence)
+                                .iterator(),
+                        outputs));
+    }
+
+    private CompletableFuture<Optional<Core>> firstGood(Iterator<Copy> copies, OutputHandler outputs) {
         if (!copies.hasNext()) {
-            return sources.inBackground(() -> new Core(outputs));
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         Copy copy = copies.next();
-        return read(copy, outputs).exceptionallyCompose(failure -> {
+        return read(copy, outputs).thenApply(Optional::of).exceptionallyCompose(failure -> {
             if (failure.getCause() instanceof UnknownRulesException) {
                 return CompletableFuture.failedFuture(failure);
             }

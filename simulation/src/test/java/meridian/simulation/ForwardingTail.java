@@ -1,0 +1,48 @@
+package meridian.simulation;
+
+import meridian.protocol.RecordHandler;
+import meridian.stream.StreamTail;
+
+/** For tails that change only how records are handed over. */
+abstract class ForwardingTail implements StreamTail {
+    private final StreamTail tail;
+
+    ForwardingTail(StreamTail tail) {
+        this.tail = tail;
+    }
+
+    @Override
+    public int poll(RecordHandler handler, int limit) {
+        return tail.poll(handler, limit);
+    }
+
+    @Override
+    public void seek(long sequence) {
+        tail.seek(sequence);
+    }
+
+    @Override
+    public long head() {
+        return tail.head();
+    }
+
+    @Override
+    public long oldest() {
+        return tail.oldest();
+    }
+
+    @Override
+    public void attest(long sequence, long chain) {
+        tail.attest(sequence, chain);
+    }
+
+    @Override
+    public int pollAttestations(AttestationHandler handler) {
+        return tail.pollAttestations(handler);
+    }
+
+    @Override
+    public void close() {
+        tail.close();
+    }
+}
