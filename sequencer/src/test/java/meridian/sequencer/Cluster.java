@@ -44,12 +44,17 @@ final class Cluster implements AutoCloseable {
 
     /** The founders start with a cluster file that lists only them. The traders' lists everybody. */
     Cluster(Path directory, int founders, int sequencers) throws IOException {
-        ClusterConfig full = new ClusterLayout(directory)
+        this(directory, founders, sequencers, Map.of());
+    }
+
+    Cluster(Path directory, int founders, int sequencers, Map<Setting, Long> settings) throws IOException {
+        ClusterLayout layout = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, sequencers)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(NodeRole.GATEWAY, 2)
-                .set(Setting.SEGMENT_MB, 1)
-                .build();
+                .set(Setting.SEGMENT_MB, 1);
+        settings.forEach(layout::set);
+        ClusterConfig full = layout.build();
         List<NodeConfig> first = full.nodes(NodeRole.SEQUENCER).subList(0, founders);
         String name = directory.toString(); // Ratis registers its groups by name, for the whole JVM.
         config = new ClusterConfig(name, "", first, full.settings());

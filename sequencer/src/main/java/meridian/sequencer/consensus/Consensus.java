@@ -45,6 +45,7 @@ public final class Consensus implements Duty {
     private final Survey survey;
     private final Audit audit;
     private final LeaderWatch watch;
+    private final LinkWatch links;
     private final Leadership leadership;
     private final VenueClock venueClock;
     private final Intake intake;
@@ -76,7 +77,8 @@ public final class Consensus implements Duty {
         survey = new Survey(peers, clock);
         audit = new Audit(node.config().id(), fingerprints);
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
-        leadership = new Leadership(node, raft, guard, survey);
+        links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
+        leadership = new Leadership(node, raft, guard, survey, links);
         venueClock = new VenueClock(ownClockOffsetNanos());
         intake = new Intake(leadership, venueClock::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, intake);
@@ -118,6 +120,7 @@ public final class Consensus implements Duty {
             guard.consider(own, survey.reportsSince(openedNanos));
             watch.standIfFittest(own, survey::reportsSince, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
+            links.review(own.is(Flag.LEADS), own.membership(), nowNanos);
             if (own.is(Flag.LEADS)) {
                 reviewLeadership(ratis, nowNanos);
             }
@@ -167,6 +170,8 @@ public final class Consensus implements Duty {
         set(flags, Flag.LEADERLESS, watch.isLeaderless());
         set(flags, Flag.CURRENT, applier.whyNotCurrent().isEmpty());
         set(flags, Flag.BETTER_REACHED, betterReached);
+        set(flags, Flag.WELL_LINKED, links.isWellLinked(ratis.membership(), clock.nanoTime()));
+        set(flags, Flag.LED_SLOWLY, links.ledSlowly(clock.nanoTime()));
         return new Report(
                 node.config().id(),
                 Math.max(ratis.term(), guard.floorTerm()),

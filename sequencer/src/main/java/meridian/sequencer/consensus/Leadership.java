@@ -1,6 +1,7 @@
 package meridian.sequencer.consensus;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,10 +28,16 @@ public final class Leadership implements ReplicatedLog {
     /** Complaints from before it could serve, which after a restart is well after its election, are about the outage. */
     private static final long SETTLING_NANOS = 500_000_000;
 
+    private static final Comparator<Report> FITNESS = Comparator.comparing(
+                    (Report peer) -> peer.is(Flag.BETTER_REACHED))
+            .thenComparing(peer -> peer.is(Flag.WELL_LINKED))
+            .thenComparing(Report::last);
+
     private final Node node;
     private final RaftMember raft;
     private final RejoinGuard guard;
     private final Survey survey;
+    private final LinkWatch links;
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private long appendedIndex = REFUSED;
@@ -40,11 +47,12 @@ public final class Leadership implements ReplicatedLog {
     private long reviewedTerm;
     private long leadsSinceNanos;
 
-    Leadership(Node node, RaftMember raft, RejoinGuard guard, Survey survey) {
+    Leadership(Node node, RaftMember raft, RejoinGuard guard, Survey survey, LinkWatch links) {
         this.node = node;
         this.raft = raft;
         this.guard = guard;
         this.survey = survey;
+        this.links = links;
         steppedAsideNanos = node.clock().nanoTime() - STEP_ASIDE_PAUSE_NANOS;
     }
 
@@ -78,10 +86,13 @@ public final class Leadership implements ReplicatedLog {
         RatisServer ratis = requireLeading();
         Report successor = successors(ratis).stream()
                 .filter(peer -> chosen.isEmpty() || chosen.get().id() == peer.id())
-                .max(Comparator.comparing((Report peer) -> peer.is(Flag.BETTER_REACHED))
-                        .thenComparing(Report::last))
+                .max(FITNESS)
                 .orElseThrow(() -> new IOException(
                         chosen.map(peer -> peer.name() + " is not").orElse("no peer is") + " ready to lead"));
+        return handOver(ratis, successor);
+    }
+
+    private NodeConfig handOver(RatisServer ratis, Report successor) throws IOException {
         if (!handingOver.compareAndSet(false, true)) {
             throw new IOException("a handover is under way");
         }
@@ -108,43 +119,59 @@ public final class Leadership implements ReplicatedLog {
         boolean holdingUp = ratis.flushedIndex() == flushedIndex && ratis.followersAheadOfDisk() >= majority;
         flushedIndex = ratis.flushedIndex();
         slowDiskScore = holdingUp ? slowDiskScore + 1 : Math.max(0, slowDiskScore - 1);
+        List<Report> successors = successors(ratis);
         Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE
                 ? Optional.of("its disk is slow")
-                : unfit.or(() -> whyOutOfReach(ratis, nowNanos));
+                : unfit.or(() -> whyOutOfReach(successors, nowNanos)).or(() -> whyTooSlow(successors));
         if (reason.isPresent()
                 && leadingTerm() != NOT_LEADING
                 && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
-                && !successors(ratis).isEmpty()) {
+                && !successors.isEmpty()) {
             steppedAsideNanos = nowNanos;
             slowDiskScore = 0;
-            node.background().execute(() -> stepAside(reason.get()));
+            Report successor = Collections.max(successors, FITNESS);
+            node.background().execute(() -> stepAside(reason.get(), () -> handOver(ratis, successor)));
         }
     }
 
-    private Optional<String> whyOutOfReach(RatisServer ratis, long nowNanos) {
+    private Optional<String> whyOutOfReach(List<Report> successors, long nowNanos) {
         long term = leadingTerm();
         if (term != reviewedTerm) {
             reviewedTerm = term;
             leadsSinceNanos = nowNanos;
         }
         boolean outOfReach = nowNanos - leadsSinceNanos > SETTLING_NANOS
-                && successors(ratis).stream().anyMatch(peer -> peer.is(Flag.BETTER_REACHED));
+                && successors.stream().anyMatch(peer -> peer.is(Flag.BETTER_REACHED));
         return outOfReach ? Optional.of("most submitters cannot reach it") : Optional.empty();
+    }
+
+    private Optional<String> whyTooSlow(List<Report> successors) {
+        boolean tooSlow = links.blamesOwnLink() && successors.stream().anyMatch(peer -> peer.is(Flag.WELL_LINKED));
+        return tooSlow ? Optional.of("its link is slow") : Optional.empty();
     }
 
     /** Hands over if it can. Blocks. */
     public void stepAside(String reason) {
+        stepAside(reason, () -> handOver(Optional.empty()));
+    }
+
+    private void stepAside(String reason, Handover handover) {
         try {
-            NodeConfig successor = handOver(Optional.empty());
+            NodeConfig successor = handover.make();
             node.admin().event("handover", 0, "to " + successor.name() + ": " + reason);
         } catch (IOException e) {
             node.admin().event("handover", 0, "wanted (" + reason + ") but not made: " + e.getMessage());
         }
     }
 
+    private interface Handover {
+        NodeConfig make() throws IOException;
+    }
+
+    /** Over a slow link no answer is to a recent question, but acknowledgements show that a peer is still there. */
     private List<Report> successors(RatisServer ratis) {
         List<Integer> voters = ratis.membership().voters();
-        return survey.reportsSince(node.clock().nanoTime() - FRESH_NANOS).stream()
+        return survey.inTouchSince(node.clock().nanoTime() - FRESH_NANOS).stream()
                 .filter(peer -> voters.contains(peer.id()) && peer.is(Flag.TRUSTED) && peer.is(Flag.CURRENT))
                 .toList();
     }

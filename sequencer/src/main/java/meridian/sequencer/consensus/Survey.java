@@ -18,6 +18,10 @@ final class Survey {
     private final Peers peers;
     private final Clock clock;
     private final Map<Integer, Heard> newest = new ConcurrentHashMap<>();
+
+    /** When each peer was last heard, if its last question was answered. After a failure it may be in another life. */
+    private final Map<Integer, Long> inTouchNanos = new ConcurrentHashMap<>();
+
     private final IntHashSet awaited = new IntHashSet();
 
     /** @param index the one whose fingerprint was asked for */
@@ -30,6 +34,7 @@ final class Survey {
 
     void ask(long index, long nowNanos) {
         for (Peer peer : peers.all()) {
+            inTouchNanos.computeIfPresent(peer.id(), (id, nanos) -> peer.link() == null ? null : peer.heardNanos());
             if (peer.link() != null && awaited.add(peer.id())) {
                 peer.call(PeerFrame.Type.SURVEY, PeerFrame.longs(index)).whenComplete((answer, failure) -> {
                     awaited.remove(peer.id());
@@ -37,6 +42,9 @@ final class Survey {
                     if (report != null && report.id() == peer.id()) {
                         peers.roll().learn(report.lives());
                         newest.put(peer.id(), new Heard(report, index, nowNanos, clock.nanoTime()));
+                        inTouchNanos.put(peer.id(), clock.nanoTime());
+                    } else {
+                        inTouchNanos.remove(peer.id());
                     }
                 });
             }
@@ -52,5 +60,13 @@ final class Survey {
 
     List<Report> reportsSince(long askedNanos) {
         return since(askedNanos).stream().map(Heard::report).toList();
+    }
+
+    /** The newest answers of the peers that have sent anything since that time, however long a question has been out. */
+    List<Report> inTouchSince(long nanos) {
+        return newest.values().stream()
+                .map(Heard::report)
+                .filter(report -> inTouchNanos.getOrDefault(report.id(), nanos - 1) - nanos >= 0)
+                .toList();
     }
 }

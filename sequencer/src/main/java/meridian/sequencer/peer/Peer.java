@@ -62,6 +62,11 @@ public final class Peer implements LinkHandler {
         return roll.isCurrent(id, life) && ownLife == roll.ownLife();
     }
 
+    /** When anything last came over the {@link #link()}. */
+    public long heardNanos() {
+        return heardNanos;
+    }
+
     public void onAppended(Consumer<PeerFrame> handler) {
         onAppended = handler;
     }

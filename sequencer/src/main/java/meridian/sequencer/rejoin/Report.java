@@ -38,7 +38,11 @@ public record Report(
         /** Its stream is up to date and undisputed, so it would make a good leader. */
         CURRENT,
         /** Most of the submitters that reach it say that they reach no leader. */
-        BETTER_REACHED
+        BETTER_REACHED,
+        /** It could do without the leader: it makes a majority with the followers that answer it promptly. */
+        WELL_LINKED,
+        /** In the last few seconds it has led, and found its link slow. */
+        LED_SLOWLY
     }
 
     public boolean is(Flag flag) {
