@@ -129,6 +129,9 @@ public final class Leadership implements ReplicatedLog {
                 && !successors.isEmpty()) {
             steppedAsideNanos = nowNanos;
             slowDiskScore = 0;
+            if (whyTooSlow(successors).isPresent()) {
+                links.onHandover();
+            }
             Report successor = Collections.max(successors, FITNESS);
             node.background().execute(() -> stepAside(reason.get(), () -> handOver(ratis, successor)));
         }

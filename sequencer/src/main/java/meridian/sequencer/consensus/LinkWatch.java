@@ -34,6 +34,7 @@ final class LinkWatch {
     private int score;
     private volatile long slowNanos;
     private volatile long unsteadyNanos;
+    private volatile boolean handedOver;
     private boolean predecessorWasSlow;
 
     /** @param askedSince each peer's newest answer to a question put at or after a time */
@@ -53,6 +54,7 @@ final class LinkWatch {
         score = leads ? Math.max(0, Math.min(SLOW_SCORE, score + (prompt ? -1 : 1))) : 0;
         if (score == SLOW_SCORE) {
             if (nowNanos - slowNanos >= SAME_CAUSE_NANOS) {
+                handedOver = false;
                 predecessorWasSlow =
                         askedSince.apply(nowNanos - TRIAL_NANOS).stream().anyMatch(peer -> peer.is(Flag.LED_SLOWLY));
             }
@@ -65,8 +67,13 @@ final class LinkWatch {
         return score == SLOW_SCORE && !predecessorWasSlow;
     }
 
+    /** For a handover because of the link. A leader that was merely cut off has shown nothing about the load. */
+    void onHandover() {
+        handedOver = true;
+    }
+
     boolean ledSlowly(long nowNanos) {
-        return nowNanos - slowNanos < TRIAL_NANOS;
+        return handedOver && nowNanos - slowNanos < TRIAL_NANOS;
     }
 
     boolean isWellLinked(Membership membership, long nowNanos) {

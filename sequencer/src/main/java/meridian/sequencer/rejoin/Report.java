@@ -41,7 +41,7 @@ public record Report(
         BETTER_REACHED,
         /** It could do without the leader: it makes a majority with the followers that answer it promptly. */
         WELL_LINKED,
-        /** In the last few seconds it has led, and found its link slow. */
+        /** In the last few seconds it has given up the lead because its link was slow. */
         LED_SLOWLY
     }
 

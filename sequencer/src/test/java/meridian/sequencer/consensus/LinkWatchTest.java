@@ -35,7 +35,17 @@ class LinkWatchTest {
     @Test
     void aLeaderBlamesItsLinkWhenNoFollowerAnswersPromptly() {
         assertThat(blamesWithin(1_000, SLOWLY, SLOWLY)).isTrue();
+
+        watch.onHandover();
+
         assertThat(watch.ledSlowly(nowMillis * MILLI)).isTrue();
+    }
+
+    @Test
+    void aLeaderThatWasMerelyCutOffDoesNotExcuseItsSuccessor() {
+        blamesWithin(1_300, Long.MAX_VALUE, Long.MAX_VALUE);
+
+        assertThat(watch.ledSlowly(nowMillis * MILLI)).isFalse();
     }
 
     @Test
