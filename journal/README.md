@@ -145,6 +145,12 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [130](130-counting-from-the-accept.md) Counting a connection from the accept
 - [131](131-the-admin-port-on-netty.md) The admin port waits for no caller
 
+## Power cuts and slow links
+
+- [140](140-a-snapshot-that-was-not-there-yet.md) A replica goes on looking for a snapshot while it replays
+- [141](141-snapshots-in-a-busy-venue.md) A busy venue takes a snapshot about every 30 s
+- [142](142-a-leader-with-a-slow-link.md) A leader with a slow link hands over
+
 ## Relays, retention and diagnosis
 
 - [144](144-which-sequencers-a-relay-counts.md) Which sequencers a relay counts
