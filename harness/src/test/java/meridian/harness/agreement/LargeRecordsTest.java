@@ -42,6 +42,8 @@ class LargeRecordsTest {
             cluster = local;
             cluster.form(Set.of("gateway-1"));
             awaitReady("snapshotter-1");
+            // Or it could be taken for the one that ends the first flood, and both floods would end in the same.
+            await("the new venue's first snapshot", () -> number("snapshotter-1", "snapshot") > 0);
 
             floodAndAwaitSnapshot(4 * RETAIN_MB);
             assertThat(number("relay-1", "stream_oldest"))
