@@ -39,6 +39,8 @@ final class DeepBooks {
             cancelOverTenThousand();
         } else if (dice.oneIn(60)) {
             tooManyIcebergs();
+        } else if (dice.oneIn(12)) {
+            dustStallsLiquidation();
         } else if (dice.oneIn(3)) {
             fillOrKillAtTheBound();
         } else {
@@ -81,6 +83,25 @@ final class DeepBooks {
             traders.pause(dice.between(55, 65));
             if (traders.place(taker, market, Traders.opposite(side), TimeInForce.FillOrKill, farPrice, lots)) {
                 break;
+            }
+        }
+        operators.setStatus(market, InstrumentStatus.Delisted);
+    }
+
+    /** Each proposal spends its meetings on single lots. A second fall shows whether the stalls were forgotten. */
+    private void dustStallsLiquidation() {
+        Market market = new Market(true);
+        if (!listings.list(market)) {
+            return;
+        }
+        Trader gambler = scenarios.openLeveraged(market, Side.Buy, 500_000);
+        int fallBps = dice.oneOf(750, 1_000, 1_000, 1_000, 1_400);
+        for (int stalls : new int[] {dice.oneOf(6, 7, 7, 8), 1}) {
+            nodes.jump(market, -fallBps);
+            fallBps /= 2;
+            traders.pileUp(dice.pick(world.whales), market, Side.Buy, 1_000 * stalls + dice.oneOf(0, 1, 50), false);
+            for (int count = stalls + dice.between(0, 2); count > 0; count--) {
+                nodes.proposeLiquidation(gambler.owner(), market);
             }
         }
         operators.setStatus(market, InstrumentStatus.Delisted);

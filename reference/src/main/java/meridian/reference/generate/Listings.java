@@ -167,7 +167,9 @@ final class Listings {
         market.takerFeeBps =
                 Math.min(dice.oneOf(0, 5, 7, 30, 1_000), market.perpetual ? market.maintenanceMarginBps / 4 : 1_000);
         market.fundingIntervalSeconds = dice.oneOf(1, 1, 3, 60, 28_800);
-        market.indexTimeoutMillis = dice.oneOf(300, 3_000, 60_000, Integer.MAX_VALUE);
+        market.indexTimeoutMillis = !market.perpetual && dice.oneIn(3)
+                ? dice.between(-1, 0)
+                : dice.oneOf(300, 3_000, 60_000, Integer.MAX_VALUE);
         market.tierQuantity = dice.oneIn(15) ? market.lot : usual * dice.oneOf(1, 3, 10, 1_000);
         market.maxOpenInterest = market.maxQuantity * dice.oneOf(1, 1, 2, 4);
         market.impactNotional =

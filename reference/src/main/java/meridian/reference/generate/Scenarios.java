@@ -122,6 +122,14 @@ final class Scenarios {
         List<Trader> gamblers = world.whales.stream()
                 .map(whale -> openLeveraged(whale, market, Side.Sell, market.maxQuantity))
                 .toList();
+        // With a position elsewhere they have no shortfall, so the loss stays in their balances.
+        Market elsewhere = new Market(true);
+        boolean keepPosition = dice.oneIn(2) && listings.list(elsewhere);
+        if (keepPosition) {
+            traders.place(world.whales.get(0), elsewhere, Side.Sell, TimeInForce.GoodTillCancel, elsewhere.mid, 9);
+            gamblers.forEach(gambler ->
+                    traders.place(gambler, elsewhere, Side.Buy, TimeInForce.ImmediateOrCancel, elsewhere.mid, 1));
+        }
         nodes.jumpTo(market, market.maxPrice);
         operators.drain(world.whales.get(0).owner().accountId);
         if (dice.oneIn(3)) {
@@ -130,6 +138,9 @@ final class Scenarios {
         operators.setStatus(market, InstrumentStatus.Delisted);
         ticks(10);
         world.markets.forEach(other -> nodes.movePrice(other, 0));
+        if (keepPosition) {
+            operators.setStatus(elsewhere, InstrumentStatus.Delisted);
+        }
         operators.fundInsurance(2 * Listings.LARGEST_NOTIONAL);
     }
 

@@ -21,6 +21,7 @@ final class Account {
     int openOrders;
     int icebergs;
     long liquidations;
+    int stalls;
 
     static final class Funds {
         long balance;

@@ -32,6 +32,7 @@ final class Instrument {
     final long lot;
     final long maxPrice;
     final long maxQuantity;
+    final long minNotional;
     final long bandBps;
     final long indexStepBps;
     final long makerFeeBps;
@@ -71,7 +72,6 @@ final class Instrument {
     long lastFundingNanos;
 
     private final long baseAtomsPerUnit;
-    private final long minNotional;
     private final long maxNotional;
 
     Instrument(ListInstrumentDecoder listing, Asset base, Asset quote, int rules, long nowNanos) {
@@ -149,7 +149,11 @@ final class Instrument {
     }
 
     boolean indexIsTrusted(long nowNanos) {
-        return nowNanos - indexTimeNanos <= indexTimeoutMillis * MILLION && suspect == 0;
+        return indexIsLive(nowNanos) && suspect == 0;
+    }
+
+    boolean indexIsLive(long nowNanos) {
+        return indexTimeoutMillis > 0 && nowNanos - indexTimeNanos <= indexTimeoutMillis * MILLION;
     }
 
     long clampPrice(long price) {
@@ -163,13 +167,14 @@ final class Instrument {
         return clampPrice(ticks * tick);
     }
 
-    void checkTerms(Side side, long price, long quantity, boolean reduceOnly) {
+    /** For the order at this price and total quantity. */
+    void checkTerms(Order order, long price, long quantity) {
         require(between(price, 1, maxPrice) && price % tick == 0, RejectReason.InvalidPrice);
         require(between(quantity, 1, maxQuantity) && quantity % lot == 0, RejectReason.InvalidQuantity);
         long notional = down(price, quantity);
-        require(reduceOnly || notional >= minNotional, RejectReason.NotionalTooSmall);
-        require(reduceOnly || notional <= maxNotional, RejectReason.NotionalTooLarge);
-        long edge = bandEdge(side, bandBps);
-        require(side == Side.Buy ? price <= edge : price >= edge, RejectReason.OutsidePriceBand);
+        require(order.reduceOnly && !order.mayRest() || notional >= minNotional, RejectReason.NotionalTooSmall);
+        require(order.reduceOnly || notional <= maxNotional, RejectReason.NotionalTooLarge);
+        long edge = bandEdge(order.side, bandBps);
+        require(order.buys() ? price <= edge : price >= edge, RejectReason.OutsidePriceBand);
     }
 }

@@ -16,6 +16,7 @@ import meridian.reference.model.Settlement.Execution;
 /** Section 8. */
 final class Liquidation {
     private static final long COUNT_MODULUS = 1L << 32;
+    private static final int MAX_STALLS = 7;
 
     private final Venue venue;
     private final Outputs outputs;
@@ -51,7 +52,7 @@ final class Liquidation {
             Order order = close(account, instrument, proposal);
             closed = order.filled;
             penalty = penalty(order);
-            account.collateral.balance -= penalty;
+            venue.credit(account, Numbers.MARGIN_ASSET, -penalty);
             venue.insuranceFund += penalty;
             venue.countIf(closed > 0 && order.open > 0 && account.isHealthy(), Case.LIQUIDATION_IN_PART);
             venue.countIf(penalty > 0, Case.LIQUIDATION_PENALTY);
@@ -59,6 +60,10 @@ final class Liquidation {
         long payment = settlement.coverShortfall(account);
         venue.countIf(payment > 0, Case.SHORTFALL_IN_LIQUIDATION);
         outputs.liquidated(account, proposal.instrumentId(), closed, penalty, payment);
+        if (account.isHealthy()) {
+            venue.countIf(account.stalls > 0, Case.STALLS_FORGOTTEN);
+            account.stalls = 0;
+        }
     }
 
     private boolean canClose(Account account, Instrument instrument) {
@@ -76,7 +81,21 @@ final class Liquidation {
         Order order = Order.closing(venue.sequence, account, instrument, limit, Math.abs(position.size));
         matching.match(order, price -> wanted(order, price));
 
-        if (order.open > 0 && order.crossed() == null && 2 * account.equity() < account.maintenance()) {
+        boolean stalled = order.open > 0 && order.crossed() != null && wanted(order, instrument.mark()) > 0;
+        if (stalled) {
+            account.stalls = Math.min(MAX_STALLS, account.stalls + 1);
+        }
+        if (order.open > 0 && 2 * account.equity() < account.maintenance()) {
+            if (stalled && account.stalls < MAX_STALLS) {
+                venue.count(Case.STALL_DELAYS_DELEVERAGING);
+                return order;
+            }
+            venue.countIf(stalled, Case.LAST_STALL_ALLOWS_DELEVERAGING);
+            if (room < 0) {
+                long before = room;
+                room = room(account, position);
+                venue.countIf(room != before, Case.ROOM_CHANGED_BY_BOOK);
+            }
             for (int place = 0; place < LiquidateDecoder.counterpartiesLength(); place++) {
                 long wanted = order.open == 0 ? 0 : wanted(order, instrument.mark());
                 Account counterparty = venue.accounts.get(proposal.counterparties(place));
@@ -103,13 +122,15 @@ final class Liquidation {
         if (withFund >= 0) {
             venue.count(Case.BANKRUPT_WITH_AMPLE_FUND);
             return slippage(
-                    account, instrument, withFund, Math.min(instrument.bandBps, instrument.maintenanceMarginBps / 5));
+                    account,
+                    instrument,
+                    Math.min(-equity, withFund),
+                    Math.min(instrument.bandBps, instrument.maintenanceMarginBps / 5));
         }
         venue.countIf(venue.insuranceFund > 0, Case.BANKRUPT_WITH_SMALL_FUND);
         long losses = account.perpetuals.sum(Liquidation::loss);
         long share = losses == 0 ? 0 : towardZero(Math.min(losses, -withFund), loss(position), losses);
-        return -instrument.multiplier.priceOf(
-                share, Math.abs(position.size), RoundingMode.CEILING, instrument.maxPrice);
+        return -instrument.multiplier.priceOf(share, Math.abs(position.size), RoundingMode.FLOOR, instrument.maxPrice);
     }
 
     /** How far from the mark the position's share of these atoms reaches. */

@@ -101,7 +101,8 @@ final class Matching {
                     Case.ROUNDED_NOTIONAL);
             venue.countIf(Math.multiplyHigh(maker.price, quantity) != 0, Case.PRODUCT_BEYOND_64_BITS);
         }
-        if (!instrument.perpetual) {
+        if (!instrument.perpetual && !instrument.indexIsLive(venue.nowNanos)) {
+            venue.count(Case.TRADE_MOVES_SPOT_BAND);
             instrument.reference = maker.price;
         }
         return settlement.execution(maker.price, quantity, maker.notionalAsMaker(quantity));

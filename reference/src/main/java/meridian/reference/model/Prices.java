@@ -35,9 +35,9 @@ final class Prices {
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
         require(Numbers.between(request.price(), instrument.tick, instrument.maxPrice), RejectReason.InvalidPrice);
         venue.check(
-                !instrument.perpetual || venue.insuranceFund >= LOWEST_FUND,
+                !instrument.perpetual || venue.insuranceFund + venue.negativeBalances >= LOWEST_FUND,
                 RejectReason.VenueShortfall,
-                Case.INDEX_REFUSED_FOR_FUND);
+                venue.insuranceFund < LOWEST_FUND ? Case.INDEX_REFUSED_FOR_FUND : Case.INDEX_REFUSED_FOR_BALANCES);
 
         moveIndex(instrument, request.price());
         if (instrument.perpetual) {

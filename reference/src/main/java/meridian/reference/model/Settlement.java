@@ -27,19 +27,19 @@ final class Settlement {
         Instrument instrument = order.instrument;
         long quantity = execution.quantity;
         long notional = execution.notional;
-        Account.Funds quote = order.account.funds(instrument.quote.id);
+        int quoteId = instrument.quote.id;
         if (instrument.perpetual) {
             long funding = order.position.payFunding();
             venue.countIf(funding != 0, Case.FUNDING_SETTLED);
             venue.fundingTaken += funding;
-            quote.balance += order.position.settle(order.side, quantity, notional) - funding;
+            venue.credit(order.account, quoteId, order.position.settle(order.side, quantity, notional) - funding);
         } else {
             long sign = order.buys() ? 1 : -1;
-            quote.balance -= sign * notional;
-            order.account.funds(instrument.base.id).balance += sign * instrument.baseAtoms(quantity);
+            venue.credit(order.account, quoteId, -sign * notional);
+            venue.credit(order.account, instrument.base.id, sign * instrument.baseAtoms(quantity));
         }
         long fee = Numbers.bps(notional, feeBps);
-        quote.balance -= fee;
+        venue.credit(order.account, quoteId, -fee);
         instrument.quote.fees += fee;
 
         order.lowerTo(order.open - quantity);
@@ -69,7 +69,7 @@ final class Settlement {
     /** Returns what the fund paid. */
     long coverShortfall(Account account) {
         long payment = account.shortfall();
-        account.collateral.balance += payment;
+        venue.credit(account, Numbers.MARGIN_ASSET, payment);
         venue.insuranceFund -= payment;
         return payment;
     }

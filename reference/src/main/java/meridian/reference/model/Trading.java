@@ -53,7 +53,7 @@ final class Trading {
         order.reduceOnly = request.reduceOnly() == Flag.Yes;
         order.display = request.displayQuantity();
 
-        instrument.checkTerms(order.side, price, order.open, order.reduceOnly);
+        instrument.checkTerms(order, price, order.open);
         if (order.display != 0) {
             checkIceberg(order);
         }
@@ -103,8 +103,9 @@ final class Trading {
         require(order.instrument.status == InstrumentStatus.Open, RejectReason.InstrumentNotOpen);
         long price = request.price();
         long total = request.quantity();
-        order.instrument.checkTerms(order.side, price, total, order.reduceOnly);
+        order.instrument.checkTerms(order, price, total);
         require(order.display == 0 || total <= ICEBERG_RATIO * order.display, RejectReason.InvalidDisplayQuantity);
+        checkShownNotional(order, price);
         if (total <= order.filled) {
             cancelling.cancelAsRequested(order);
             return;
@@ -171,6 +172,13 @@ final class Trading {
                 && order.open <= ICEBERG_RATIO * order.display;
         require(valid, RejectReason.InvalidDisplayQuantity);
         openOrders.checkRoomForIceberg(order.account);
+        checkShownNotional(order, order.price);
+    }
+
+    private void checkShownNotional(Order order, long price) {
+        boolean enough =
+                order.display == 0 || order.instrument.down(price, order.display) >= order.instrument.minNotional;
+        venue.check(enough, RejectReason.NotionalTooSmall, Case.ICEBERG_SHOWS_TOO_LITTLE);
     }
 
     private static void checkPostOnly(Order order) {

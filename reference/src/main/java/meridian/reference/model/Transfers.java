@@ -27,7 +27,7 @@ final class Transfers {
         checkReference(request.reference());
         Account account = venue.account(request.accountId());
         addSupply(venue.asset(request.assetId()), request.amount());
-        account.funds(request.assetId()).balance += request.amount();
+        venue.credit(account, request.assetId(), request.amount());
         remember(request.reference());
     }
 
@@ -47,15 +47,17 @@ final class Transfers {
         require(amount <= (account == null ? asset.fees : account.free(asset.id)), RejectReason.InsufficientFunds);
         if (asset.id == Numbers.MARGIN_ASSET && account == null) {
             venue.check(amount <= venue.cover(), RejectReason.VenueShortfall, Case.FEE_WITHDRAWAL_BEYOND_COVER);
-        } else if (asset.id == Numbers.MARGIN_ASSET) {
-            venue.check(venue.cover() >= 0, RejectReason.VenueShortfall, Case.WITHDRAWAL_WITHOUT_COVER);
+        } else {
+            Case refused =
+                    asset.id == Numbers.MARGIN_ASSET ? Case.WITHDRAWAL_WITHOUT_COVER : Case.OTHER_ASSET_WITHOUT_COVER;
+            venue.check(venue.cover() >= 0, RejectReason.VenueShortfall, refused);
         }
 
         asset.supply -= amount;
         if (account == null) {
             asset.fees -= amount;
         } else {
-            account.funds(asset.id).balance -= amount;
+            venue.credit(account, asset.id, -amount);
         }
         remember(request.reference());
     }

@@ -28,6 +28,8 @@ final class Venue {
     int openOrders;
     int highestAccountId;
     long insuranceFund;
+    /** The sum of the balances in the margin asset that are below 0. */
+    long negativeBalances;
     /** Less what was paid to balances. */
     long fundingTaken;
     /** Of the fills made by delisting: buys less sells. */
@@ -57,9 +59,17 @@ final class Venue {
         return sessions.containsKey(id) && sessions.get(id).kind == SessionKind.Clearing;
     }
 
-    /** Section 8. The margin asset must be listed. */
+    /** Every change to a balance goes through here. */
+    void credit(Account account, int assetId, long amount) {
+        negativeBalances -= Math.min(0, account.collateral.balance);
+        account.funds(assetId).balance += amount;
+        negativeBalances += Math.min(0, account.collateral.balance);
+    }
+
+    /** Section 8. */
     long cover() {
-        long cover = insuranceFund + asset(Numbers.MARGIN_ASSET).fees;
+        Asset marginAsset = assets.get(Numbers.MARGIN_ASSET);
+        long cover = insuranceFund + (marginAsset == null ? 0 : marginAsset.fees);
         for (Account account : everyAccount) {
             cover = Math.addExact(cover, Math.min(0, account.equity()));
         }
