@@ -3,6 +3,7 @@ package meridian.reference.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -207,12 +208,15 @@ class SessionChecksTest extends PlantedBugs {
 
     @Test
     void aLateCancelIsExcusedOnlyForASessionOverItsRateLimit() throws IOException {
-        Seen limited = run.last(event -> event.template() == RejectedDecoder.TEMPLATE_ID
-                && Messages.read(new RejectedDecoder(), event.message).reason() == RejectReason.RateLimit
-                && event.sequence < RECORDS / 2);
         Predicate<Seen> cancelled = event -> event.template() == OrderCancelledDecoder.TEMPLATE_ID
                 && Messages.outcomeOf(event.message) != 0
                 && requestOf(event).template() == CancelOrderDecoder.TEMPLATE_ID;
+        List<Seen> cancels = run.all(cancelled);
+        Seen limited = run.last(event -> event.template() == RejectedDecoder.TEMPLATE_ID
+                && Messages.read(new RejectedDecoder(), event.message).reason() == RejectReason.RateLimit
+                && event.sequence < RECORDS / 2
+                && cancels.stream()
+                        .anyMatch(cancel -> cancel.party == event.party && cancel.sequence > event.sequence));
         run.all(event -> event.party == limited.party && event.sequence > limited.sequence && cancelled.test(event))
                         .get(0)
                         .timeNanos +=
