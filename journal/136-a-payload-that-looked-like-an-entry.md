@@ -29,10 +29,14 @@ The search was also quadratic in a hostile entry's size, and this is not.
 position. All three failed before. So did `DamagedLogTest` with the six bytes on real members. Its torn entry used to be a length
 and filler, which Ratis could not have written and which now counts as damage, so it is made with Ratis's own types. No real power was cut.
 
-**What a payload can still do** (reasoned). Both need a power cut as well.
+**A payload could also make a torn entry look intact.** CRC-32C is linear, so a sector can be written whose loss leaves the checksum
+as it was. `SegmentScanTest` does it with eight repeated bytes, and the scan took the torn entry for a whole one. If that member then led, it
+would have passed on other bytes than were logged, under the same term and index. Zeros across an input's header would have stopped every
+sequencer that applied them, or had a payload read as a header. That much is reasoned.
 
-- A payload may have 512 zeros. Real damage in that same entry then looks like a tear, and only the mark catches it. This is the limit of
-  `journal/018`: the last 250 ms, on a majority of disks.
-- CRC-32C is linear, so a payload can be made whose checksum survives the zeroing of one of its sectors. If exactly such sectors are
-  lost, and the entry's later ones land, Ratis reads the entry as intact. It was not acknowledged by that member, but the member would
-  apply or pass on other bytes than its leader logged. A digest of our own in each entry would close this, for a pass over every byte.
+A second CRC can be defeated in the same way, and a cryptographic digest is slow. But a lost sector only turns ones to zeros. So each entry's
+header now counts the zero bits of its batches (a Berger code): a loss can only raise the true count and lower the recorded one. The leader
+pays one population count for eight bytes, which we have not measured at peak. The scan counts again only in an entry that has a whole sector of zeros.
+
+**What a payload can still do** (reasoned). It may have 512 zeros. After a power cut, real damage in that same entry then looks like a tear,
+and only the mark catches it. This is the limit of `journal/018`: the last 250 ms, on a majority of disks.

@@ -124,6 +124,7 @@ public final class Intake implements LinkHandler {
 
     private void appendNext(boolean tick, long nowNanos) {
         Entry.putHeader(next, tick, venueTime.applyAsLong(nowNanos));
+        Entry.seal(next, nextBytes);
         byte[] entry = new byte[nextBytes];
         next.getBytes(0, entry);
         long index = log.append(term, entry);

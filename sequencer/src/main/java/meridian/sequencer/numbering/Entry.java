@@ -8,16 +8,17 @@ import org.agrona.MutableDirectBuffer;
  * What the leader puts in one Raft entry.
  *
  * <pre>
- * u8 format, u8 tick (0 or 1), i64 the leader's venue time, batches
+ * u8 format, u8 tick (0 or 1), i64 the leader's venue time, i32 how many bits of the batches are 0, batches
  * </pre>
  */
 public final class Entry {
-    public static final int HEADER_BYTES = 10;
+    public static final int HEADER_BYTES = 14;
     public static final int MAX_BYTES = Miniature.size(1 << 20, 4 << 10);
 
-    private static final byte FORMAT = 1;
+    private static final byte FORMAT = 2;
     private static final int TICK = 1;
     private static final int TIME = 2;
+    private static final int ZERO_BITS = 10;
 
     private Entry() {}
 
@@ -25,6 +26,31 @@ public final class Entry {
         entry.putByte(0, FORMAT);
         entry.putByte(TICK, (byte) (tick ? 1 : 0));
         entry.putLong(TIME, timeNanos);
+    }
+
+    /** To be called once the batches are in place. */
+    public static void seal(MutableDirectBuffer entry, int length) {
+        entry.putInt(ZERO_BITS, zeroBits(entry, length));
+    }
+
+    /**
+     * False if any sectors of it have turned to zeros, which can only raise the true count and lower the recorded one. Raft's
+     * checksum is linear, so a trader can write a sector whose loss it would miss.
+     */
+    public static boolean isWhole(DirectBuffer entry) {
+        return entry.capacity() >= HEADER_BYTES && entry.getInt(ZERO_BITS) == zeroBits(entry, entry.capacity());
+    }
+
+    private static int zeroBits(DirectBuffer entry, int length) {
+        int count = 0;
+        int at = HEADER_BYTES;
+        for (; at + Long.BYTES <= length; at += Long.BYTES) {
+            count += Long.bitCount(~entry.getLong(at));
+        }
+        for (; at < length; at++) {
+            count += Integer.bitCount(~entry.getByte(at) & 0xFF);
+        }
+        return count;
     }
 
     static void requireKnownFormat(DirectBuffer entry) {

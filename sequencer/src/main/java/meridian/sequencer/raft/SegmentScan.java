@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
+import meridian.sequencer.numbering.Entry;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.WireFormat;
 
@@ -95,7 +98,23 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
         }
         CRC32C crc = new CRC32C();
         crc.update(file.slice(start, end - Integer.BYTES - start));
-        return (int) crc.getValue() == file.getInt(end - Integer.BYTES);
+        return (int) crc.getValue() == file.getInt(end - Integer.BYTES) && !hasLostASector(file, start, end);
+    }
+
+    /** For an entry whose checksum holds. Only one with a whole sector of zeros needs a closer look. */
+    private static boolean hasLostASector(ByteBuffer file, int start, int end) {
+        ByteBuffer wholeSectors = file.slice(0, end / SECTOR_BYTES * SECTOR_BYTES);
+        if (firstUnwritten(wholeSectors, start) == wholeSectors.limit()) {
+            return false;
+        }
+        int body = bodyStart(file, start);
+        try {
+            LogEntryProto entry = LogEntryProto.parseFrom(file.slice(body, end - Integer.BYTES - body));
+            return !Entry.isWhole(new UnsafeBuffer(
+                    entry.getStateMachineLogEntry().getLogData().toByteArray()));
+        } catch (IOException notProtobuf) {
+            return true;
+        }
     }
 
     private static int declaredEnd(ByteBuffer file, int start) {

@@ -221,6 +221,7 @@ class IntakeTest implements ReplicatedLog {
             refuseNext = false;
             return REFUSED;
         }
+        assertThat(Entry.isWhole(new UnsafeBuffer(entry))).isTrue();
         log.add(entry);
         return log.size() - 1;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import meridian.sequencer.numbering.Entry;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
@@ -99,6 +103,59 @@ class SegmentScanTest {
         });
 
         whicheverSectorsOfTheLastWriteLandItIsOnlyTorn();
+    }
+
+    @Test
+    void aLostSectorIsATearEvenIfATraderMadeTheChecksumSurviveIt() throws IOException {
+        // A word and its own CRC, taken from 0 rather than from all ones, add nothing to any CRC that covers them.
+        byte[] word = {1, 2, 3, 4};
+        byte[] neutral = ByteBuffer.allocate(Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(word)
+                .putInt(crc(word) ^ crc(new byte[word.length]))
+                .array();
+        int survivals = 0;
+        for (int shift = 0; shift < neutral.length; shift++) {
+            byte[] input = new byte[4 * SECTOR_BYTES];
+            for (int i = 0; i < input.length; i++) {
+                input[i] = neutral[(i + shift) % neutral.length];
+            }
+            byte[] written = segmentOf(input);
+            byte[] torn = written.clone();
+            Arrays.fill(torn, 2 * SECTOR_BYTES, 3 * SECTOR_BYTES, (byte) 0);
+            survivals += crc(torn) == crc(written) ? 1 : 0;
+
+            assertThat(SegmentScan.of(ByteBuffer.wrap(torn)))
+                    .isEqualTo(new SegmentScan(0, SegmentScan.HEADER.length, false));
+        }
+        assertThat(survivals).isPositive();
+    }
+
+    @Test
+    void aSectorOfZerosThatATraderWroteIsNoTear() throws IOException {
+        byte[] written = segmentOf(new byte[4 * SECTOR_BYTES + 1]);
+
+        assertThat(SegmentScan.of(ByteBuffer.wrap(written)).entries()).isOne();
+    }
+
+    private byte[] segmentOf(byte[] input) throws IOException {
+        Entry.seal(new UnsafeBuffer(input), input.length);
+        Path path = directory.resolve("one entry");
+        try (var out = new SegmentedRaftLogOutputStream(
+                path.toFile(), false, 1 << 20, 1 << 16, ByteBuffer.allocateDirect(1 << 16))) {
+            out.write(LogEntryProto.newBuilder()
+                    .setTerm(1)
+                    .setStateMachineLogEntry(
+                            StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(input)))
+                    .build());
+        }
+        return Files.readAllBytes(path);
+    }
+
+    private static int crc(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
     }
 
     @Test
