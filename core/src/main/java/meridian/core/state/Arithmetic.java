@@ -23,7 +23,7 @@ public final class Arithmetic {
     }
 
     public static long ceil(long a, long b, long divisor) {
-        return -floor(-a, b, divisor);
+        return Math.negateExact(floor(-a, b, divisor));
     }
 
     public static long clamp(long value, long limit) {

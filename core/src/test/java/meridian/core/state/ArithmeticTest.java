@@ -39,6 +39,14 @@ class ArithmeticTest {
     }
 
     @Test
+    void norDoesOneThatIsRoundedUpAsFundingIs() {
+        assertThat(Arithmetic.ceil(1L << 32, 1L << 30, 1)).isEqualTo(1L << 62);
+        assertThatThrownBy(() -> Arithmetic.ceil(1L << 32, 1L << 31, 1)).isInstanceOf(ArithmeticException.class);
+        // A third of 2^64 - 1, times 3, halved: only the rounding takes it past the largest long.
+        assertThatThrownBy(() -> Arithmetic.ceil(0x5555555555555555L, 3, 2)).isInstanceOf(ArithmeticException.class);
+    }
+
+    @Test
     void norDoesABalance() {
         State state = new State();
         state.balances.credit(1, 1, Long.MAX_VALUE);
