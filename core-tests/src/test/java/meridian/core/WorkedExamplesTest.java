@@ -89,6 +89,8 @@ class WorkedExamplesTest {
 
         alice.isLiquidated(bob);
 
+        exchange.expectFeed(PERPETUAL, "traded Buy 4 at 42700, level 0", "traded Buy 6 at 43000, level 0");
+        bob.hears("filled #0: 6 at 43000 as Deleveraging, 0 open, fee 0");
         alice.hears(
                 "filled #0: 4 at 42700 as Liquidation, 6 open, fee 0",
                 "filled #0: 6 at 43000 as Deleveraging, 0 open, fee 0",

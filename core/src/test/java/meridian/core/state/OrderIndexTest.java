@@ -62,13 +62,22 @@ class OrderIndexTest {
 
     @Test
     void noFlippedBitSurvivesTheTablesGrowth() {
-        for (int bit = 0; bit < Long.SIZE; bit++) {
-            OrderIndexTest fresh = new OrderIndexTest();
-            fresh.add(1);
-            int place = Blocks.start(fresh.account.indexBlock()) + bit % 8;
-            fresh.index.blocks.setLong(place, fresh.index.blocks.getLong(place) ^ 1L << bit);
-
-            assertThatThrownBy(() -> fresh.add(2)).isInstanceOf(DamagedStateException.class);
+        for (long id = 1; id <= 10; id++) {
+            add(id);
+        }
+        long block = account.indexBlock();
+        for (long orderRef = 100; 3 * (account.indexEntries() + 1) <= 1 << Blocks.bits(block); orderRef++) {
+            index.add(account, OrderIndex.orderKey(1, orderRef), order.row());
+        }
+        for (int place = Blocks.start(block); place < Blocks.end(block); place++) {
+            long entry = index.blocks.getLong(place);
+            for (int bit = 0; bit < Long.SIZE; bit++) {
+                index.blocks.setLong(place, entry ^ 1L << bit);
+                assertThatThrownBy(() -> index.add(account, OrderIndex.orderKey(2, 100), order.row()))
+                        .isInstanceOf(DamagedStateException.class);
+                account.setIndexBlock(block);
+            }
+            index.blocks.setLong(place, entry);
         }
     }
 

@@ -98,6 +98,16 @@ class NettyNetworkTest {
     }
 
     @Test
+    void anOversizedFirstFrameClosesTheLinkUnheardOf() {
+        serverSide.listen(address, Wire.PEER, server);
+        clientSide.connect(address, Wire.RAW, client);
+        pollUntil(() -> client.link != null);
+        client.say("GET / HTTP/1.1");
+        pollUntil(() -> client.heard.contains("close"));
+        assertThat(server.heard).isEmpty();
+    }
+
+    @Test
     void anOversizedFrameClosesTheLink() {
         serverSide.listen(address, Wire.PEER, server);
         clientSide.connect(address, Wire.RAW, client);
