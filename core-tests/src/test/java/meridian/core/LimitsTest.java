@@ -66,6 +66,18 @@ class LimitsTest {
     }
 
     @Test
+    void andALongSweep() {
+        Trader maker = exchange.trader(SPOT, 1);
+        for (int count = 0; count < 16; count++) {
+            maker.sells(1).at(100);
+        }
+        limited.buys(16).at(100);
+
+        limited.buys(1).at(90);
+        limited.isRefused(RejectReason.RateLimit);
+    }
+
+    @Test
     void aBlockedAccountGetsNoFurtherWithAnything() {
         send.block(alice.account(), Flag.Yes);
 

@@ -83,6 +83,22 @@ class PricesTest {
     }
 
     @Test
+    void aSuspectPriceStopsALiquidationOnlyIfItWouldHelpTheAccount() {
+        Trader leveraged = exchange.trader(PERPETUAL, 61_000 * USD);
+        maker.sells(10 * COIN).at(MARK);
+        leveraged.buys(10 * COIN).at(MARK);
+        exchange.jump(PERPETUAL, 5_450_000);
+
+        exchange.send.index(PERPETUAL, MARK);
+        leveraged.isLiquidated(maker);
+        assertThat(leveraged.size()).isEqualTo(10 * COIN);
+
+        exchange.send.index(PERPETUAL, 1);
+        leveraged.isLiquidated(maker);
+        assertThat(leveraged.size()).isLessThan(10 * COIN);
+    }
+
+    @Test
     void oneLotCannotMoveTheMark() {
         maker.buys(100 * COIN).at(MARK - 12_000);
         maker.sells(100 * COIN).at(MARK + 12_000);

@@ -69,10 +69,14 @@ public final class Liquidations {
     }
 
     private boolean canClose(Instrument perpetual) {
-        return perpetual != null
-                && state.positions.size(account.id(), perpetual.id()) != 0
-                && perpetual.status() == InstrumentStatus.Open
-                && perpetual.hasLiveIndex(state.venue.nowNanos());
+        long size = perpetual == null ? 0 : state.positions.size(account.id(), perpetual.id());
+        if (size == 0 || perpetual.status() != InstrumentStatus.Open) {
+            return false;
+        }
+        // A suspect price in the account's favour may be the true one, and the index the mistake.
+        long suspect = perpetual.suspectPrice();
+        boolean reprieved = suspect != 0 && suspect > perpetual.indexPrice() == size > 0;
+        return !reprieved && perpetual.hasLiveIndex(state.venue.nowNanos());
     }
 
     private void close(Instrument perpetual, LiquidateDecoder proposal) {

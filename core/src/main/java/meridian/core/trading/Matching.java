@@ -23,6 +23,9 @@ final class Matching {
     /** Bounds the work of one record. */
     static final int MAX_MEETINGS = 1_000;
 
+    /** An iceberg is paid for once and can be met a hundred times, so takers pay for meetings too. */
+    private static final int MEETINGS_PER_UNIT = 8;
+
     private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
 
     private final Venue venue;
@@ -33,6 +36,9 @@ final class Matching {
     private final Feed feed;
     private final Execution execution;
     private final Ticket resting;
+
+    /** Of the last sweep. */
+    private int meetings;
 
     Matching(State state, Settlement settlement, Cancels cancels, Feed feed) {
         this.venue = state.venue;
@@ -53,6 +59,7 @@ final class Matching {
     void match(Ticket incoming) {
         cancels.trim(incoming);
         CancelReason stopped = sweep(incoming, ALL_OF_IT);
+        charge(incoming, meetings);
         if (incoming.order.open() == 0) {
             incoming.finish();
         } else if (stopped == null && mayRest(incoming.order.timeInForce())) {
@@ -60,6 +67,10 @@ final class Matching {
         } else {
             cancels.cancel(incoming, Responses.UNSOLICITED, stopped == null ? CancelReason.Unfilled : stopped);
         }
+    }
+
+    void charge(Ticket incoming, int meetings) {
+        incoming.session.charge(meetings / MEETINGS_PER_UNIT, venue.nowNanos());
     }
 
     /**
@@ -72,14 +83,16 @@ final class Matching {
         Side side = incoming.order.side();
         long limit = incoming.order.price();
         long firstFeedNumber = instrument.lastFeedNumber() + 1;
-        for (int met = 0; books.crosses(instrument, side, limit) && incoming.order.open() > 0; met++) {
-            if (met == MAX_MEETINGS) {
+        meetings = 0;
+        while (books.crosses(instrument, side, limit) && incoming.order.open() > 0) {
+            if (meetings == MAX_MEETINGS) {
                 return CancelReason.MatchLimit;
             }
             resting.pickUp(instrument, books.first(instrument, Sides.opposite(side)));
             if (takes(incoming, wanted) == 0) {
                 break;
             }
+            meetings++;
             if (Risk.hasLapsed(instrument, resting.order)) {
                 cancels.cancel(resting, Responses.UNSOLICITED, CancelReason.MarkMoved);
             } else if (resting.order.account() != incoming.order.account()) {

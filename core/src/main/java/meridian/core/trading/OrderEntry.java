@@ -30,9 +30,6 @@ public final class OrderEntry {
 
     private static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
 
-    /** A fill-or-kill that walks this far and takes nothing costs about as much as an order. */
-    private static final int MEETINGS_PER_UNIT = 16;
-
     private final Venue venue;
     private final Instruments instruments;
     private final OpenOrders openOrders;
@@ -209,7 +206,7 @@ public final class OrderEntry {
         if (refusal == null
                 && timeInForce == TimeInForce.FillOrKill
                 && !fillOrKill.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule())) {
-            ticket.session.charge(fillOrKill.meetings() / MEETINGS_PER_UNIT, venue.nowNanos());
+            matching.charge(ticket, fillOrKill.meetings());
             refusal = RejectReason.WouldNotFill;
         }
         return refusal;
