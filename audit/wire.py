@@ -20,7 +20,7 @@ REJECT = enumeration("""UnknownRequest Malformed NotPermitted FeatureNotActive I
     OutsidePriceBand TooManyOpenOrders InsufficientFunds InsufficientMargin PositionLimit WouldNotReduce StaleIndex
     WouldTake WouldNotFill UnknownOrder InvalidDisplayQuantity TooManyIcebergs UnknownAsset UnknownAccount
     UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules OpenInterestLimit SuspectIndex DuplicateReference
-    DuplicateSymbol SessionDisabled LoginEnded VenueFull VenueShortfall""")
+    DuplicateSymbol SessionDisabled LoginEnded VenueFull VenueShortfall CancelUnfinished""")
 CANCEL = enumeration("""Requested MassCancel Disconnected Unfilled SelfTrade MatchLimit ReduceOnly AccountBlocked
     Liquidation Deleveraging Delisted RulesChanged MarkMoved SessionDisabled""")
 ENUMERATIONS = {

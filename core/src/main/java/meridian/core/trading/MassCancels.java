@@ -48,6 +48,9 @@ public final class MassCancels {
                 return RejectReason.InstrumentNotOpen;
             }
         }
+        if (mustWait(sender.id(), request.instrumentId())) {
+            return RejectReason.CancelUnfinished;
+        }
         boolean finished = begin(sender.account(), sender.id(), request.instrumentId(), CancelReason.MassCancel);
         int count = ORDERS_PER_RECORD - budget;
         if (count == 0 && ifNothing != null) {
@@ -80,6 +83,18 @@ public final class MassCancels {
             }
             jobs.removeOldest();
         }
+    }
+
+    /** Or a burst of requests would do at once what the ticks spread out. A trader can still widen a job to all books. */
+    private boolean mustWait(int sessionId, int instrument) {
+        CancelJobs jobs = state.cancelJobs;
+        for (int job = jobs.oldest(); job != NONE; job = jobs.next(job)) {
+            if (jobs.session(job) == sessionId
+                    && (instrument != ALL_INSTRUMENTS || jobs.instrument(job) == instrument)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean begin(int accountId, int sessionId, int instrument, CancelReason reason) {
