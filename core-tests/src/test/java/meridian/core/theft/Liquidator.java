@@ -45,7 +45,7 @@ final class Liquidator {
         }
     }
 
-    /** Nothing is liquidated while its index is not trusted. */
+    /** Nothing is liquidated once its index has timed out. */
     private void refreshIndexes() {
         for (Book book : ledger.perpetuals()) {
             if (venue.view.instrument(book.id()).staleIndex()) {

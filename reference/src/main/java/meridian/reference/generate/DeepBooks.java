@@ -146,6 +146,9 @@ final class DeepBooks {
                 }
             }
         }
+        for (int count = dice.oneOf(0, 1, 2); count > 0; count--) {
+            traders.massCancel(dice.oneIn(4) ? first : second, dice.oneOf(0, main.id, markets.get(1).id));
+        }
         scenarios.ticks(dice.between(0, 1));
         operators.block(first.owner(), false);
         operators.disable(second.sessionId(), false);

@@ -70,6 +70,7 @@ final class Listings {
 
     /** Returns whether it was listed. Traders leave it alone unless it is added to the world's markets. */
     boolean list(Market market) {
+        market.indexStepBps = dice.oneOf(1, 100, 500, 2_000, 10_000);
         market.id = dice.oneIn(20) ? 1_023 : dice.between(1, 1_023);
         int places = decimals[market.quoteAssetId] - market.exponent;
         int base = market.perpetual ? places : decimals[market.baseAssetId];
@@ -99,7 +100,7 @@ final class Listings {
                         .liquidationFeeBps(dice.spoilShort(dice.oneOf(0, 5, 50, 50, 1_000)))
                         .fundingIntervalSeconds(dice.spoilInt(market.fundingIntervalSeconds))
                         .indexTimeoutMillis(dice.spoilInt(market.indexTimeoutMillis))
-                        .indexStepBps(dice.spoilShort(dice.oneOf(1, 100, 500, 2_000, 10_000)))
+                        .indexStepBps(dice.spoilShort(market.indexStepBps))
                         .tierQuantity(dice.spoil(market.tierQuantity))
                         .maxOpenInterest(dice.spoil(market.maxOpenInterest))
                         .impactNotional(dice.spoil(market.impactNotional)));

@@ -91,6 +91,23 @@ final class Nodes {
         jumpTo(market, market.mid + market.mid * bps / 10_000);
     }
 
+    /** A steep run of single messages, many of them at the very edge of what may follow the one before. */
+    void slide(Market market) {
+        int direction = dice.oneOf(-1, 1);
+        long price = market.mid;
+        long move = 0;
+        jumpTo(market, price);
+        for (int count = dice.between(2, 5); count > 0; count--) {
+            long step = Math.max(market.tick, price * market.indexStepBps / 10_000);
+            move = Math.min(dice.oneIn(3) || move == 0 ? step * dice.between(1, 4) : 2 * move, 4 * step)
+                    + dice.oneOf(0, 0, 1);
+            price = Math.max(
+                    market.tick, Math.min(market.maxPrice, price + (dice.oneIn(8) ? -direction : direction) * move));
+            index(market, price);
+        }
+        jumpTo(market, market.mid);
+    }
+
     void jumpTo(Market market, long price) {
         setMid(market, price);
         index(market, market.mid);

@@ -64,6 +64,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(3, this::squeezeCapacity);
         weigh(10, this::grow);
         weigh(10, () -> scenarios.crash(dice.pick(world.markets)));
+        weigh(10, () -> nodes.slide(dice.pick(world.markets)));
         weigh(1, () -> scenarios.delist(dice.pick(world.markets)));
         weigh(40, unspoiled(1, scenarios::gamble));
         weigh(1, unspoiled(1, deepBooks::any));

@@ -63,6 +63,7 @@ final class World implements OutputHandler {
         long minNotional;
         long maxNotional = Long.MAX_VALUE;
         int bandBps = 1_000;
+        int indexStepBps;
         int takerFeeBps = 5;
         int initialMarginBps = 1_000;
         int maintenanceMarginBps = 500;

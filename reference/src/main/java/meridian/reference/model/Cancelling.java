@@ -77,6 +77,13 @@ final class Cancelling {
         return finished;
     }
 
+    /** Whether a job for this one session stands in the way of its mass cancel. A block's job is for an account. */
+    boolean isUnfinished(Session session, int instrumentId) {
+        return queue.stream()
+                .filter(job -> job.reason != CancelReason.AccountBlocked && job.sessions.contains(session))
+                .anyMatch(job -> instrumentId != ALL_INSTRUMENTS || job.instrumentId == ALL_INSTRUMENTS);
+    }
+
     void onTick() {
         while (!queue.isEmpty() && workOn(queue.peek())) {
             queue.remove();

@@ -64,6 +64,8 @@ final class Instrument {
     long indexTimeNanos;
     /** 0 if no price is. */
     long suspect;
+    /** The last move of the index, or 0 if that was no more than a step. */
+    long pace;
 
     long premium;
     long accrued;

@@ -51,6 +51,7 @@ final class Liquidation {
         if (noneRemains && !account.isHealthy() && canClose(account, instrument)) {
             Order order = close(account, instrument, proposal);
             closed = order.filled;
+            venue.countIf(closed > 0 && instrument.suspect != 0, Case.LIQUIDATION_WHILE_SUSPECT);
             penalty = penalty(order);
             venue.credit(account, Numbers.MARGIN_ASSET, -penalty);
             venue.insuranceFund += penalty;
@@ -70,7 +71,7 @@ final class Liquidation {
         return instrument != null
                 && account.position(instrument).size != 0
                 && instrument.status == InstrumentStatus.Open
-                && instrument.indexIsTrusted(venue.nowNanos);
+                && instrument.indexIsLive(venue.nowNanos);
     }
 
     /** Steps 2 to 4. Returns the order, whose price is the limit. */
@@ -116,7 +117,8 @@ final class Liquidation {
         long withFund = equity + Math.max(0, venue.insuranceFund);
         if (equity >= 0) {
             long spare = Math.max(0, equity - instrument.slack());
-            return slippage(account, instrument, spare, instrument.bandBps);
+            return slippage(
+                    account, instrument, spare, Math.min(instrument.bandBps, 2 * instrument.maintenanceMarginBps / 5));
         }
         venue.countIf(venue.insuranceFund < 0, Case.BANKRUPT_WITH_NEGATIVE_FUND);
         if (withFund >= 0) {

@@ -57,12 +57,14 @@ final class Prices {
     private void moveIndex(Instrument instrument, long price) {
         long index = instrument.index;
         long suspect = instrument.suspect;
-        if (isNear(instrument, price, index)) {
+        if (follows(instrument, price, index, instrument.pace)) {
+            venue.countIf(Math.abs(price - index) > step(instrument, index), Case.PACE_KEPT_UP);
             instrument.index = price;
             instrument.suspect = 0;
         } else if (suspect != 0 && suspect > index == price > index) {
             long nearer = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
-            boolean whole = isNear(instrument, price, nearer);
+            boolean whole = follows(instrument, price, nearer, nearer - index);
+            venue.countIf(whole && Math.abs(price - nearer) > step(instrument, nearer), Case.JUMP_CONFIRMED_AT_PACE);
             instrument.index = whole ? price : nearer;
             instrument.suspect = whole ? 0 : price;
             venue.count(whole ? Case.JUMP_CONFIRMED : Case.JUMP_PARTLY_CONFIRMED);
@@ -70,10 +72,20 @@ final class Prices {
             instrument.suspect = price;
             throw new Rejection(RejectReason.SuspectIndex, 0);
         }
+        long move = instrument.index - index;
+        instrument.pace = Math.abs(move) > step(instrument, index) ? move : 0;
     }
 
-    private static boolean isNear(Instrument instrument, long price, long other) {
-        return Math.abs(price - other) <= Math.max(instrument.tick, Numbers.bps(other, instrument.indexStepBps));
+    private static boolean follows(Instrument instrument, long price, long other, long pace) {
+        long step = step(instrument, other);
+        long distance = Math.abs(price - other);
+        return distance <= step
+                || Long.signum(price - other) == Long.signum(pace)
+                        && distance <= Math.min(2 * Math.abs(pace), 4 * step);
+    }
+
+    private static long step(Instrument instrument, long from) {
+        return Math.max(instrument.tick, Numbers.bps(from, instrument.indexStepBps));
     }
 
     private long sample(Instrument instrument) {

@@ -93,6 +93,8 @@ final class Requests {
             return trading.target(session, cancel).open > 0;
         }
         return request instanceof MassCancelDecoder massCancel
-                && session.ordersOn(trading.target(massCancel)).findAny().isPresent();
+                && session.ordersOn(trading.target(session, massCancel))
+                        .findAny()
+                        .isPresent();
     }
 }

@@ -77,7 +77,7 @@ final class Trading {
     }
 
     void massCancel(Session session, MassCancelDecoder request) {
-        boolean finished = cancelling.cancelMany(List.of(session), target(request), CancelReason.MassCancel);
+        boolean finished = cancelling.cancelMany(List.of(session), target(session, request), CancelReason.MassCancel);
         outputs.massCancelled(session, cancelling.cancelledInRecord(), !finished);
     }
 
@@ -89,11 +89,12 @@ final class Trading {
     }
 
     /** The instrument on which the request would cancel, once it has passed its checks. */
-    int target(MassCancelDecoder request) {
+    int target(Session session, MassCancelDecoder request) {
         int id = request.instrumentId();
         if (id != Cancelling.ALL_INSTRUMENTS) {
             require(venue.instrument(id).status != InstrumentStatus.Halted, RejectReason.InstrumentNotOpen);
         }
+        require(!cancelling.isUnfinished(session, id), RejectReason.CancelUnfinished);
         return id;
     }
 
