@@ -65,7 +65,7 @@ simpler, but a trader with a take-profit could then not close at market.
 | Let counterparties pay up to their equity | A market maker who sold after the jump, or on a book that never moved, would pay for somebody else's winnings |
 | **Up to their profit on that book, and only where the bankrupt account lost** | Chosen. What is left is the venue's debt, in plain sight |
 | Learn of bankrupt accounts from the risk replicas, or by a rolling audit in the ticks | Solvency would rest on another process being alive, or on a delicate argument about moves during the audit |
-| **Visit every account at each withdrawal of the margin asset** | Chosen. It is exact, and only operators can cause it |
+| **Visit every account at each withdrawal** | Chosen. It is exact, and only operators can cause it |
 
 ## What the checks found
 

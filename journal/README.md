@@ -27,7 +27,6 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [017](017-what-a-restart-replays.md) A sequencer is ready when it has replayed its own log, and the replay stays as long as it was
 - [018](018-hidden-damage-takes-a-majority.md) Damage that passes for a torn write loses an order only on a majority
 - [019](019-a-detour-for-an-empty-machine.md) On an empty machine, replicas read another machine's relay until their own has caught up
-- [123](123-a-search-for-theft.md) A search for theft, and what it found in the new rules
 - [135](135-a-window-for-a-slow-disk.md) A follower's window counts entries, and nothing waits for room under the log's lock
 - [136](136-a-payload-that-looked-like-an-entry.md) A payload could make a torn tail look like lost data
 - [137](137-what-we-take-from-ratis.md) What we take from inside Ratis, when a log may be reopened, and why a wiped member waits
@@ -140,6 +139,13 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [116](116-actions-in-the-sequence.md) Actions on a node, in the sequence
 - [117](117-replicas-that-run-twice.md) Gateways and witnesses that run twice, in the simulation
 - [118](118-a-relay-that-lived-off-its-neighbour.md) A wiped relay could live off its neighbour, and nobody knew
+
+## Money that cannot be stolen
+
+- [120](120-margin-from-invariants.md) Margin is rebuilt from invariants, and a fill asks the account nothing
+- [121](121-fractions-of-an-atom.md) Real sizes in 64 bits, by rounding once in the maker's favour
+- [122](122-paying-for-requests.md) Every request is paid for, and a mass cancel visits only what it cancels
+- [123](123-a-search-for-theft.md) A search for theft
 - [124](124-a-model-for-the-new-rules.md) A model for the new rules, and knowing that its sequences reach them
 - [125](125-a-heap-for-the-capacity.md) A heap for the venue's capacity, and traffic for the new rules
 - [126](126-paying-for-junk.md) Paying for junk, and putting a session out
