@@ -50,16 +50,15 @@ final class DeleveragingQueues {
             rankings.put(side, ranking);
             unfinished.add(ranking);
         }
-        return ranking.complete ? ranking.first(Math.abs(size)) : null;
-    }
-
-    /** The holders may have changed, since those that were named did not get this position closed. */
-    void forget(int instrumentId, long size) {
-        Ranking ranking = rankings.get(new BookSide(instrumentId, -Long.signum(size)));
-        if (ranking != null && ranking.complete) {
-            rankings.remove(ranking.side);
+        if (!ranking.complete) {
+            return null;
+        }
+        // Longs and shorts are equal, so positions have moved to accounts that this ranking does not know.
+        if (!ranking.stillHolds(Math.abs(size))) {
+            rankings.remove(side);
             finished.remove(ranking);
         }
+        return ranking.first(Math.abs(size));
     }
 
     void step(long nowNanos) {
@@ -122,6 +121,14 @@ final class DeleveragingQueues {
                     .distinct()
                     .limit(LiquidateEncoder.counterpartiesLength())
                     .toArray();
+        }
+
+        boolean stillHolds(long size) {
+            long missing = size;
+            for (int place = 0; place < largest.size() && missing > 0; place++) {
+                missing -= Math.max(0, held(largest.get(place).accountId()));
+            }
+            return missing <= 0;
         }
 
         private long held(int accountId) {

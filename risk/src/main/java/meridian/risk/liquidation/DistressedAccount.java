@@ -1,6 +1,8 @@
 package meridian.risk.liquidation;
 
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
@@ -20,12 +22,16 @@ final class DistressedAccount {
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int[] NOBODY = {};
+    /** A round has only one position below this share of the largest, so that dust on many books cannot draw it out. */
+    private static final int SMALL_SHARE = 16;
 
     private final Core core;
     private final DeleveragingQueues deleveraging;
     private final int id;
     private final BitSet tried = new BitSet();
+    private boolean triedSmall;
     private boolean progressed;
+    private int rounds;
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
     private Proposal last;
@@ -66,21 +72,18 @@ final class DistressedAccount {
                     return propose(account, instrumentId, counterparties, nowNanos);
                 }
             }
-            if (size != 0 && last.counterparties().length > 0 && isUrgent(account.margin())) {
-                deleveraging.forget(instrumentId, size);
-            }
             progressed |= Math.abs(size) < Math.abs(last.size());
             tried.set(instrumentId);
             last = null;
         }
-        int largest = largestPosition(account);
-        if (largest == 0 && progressed) {
+        int next = nextPosition(account);
+        if (next == 0 && progressed) {
             startRound();
             restNanos = FIRST_REST_NANOS;
-            largest = largestPosition(account);
+            next = nextPosition(account);
         }
-        if (largest != 0 || account.openOrders() > 0) {
-            return propose(account, largest, NOBODY, nowNanos);
+        if (next != 0 || account.openOrders() > 0) {
+            return propose(account, next, NOBODY, nowNanos);
         }
         startRound();
         dueAtNanos = nowNanos + restNanos;
@@ -89,7 +92,9 @@ final class DistressedAccount {
     }
 
     private void startRound() {
+        rounds++;
         tried.clear();
+        triedSmall = false;
         progressed = false;
     }
 
@@ -104,20 +109,28 @@ final class DistressedAccount {
         return last;
     }
 
-    /** The instrument of the most valuable position that is open for trading and not yet tried, or 0. */
-    private int largestPosition(AccountView account) {
-        int largest = 0;
-        long largestValue = 0;
-        for (PositionView position : account.positions()) {
-            if (position.size() == 0 || tried.get(position.instrumentId())) {
-                continue;
+    /** The instrument of this round's next position, or 0. The small ones take turns at the round's last place. */
+    private int nextPosition(AccountView account) {
+        List<PositionView> positions = account.positions().stream()
+                .filter(position -> position.size() != 0)
+                .filter(position -> core.instrument(position.instrumentId()).status() == InstrumentStatus.Open)
+                .sorted(Comparator.comparingLong(DistressedAccount::value).reversed())
+                .toList();
+        for (int place = 0; place < positions.size() && !triedSmall; place++) {
+            if (value(positions.get(place)) < value(positions.get(0)) / SMALL_SHARE) {
+                triedSmall = true;
+                return positions
+                        .get(place + Math.floorMod(rounds, positions.size() - place))
+                        .instrumentId();
             }
-            long value = Math.max(1, Math.abs(position.cost() + position.unrealised()));
-            if (value > largestValue && core.instrument(position.instrumentId()).status() == InstrumentStatus.Open) {
-                largest = position.instrumentId();
-                largestValue = value;
+            if (!tried.get(positions.get(place).instrumentId())) {
+                return positions.get(place).instrumentId();
             }
         }
-        return largest;
+        return 0;
+    }
+
+    private static long value(PositionView position) {
+        return Math.abs(position.cost() + position.unrealised());
     }
 }

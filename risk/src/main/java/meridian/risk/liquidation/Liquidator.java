@@ -1,7 +1,6 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,7 +28,6 @@ public final class Liquidator {
     private final DeleveragingQueues deleveraging;
     private final PassSchedule passes;
     private final ReviewQueue distressed = new ReviewQueue();
-    private final BitSet distressedIds = new BitSet();
     private final Queue<Proposal> uncertified = new ArrayDeque<>();
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
@@ -74,11 +72,11 @@ public final class Liquidator {
     private void scan(long nowNanos) {
         int last = Math.min(nextAccountId + ACCOUNTS_PER_STEP - 1, core.highestAccountId());
         for (; nextAccountId <= last; nextAccountId++) {
-            if (!distressedIds.get(nextAccountId) && core.belowMaintenance(nextAccountId)) {
-                distressedIds.set(nextAccountId);
-                distressed.add(
-                        new DistressedAccount(core, deleveraging, nextAccountId, nowNanos),
-                        core.margin(nextAccountId).maintenance());
+            if (core.belowMaintenance(nextAccountId)) {
+                long maintenance = core.margin(nextAccountId).maintenance();
+                if (distressed.lacks(nextAccountId, maintenance)) {
+                    distressed.add(new DistressedAccount(core, deleveraging, nextAccountId, nowNanos), maintenance);
+                }
             }
         }
         if (nextAccountId > core.highestAccountId()
@@ -96,7 +94,6 @@ public final class Liquidator {
             DistressedAccount account = distressed.take();
             if (account.due(nowNanos)) {
                 if (!core.belowMaintenance(account.id())) {
-                    distressedIds.clear(account.id());
                     continue;
                 }
                 Proposal proposal = account.review(nowNanos);

@@ -1,8 +1,10 @@
 package meridian.risk.liquidation;
 
-import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -13,16 +15,23 @@ final class ReviewQueue {
     /** Each class is for margins four times those of the last. */
     private static final int CLASSES = Long.SIZE / 2;
 
-    private final List<Queue<DistressedAccount>> classes = Stream.<Queue<DistressedAccount>>generate(ArrayDeque::new)
+    private final List<Set<DistressedAccount>> classes = Stream.<Set<DistressedAccount>>generate(LinkedHashSet::new)
             .limit(CLASSES)
             .toList();
+    private final Map<Integer, Place> places = new HashMap<>();
     private int turn;
-    private int size;
 
+    private record Place(DistressedAccount account, int sizeClass) {}
+
+    /** Whether the account is missing, or waits in too low a class because it has grown since it was added. */
+    boolean lacks(int accountId, long maintenanceMargin) {
+        Place place = places.get(accountId);
+        return place == null || place.sizeClass() < classOf(maintenanceMargin);
+    }
+
+    /** It replaces any earlier entry for the same account. */
     void add(DistressedAccount account, long maintenanceMargin) {
-        classes.get((Long.SIZE - Long.numberOfLeadingZeros(maintenanceMargin)) / 2)
-                .add(account);
-        size++;
+        put(account, classOf(maintenanceMargin));
     }
 
     /** The queue must not be empty. */
@@ -30,21 +39,38 @@ final class ReviewQueue {
         do {
             turn = (turn + 1) % CLASSES;
         } while (classes.get(turn).isEmpty());
-        size--;
-        return classes.get(turn).remove();
+        DistressedAccount account = classes.get(turn).iterator().next();
+        remove(account.id());
+        return account;
     }
 
     /** Returns the account that was taken last to the end of its class. */
     void putBack(DistressedAccount account) {
-        classes.get(turn).add(account);
-        size++;
+        put(account, turn);
     }
 
     int size() {
-        return size;
+        return places.size();
     }
 
     boolean isEmpty() {
-        return size == 0;
+        return places.isEmpty();
+    }
+
+    private void put(DistressedAccount account, int sizeClass) {
+        remove(account.id());
+        places.put(account.id(), new Place(account, sizeClass));
+        classes.get(sizeClass).add(account);
+    }
+
+    private void remove(int accountId) {
+        Place place = places.remove(accountId);
+        if (place != null) {
+            classes.get(place.sizeClass()).remove(place.account());
+        }
+    }
+
+    private static int classOf(long maintenanceMargin) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(maintenanceMargin)) / 2;
     }
 }
