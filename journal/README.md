@@ -143,6 +143,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [124](124-a-model-for-the-new-rules.md) A model for the new rules, and knowing that its sequences reach them
 - [125](125-a-heap-for-the-capacity.md) A heap for the venue's capacity, and traffic for the new rules
 - [126](126-paying-for-junk.md) Paying for junk, and putting a session out
+- [127](127-robbing-the-new-rules.md) Robbing the new rules
 
 ## Ports
 

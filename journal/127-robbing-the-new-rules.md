@@ -1,0 +1,65 @@
+# 127: Robbing the new rules
+
+**Problem.** The [search for theft](123-a-search-for-theft.md) found nothing in 100 million steps. But it judges by the rules' own invariants, and it
+assumes that liquidation keeps up. So somebody who had not written the rules attacked them by hand, with any number of accounts and perfect timing.
+
+**Method.** Each attack ran against the real `Core`, and where time mattered with the real `Liquidator` on a simulated clock, as one risk replica with no
+network delay. The terms were the command line's, in satoshis and cents, unless stated. *The fall* below is 0.5% a second for a minute, against a long of
+$4.8 million at full leverage which an accomplice has hedged. Left alone, it earns the fund $21,569 in penalties.
+
+## What was found in `51bc481`, and mended
+
+| Attack | Result | Cause | Mended by | Afterwards |
+|---|---|---|---|---|
+| The fall, with 1,100 icebergs of $10 ahead of the real bids | Fund -$699,537, for $400 of fees | Dust used up each proposal's meetings, and an order left within the limit forbade deleveraging | Slices must be worth `minNotional`; the seventh stall lets deleveraging go on | +$21,631 |
+| The same with reduce-only orders of one satoshi | Fund -$766,279 | They were exempt from `minNotional` | The same; the exemption is only for orders that may not rest | +$21,631 |
+| The fall, with a larger position on a quiet book and 32 shorts of one satoshi | Fund -$276,998 | Risk stayed on the largest position while it shrank at all, and named holders whatever their size | Positions go in rounds; dust holders come last | +$18,415 |
+| The fall, with 60,000 accounts of $1 | Fund -$316,360 | One queue for all sizes | Classes by size take turns | -$1,313, the small accounts' own |
+| A third in a minute, with a price every 5 s and no attacker | Fund -$1,119,800 | Every message left a suspect price, which stopped liquidation | A confirmed jump sets a pace; a suspect price no longer stops liquidation | +$21,703 |
+| Buy coins with unpaid winnings, and withdraw those | $360,000 left while the cover was -$238,544 | Only the margin asset was held back | No asset leaves | Refused |
+| Be bankrupt by $0.12, on a coin whose price unit is 1%, with an empty fund | $40,000 from a bystander | The concession was rounded up, and the account kept the excess | It is rounded down | $0 |
+| Be bankrupt by $60, and have the accomplice bid 1% under the mark | Fund -$43,258 | Slippage had no limit in money | It is at most the deficit | -$60; -$99 in slices |
+| Lean the mark on a thin book, and bid 5% under it | A healthy account's $244,600 became $314 | A liquidation could give away all of the equity, and at that price it needed the whole position | At most two fifths of the maintenance rate | The thief gains $36,055 |
+| 29 wash trades of $10 on a thin spot book | A market buy of $30,000 paid $476,131 | Trades moved the band | Not while the index is live | $33,017 |
+| Swing the index across its whole range, with losers that are never flat | The core threw in round 93 | The guard looked only at the fund, which pays only flat accounts | It counts negative balances too | The price is refused |
+
+## What the mending broke or left
+
+| Attack | Result | Mended by | Afterwards |
+|---|---|---|---|
+| The fall with no bids, against 10,000 small shorts; no attacker | Fund -$334,621, where it had been +$16,184 | Risk had begun to rank afresh after every proposal that was not enough. Now it does so only if the ranked holders no longer add up to the position | +$16,184 |
+| The fall with no bids, and positions of $10 on 397 other books | Fund -$84,753; -$230,764 among 60,000 idle accounts | A round has only one small position | +$21,699 |
+| Be found while worth $1, and grow while waiting among 60,000 others | Fund -$158,848 | Each pass moves a grown account up | -$2,472 |
+
+For the first we also considered ranking afresh only when a proposal closes nothing, but one dust holder defeats that. For the second we considered going back
+to the largest position after each other one, but a decoy defeats that. Both were only reasoned about.
+
+`LiquidatorTest` holds risk's part of all this. Six of its eight cases were seen to fail against `51bc481`, and three against the first mending. The one for small
+positions guards against starving them, and has never failed. The one for many small holders first asked that the account end healthy, which no liquidator could
+achieve without bids, since deleveraging stops at half of the maintenance margin. It asks for that half now, in the same time, and fails against the first mending.
+
+## What was accepted
+
+These still take money, and [solvency.md](../docs/solvency.md) says so.
+
+| Way | Measured | Why it stays |
+|---|---|---|
+| A hedged pair waits for a gap | $138,700 from the fund, on $600,000 in a fall of a third | No rule can prevent it, and the bound holds |
+| The fall, with the long split among 60,000 accounts | Fund -$177,117; nothing with 10,000 | It is the rate of proposals, and only an operator can open accounts |
+| The fall with no bids, against 60,000 equal shorts | Fund -$487,690; nothing against 10,000 | It is the 32 counterparties of a proposal |
+| With the fund empty, arrange a loss on a second book | $18,145 from a short on that book | It is within the rules for deleveraging. The only cure that we saw is to drop the concession, and make every such loss the venue's |
+| Show a bid of $12,000 only as each index price arrives | $24,480 of funding in 8 hours, from a long of $4.8 million | It needs a book with no offers within 0.5%, and the rate is capped |
+| Lean an account into liquidation on a thin book | $36,055 | A liquidation must be able to give something to reach real bids |
+| One wild index price straight after a true jump | A healthy account's $457,600 became $10,969 | It is the price of following a steep fall, and no trader can cause it |
+| Pass the other side among funded accounts | Not measured | It pays fees each time, unless the rebate equals the fee |
+
+Two more only annoy. Five hundred bids of $10 hide a real premium from the mark, and $37,476 of fees fill the default limit on open interest.
+
+## What held
+
+By reading and reasoning, we found no way to hold exposure that equity had not paid for, or to bankrupt an account while the marks stood still. We tried replaces,
+trimming, reduce-only with plain orders, orders that lapse and come back, tiers, rebates, rounding, delisting, halts and references. Nor did we find another
+overflow, or a way to stop a healthy trader from closing. Firm orders were run in 128 cases, each with a move to the edge and a fill, and none ended bankrupt.
+
+**The lesson.** The invariants of margin were sound. The large losses came from what the proof assumes, that liquidation keeps up, because an attacker could decide
+whether it did.
