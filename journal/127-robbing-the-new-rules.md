@@ -50,7 +50,7 @@ These still take money, and [solvency.md](../docs/solvency.md) says so.
 | With the fund empty, arrange a loss on a second book | $18,145 from a short on that book | It is within the rules for deleveraging. The only cure that we saw is to drop the concession, and make every such loss the venue's |
 | Show a bid of $12,000 only as each index price arrives | $24,480 of funding in 8 hours, from a long of $4.8 million | It needs a book with no offers within 0.5%, and the rate is capped |
 | Lean an account into liquidation on a thin book | $36,055 | A liquidation must be able to give something to reach real bids |
-| One wild index price straight after a true jump | A healthy account's $457,600 became $10,969 | It is the price of following a steep fall, and no trader can cause it |
+| One wild index price straight after a true jump | A healthy account's $457,600 became $10,969 | It is the price of following a steep fall, and no trader can cause it. A suspect price in a position's favour now stops its liquidation, but that saved nothing when the true price came a second later |
 | Pass the other side among funded accounts | Not measured | It pays fees each time, unless the rebate equals the fee |
 
 Two more only annoy. Five hundred bids of $10 hide a real premium from the mark, and $37,476 of fees fill the default limit on open interest.
