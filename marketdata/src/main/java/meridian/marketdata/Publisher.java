@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.marketdata.display.Display;
 import meridian.marketdata.snapshot.Snapshots;
+import meridian.platform.Setting;
 import meridian.platform.net.Wire;
 import meridian.protocol.Channel;
 import meridian.replica.ReplicaContext;
@@ -15,8 +16,6 @@ import org.agrona.DirectBuffer;
 
 /** Hands each instrument's certified feed to its subscriptions. */
 final class Publisher implements Role {
-    private static final int MAX_CLIENTS = 512;
-
     private final List<List<Subscription>> byInstrument = Stream.<List<Subscription>>generate(ArrayList::new)
             .limit(Core.MAX_INSTRUMENT_ID + 1)
             .toList();
@@ -27,11 +26,12 @@ final class Publisher implements Role {
     Publisher(ReplicaContext replica) {
         snapshots = new Snapshots(replica);
         display = new Display(replica);
+        int maxClients = (int) replica.node().cluster().get(Setting.MARKETDATA_CONNECTIONS);
         server = new ClientServer(
                 replica,
                 Wire.SOUP,
-                MAX_CLIENTS,
-                MAX_CLIENTS,
+                maxClients,
+                maxClients,
                 (port, link) -> new Subscriber(port, link, this, snapshots));
     }
 

@@ -24,6 +24,8 @@ public enum Setting {
     RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 
+    // Market data
+    MARKETDATA_CONNECTIONS(512, 1, 1_000_000, "Subscribers that one market data replica takes"),
     // Gateway
     GATEWAY_CONNECTIONS(
             18_000, 1, 10_000_000, "More clients go to other gateways; keep it 2,000 a desk under the open-file limit"),

@@ -26,6 +26,7 @@ final class ReplicaStatus {
     private final List<Map<String, Object>> fences = new CopyOnWriteArrayList<>();
     private volatile ReplicaState state = ReplicaState.LOADING;
     private volatile long applied;
+    private volatile long appliedTimeNanos;
     private volatile long head;
     private volatile long certified;
     private volatile long certifiedChain;
@@ -45,6 +46,8 @@ final class ReplicaStatus {
         admin = node.admin();
         nodeId = node.config().id();
         admin.gauge("sequence", "The newest number applied", () -> applied);
+        admin.gauge(
+                "sequence_time_ms", "The time stamp of the newest record applied", () -> appliedTimeNanos / 1_000_000);
         admin.gauge("head", "The newest number known to exist", () -> head);
         admin.gauge("certified", "A majority of witnesses agrees up to here", () -> certified);
         admin.gauge("catch_up_seconds", "Time left to catch up; -1 if unknown", () -> secondsToCatchUp);
@@ -80,6 +83,7 @@ final class ReplicaStatus {
         headMovedNanos = newHead == head ? headMovedNanos : nowNanos;
         appliedMovedNanos = follower.applied() == applied ? appliedMovedNanos : nowNanos;
         applied = follower.applied();
+        appliedTimeNanos = follower.core().timeNanos();
         head = newHead;
         starved = applied > 0 && !follower.atMarker() && nowNanos - appliedMovedNanos > STILL_NANOS;
         certified = follower.certifier().certified();

@@ -22,6 +22,9 @@ import org.agrona.DirectBuffer;
  * LoggedIn} shows to be missing. It has no thread: many sessions can share the one that polls their network.
  */
 public final class Session implements Duty {
+    /** The reason that a listener is given after {@link #changeGateway}. */
+    public static final String LEFT_BY_CHOICE = "left by choice";
+
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
     private static final long SHORTEST_SCOUTING_NANOS = OrderEntry.PATIENCE_NANOS / 2;
@@ -132,7 +135,7 @@ public final class Session implements Duty {
     /** Drops the connection without a logout, and carries on at the next gateway. */
     public void changeGateway() {
         if (ready) {
-            connection.end("left by choice");
+            connection.end(LEFT_BY_CHOICE);
         }
     }
 

@@ -22,6 +22,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.console.Console;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
+import meridian.platform.NodeConfig;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
@@ -35,8 +36,10 @@ public final class Bench {
     private final BenchOptions options;
     private final PrintStream out;
     private final Sizing sizing;
+    private Seating seating = Seating.ANYWHERE;
 
     public Bench(Workload workload, BenchOptions options, PrintStream out) {
+        Setup.requireKnownLayout(options.layout);
         this.workload = workload;
         this.options = options;
         this.out = out;
@@ -62,8 +65,12 @@ public final class Bench {
                 testbed = new Testbed(new Cluster(ClusterFile.read(clusterFile)), null);
             }
             progress("the console is at " + Console.address(testbed.cluster().config()));
+            if (options.loadPort != 0) {
+                progress("waiting for " + (shares + 1 + sizing.audienceShares()) + " load processes");
+            }
             LoadGenerator load = workspace.hosts(new LoadGenerator(
                     shares,
+                    sizing.audienceShares(),
                     sizing.sharesPerLoadProcess(shares),
                     options.loadPort,
                     loadFlags,
@@ -73,7 +80,9 @@ public final class Bench {
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
             Report report = new Run(
                             workload, workspace, testbed, load, new DeclaredOutages(options.outages), this::progress)
-                    .perform(operatorPassword);
+                    .perform(
+                            operatorPassword,
+                            Setup.of(options.layout, testbed.cluster().config(), this::unusualFlags));
             publish(report, workspace);
             return report;
         }
@@ -81,14 +90,18 @@ public final class Bench {
 
     /** @param loadFlags is given the load's own seats */
     private LocalCluster startCluster(Workspace workspace, int loadShares, List<String> loadFlags) {
-        ClusterLayout layout = sizing.layout(
-                        workspace.directory(), options.gateways == 0 ? sizing.gateways() : options.gateways)
-                .basePort(options.basePort);
+        int gateways = options.gateways == 0 ? sizing.gateways() : options.gateways;
+        ClusterLayout layout = sizing.layout(workspace.directory(), gateways).basePort(options.basePort);
+        if (options.tuned) {
+            layout.set(Setting.GATEWAY_DESKS, sizing.desksPerGateway(gateways));
+        }
         options.settings.forEach(layout::set);
         if (options.tls) {
             layout.withKeys();
         }
-        Seating seating = sizing.seating(layout.build(), loadShares);
+        if (options.tuned) {
+            seating = sizing.seating(layout.build(), loadShares + sizing.audienceShares());
+        }
         if (seating != Seating.ANYWHERE && !options.settings.containsKey(Setting.ENTRY_INTERVAL_US)) {
             layout.set(Setting.ENTRY_INTERVAL_US, Seating.ENTRY_INTERVAL_MICROS);
         }
@@ -99,6 +112,16 @@ public final class Bench {
         local.form(Set.of());
         local.awaitReady(START_PATIENCE);
         return local;
+    }
+
+    private List<String> unusualFlags(NodeConfig node) {
+        List<String> flags = new ArrayList<>();
+        if (options.cluster == null) {
+            flags.addAll(List.of(
+                    System.getenv().getOrDefault("MERIDIAN_JVM_FLAGS", "").split("\\s+")));
+            flags.addAll(sizing.launch(node, seating).jvmFlags());
+        }
+        return flags;
     }
 
     private void publish(Report report, Workspace workspace) throws IOException {

@@ -29,6 +29,18 @@ public final class BenchOptions {
     @Option(names = "--tls", description = "Give the cluster keys, so that clients and nodes use TLS.")
     boolean tls;
 
+    @Option(
+            names = "--layout",
+            paramLabel = "LAYOUT",
+            description = "spread gives each role processes of its own. It is the only one so far.")
+    String layout = "spread";
+
+    @Option(
+            names = "--tuned",
+            description =
+                    "Depart from a user's defaults for speed: several desks in a gateway and, at high rates, pinned processors and entry_interval_us.")
+    boolean tuned;
+
     @Option(names = "--gateways", paramLabel = "N", description = "Default: by the workload's sessions and rate.")
     int gateways;
 
@@ -59,7 +71,7 @@ public final class BenchOptions {
             names = "--load-port",
             paramLabel = "PORT",
             description =
-                    "Start no load here, but wait for N + 1 times 'meridian load HOST PORT'. The port is open to all, and hands out the run's passwords.")
+                    "Start no load here, but wait for N + 1 times 'meridian load HOST PORT', and for more if the workload has an audience. The port is open to all, and hands out the run's passwords.")
     int loadPort;
 
     @Option(

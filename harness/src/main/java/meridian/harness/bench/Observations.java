@@ -2,13 +2,16 @@ package meridian.harness.bench;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import meridian.harness.fault.FaultOutcome;
 import meridian.harness.fault.Faults;
+import meridian.harness.fault.LagJudge;
 import meridian.harness.load.Measurements;
 import meridian.harness.report.Figures;
 import meridian.harness.report.Report;
 import meridian.harness.traffic.Timeline;
+import meridian.harness.watch.Findings;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Workload;
@@ -22,18 +25,30 @@ record Observations(
         Monitor monitor,
         Faults faults,
         List<FaultOutcome> outcomes,
-        long startNanos) {
+        LagJudge lagJudge,
+        long startNanos,
+        long hostStealMillis) {
 
-    Report report(Workload workload, Testbed testbed, Verdict verdict) {
-        List<String> violations = new ArrayList<>(testbed.violations());
-        violations.addAll(measurements.countsUnder(Measurements.PROBLEM).keySet());
-        List<Report.Fenced> fenced = fenced(violations);
+    Report report(Workload workload, Setup setup, Testbed testbed, Verdict verdict) {
+        Findings findings = testbed.findings();
+        measurements
+                .countsUnder(Measurements.PROBLEM)
+                .forEach((problem, times) -> findings.add(Findings.Kind.CLIENT_GAVE_UP, problem, times));
+        List<Report.Fenced> fenced = fenced(testbed);
+        lagJudge.judge(measurements.delays(), findings);
+        lagJudge.judge(monitor.riskDelays(), findings);
+        Map<String, Long> violationCounts = findings.counts();
+        violationCounts.putAll(verdict.violationCounts());
+        List<String> violations = new ArrayList<>(findings.inWords());
         violations.addAll(verdict.violations());
         Figures figures = new Figures(new Timeline(workload.phases()), measurements);
         return new Report(
                 workload.name(),
                 workload.seed(),
+                setup.layout(),
+                setup.settings(),
                 violations,
+                violationCounts,
                 figures.sent(),
                 Math.max(measurements.count(Measurements.UNANSWERED), verdict.unanswered()),
                 figures.shed(),
@@ -41,11 +56,12 @@ record Observations(
                 verdict.fills(),
                 verdict.liquidations(),
                 measurements.count(Measurements.SESSIONS_CONNECTED),
+                measurements.count(Measurements.AUDIENCE_CONNECTED),
                 testbed.cluster().config().replicas().size(),
                 figures.measuredRate(),
                 monitor.elections(),
                 figures.measuredLatency(),
-                figures.lag(Measurements.QUIET_HALF_LATENCY),
+                figures.measuredQuietHalfLatency(),
                 figures.lag(Measurements.MARKETDATA_LAG),
                 figures.lag(Measurements.DROPCOPY_LAG),
                 figures.lag(Measurements.SEND_LATENESS),
@@ -60,17 +76,22 @@ record Observations(
                         .toList(),
                 monitor.cpuCores(),
                 monitor.maxRssMb(),
+                figures.cpuMicrosPerRequest(monitor.venueCores()),
+                monitor.busiestThreads(),
+                hostStealMillis / 1e3,
                 figures.traffic(),
                 figures.seconds());
     }
 
-    private List<Report.Fenced> fenced(List<String> violations) {
+    private List<Report.Fenced> fenced(Testbed testbed) {
         List<Report.Fenced> fenced = new ArrayList<>();
         for (Monitor.Fence fence : monitor.fences()) {
             OptionalLong detectedMillis = faults.detectionMillis(fence);
             if (detectedMillis.isEmpty()) {
-                violations.add(fence.replica() + " was fenced at " + fence.firstDivergentSequence()
-                        + " without having been corrupted: " + fence.reason());
+                testbed.violation(
+                        Findings.Kind.FENCED_WITHOUT_CAUSE,
+                        fence.replica() + " was fenced at " + fence.firstDivergentSequence()
+                                + " without having been corrupted: " + fence.reason());
             }
             fenced.add(new Report.Fenced(
                     fence.replica(), fence.firstDivergentSequence(), detectedMillis.orElse(0), fence.reason()));

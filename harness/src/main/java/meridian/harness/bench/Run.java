@@ -11,6 +11,7 @@ import meridian.client.SessionConfig;
 import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.fault.FaultOutcome;
 import meridian.harness.fault.Faults;
+import meridian.harness.fault.LagJudge;
 import meridian.harness.load.IndexFeed;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.Measurements;
@@ -21,6 +22,8 @@ import meridian.harness.traffic.Market;
 import meridian.harness.traffic.Opening;
 import meridian.harness.traffic.Passwords;
 import meridian.harness.traffic.Timeline;
+import meridian.harness.watch.Findings;
+import meridian.harness.watch.HostSteal;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.SequenceCopy;
 import meridian.harness.watch.Testbed;
@@ -70,8 +73,8 @@ final class Run {
         timeline = new Timeline(workload.phases());
     }
 
-    Report perform(String operatorPassword) throws Exception {
-        try (Checker checker = new Checker(workspace.evidence());
+    Report perform(String operatorPassword, Setup setup) throws Exception {
+        try (Checker checker = new Checker(workspace.evidence(), workload.audience() > 0);
                 SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.evidence(), checker)) {
             Observations seen = trade(operatorPassword, sequence);
             workspace.stopProcesses();
@@ -79,7 +82,7 @@ final class Run {
                     String.format("checking %,d records", seen.evidence().drainedThrough()));
             sequence.finishChecking();
             Verdict verdict = checker.judge(seen.evidence());
-            return seen.report(workload, testbed, verdict);
+            return seen.report(workload, setup, testbed, verdict);
         }
     }
 
@@ -100,7 +103,9 @@ final class Run {
                 index.startTimeline(startNanos);
                 monitor.startCounting(nanos -> timeline.isMeasured(nanos - startNanos));
                 faults.schedule(startNanos, startNanos + timeline.endNanos());
+                long stolenBefore = HostSteal.millis();
                 load.perform(Step.RUN, startNanos, PATIENCE.plusNanos(10 * timeline.endNanos()));
+                long stolenMillis = HostSteal.millis() - stolenBefore;
                 List<FaultOutcome> outcomes = faults.outcomes();
                 if (declaredOutages.file() != null) {
                     faults.awaitEveryReplica();
@@ -117,7 +122,9 @@ final class Run {
                 outages.addAll(declaredOutages.read());
                 var evidence =
                         new Evidence(load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, outages);
-                return new Observations(evidence, measurements, monitor, faults, outcomes, startNanos);
+                LagJudge lagJudge = faults.lagJudge(startNanos, declaredOutages);
+                return new Observations(
+                        evidence, measurements, monitor, faults, outcomes, lagJudge, startNanos, stolenMillis);
             }
         }
     }
@@ -153,8 +160,10 @@ final class Run {
         List<HashReport> hashes = new ArrayList<>(testbed.hashesOfLiveReplicas(testbed.head()));
         for (NodeStatus replica : testbed.cluster().statuses(testbed.enabledReplicas())) {
             if (hashes.stream().noneMatch(hash -> hash.replica().equals(replica.name()))) {
-                testbed.violation(replica.name() + " gave no hash at the end: "
-                        + replica.whyNotReady().orElse("it is behind"));
+                testbed.violation(
+                        Findings.Kind.NO_FINAL_HASH,
+                        replica.name() + " gave no hash at the end: "
+                                + replica.whyNotReady().orElse("it is behind"));
             }
         }
         return hashes;

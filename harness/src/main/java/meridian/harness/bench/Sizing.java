@@ -28,6 +28,10 @@ record Sizing(Workload workload, int cores) {
     private static final int RATE_PER_LOAD_SHARE = 37_500;
 
     private static final int CORES_PER_LOAD_SHARE = 2;
+    private static final int LEVEL_FEEDS_PER_SHARE = 1_250;
+    private static final int LEVEL_FEEDS_PER_ORDER_FEED = 25;
+    private static final int CORES_PER_AUDIENCE_SHARE = 4;
+    private static final int SPARE_CONNECTIONS = 64;
     private static final int WITNESSES = 3;
     /** Two each of risk, market data, drop copy and snapshotter. */
     private static final int OTHER_REPLICAS = 8;
@@ -49,7 +53,9 @@ record Sizing(Workload workload, int cores) {
 
     /** As many as its open files allow: every further JVM would compile the same code again, on the venue's cores. */
     int sharesPerLoadProcess(int shares) {
-        return Math.max(1, MAX_SESSIONS_PER_PROCESS / ceilDiv(workload.sessions(), shares));
+        int sockets = Math.max(
+                ceilDiv(workload.sessions(), shares), ceilDiv(workload.audience(), Math.max(1, audienceShares())));
+        return Math.max(1, MAX_SESSIONS_PER_PROCESS / sockets);
     }
 
     /** Enough that the others can take the sessions of one that fails. Any more would each run a core for nothing. */
@@ -57,6 +63,23 @@ record Sizing(Workload workload, int cores) {
         int fewest = ceilDiv(workload.sessions(), MAX_SESSIONS_PER_PROCESS) + 1;
         int allowed = workload.replicas() == 0 ? Integer.MAX_VALUE : workload.replicas() - WITNESSES - OTHER_REPLICAS;
         return Math.max(fewest, Math.min(allowed, ceilDiv(desks(), DESKS_PER_GATEWAY)));
+    }
+
+    int desksPerGateway(int gateways) {
+        return Math.min(DESKS_PER_GATEWAY, ceilDiv(desks(), gateways));
+    }
+
+    int audienceShares() {
+        int wanted = ceilDiv(
+                workload.levelSubscribers() + (double) LEVEL_FEEDS_PER_ORDER_FEED * workload.orderSubscribers(),
+                LEVEL_FEEDS_PER_SHARE);
+        int forSockets = ceilDiv(workload.audience(), SESSIONS_PER_PROCESS);
+        return Math.max(forSockets, Math.min(wanted, cores / CORES_PER_AUDIENCE_SHARE));
+    }
+
+    /** The default, unless one replica could not then take the whole audience when the other fails. */
+    private long marketDataConnections() {
+        return Math.max(Setting.MARKETDATA_CONNECTIONS.defaultValue(), workload.audience() + SPARE_CONNECTIONS);
     }
 
     private int desks() {
@@ -72,7 +95,7 @@ record Sizing(Workload workload, int cores) {
         ClusterLayout layout = LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, gateways)
                 .nodes(NodeRole.MATCHING, matching)
-                .set(Setting.GATEWAY_DESKS, Math.min(DESKS_PER_GATEWAY, ceilDiv(desks(), gateways)))
+                .set(Setting.MARKETDATA_CONNECTIONS, marketDataConnections())
                 .set(Setting.RETAIN_MESSAGES, retainedMessages())
                 .set(Setting.WARM_UP_MS, needsWarmUp() ? Setting.WARM_UP_MS.defaultValue() : 0);
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;

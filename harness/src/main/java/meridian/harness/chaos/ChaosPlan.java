@@ -31,7 +31,7 @@ final class ChaosPlan {
             Target.FOLLOWER,
             Target.FOLLOWER,
             Target.GATEWAY,
-            Target.GATEWAY,
+            Target.GATEWAY_REPLICA,
             Target.MATCHING,
             Target.MATCHING,
             Target.RELAY,
@@ -73,7 +73,7 @@ final class ChaosPlan {
             faults.add(new Fault(tenths(atS + random.nextDouble(0.5, 3)), Action.ROLLBACK, Target.MATCHING, null));
         }
         faults.sort(Comparator.comparingDouble(Fault::atS));
-        return new Workload("chaos-" + seed, seed, 200, 80, 12, 0.5, 4_000, 40, 0, 0, phases, faults);
+        return new Workload("chaos-" + seed, seed, 200, 80, 12, 0.5, 4_000, 40, 0, 0, 0, 0, phases, faults);
     }
 
     private Phase phase(double seconds, double rate, double priceMovePct, double slowReaderShare) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.harness.load.RunClock;
+import meridian.harness.watch.Findings;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Monitor.Fence;
 import meridian.harness.watch.Testbed;
@@ -81,6 +82,6 @@ final class Corruptions {
                 return; // Another fault has killed it, and the damage with it.
             }
         }
-        testbed.violation(victim.name() + " was corrupted and never fenced");
+        testbed.violation(Findings.Kind.NOT_FENCED, victim.name() + " was corrupted and never fenced");
     }
 }

@@ -1,5 +1,6 @@
 package meridian.harness.fault;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,8 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import meridian.client.OperatorClient;
 import meridian.harness.load.RunClock;
+import meridian.harness.traffic.Timeline;
+import meridian.harness.watch.Findings;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Fault;
@@ -105,7 +108,7 @@ public final class Faults implements AutoCloseable {
             return outcome;
         } catch (Exception e) {
             Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
-            testbed.violation(fault + " did not land: " + cause.getMessage());
+            testbed.violation(Findings.Kind.FAULT_DID_NOT_LAND, fault + " did not land: " + cause.getMessage());
             return FaultOutcome.didNotLand(fault, dueNanos);
         }
     }
@@ -127,6 +130,20 @@ public final class Faults implements AutoCloseable {
 
     public List<Outage> outages() {
         return health.outages();
+    }
+
+    /** Waits until every fault is over. */
+    public LagJudge lagJudge(long startNanos, DeclaredOutages declared)
+            throws InterruptedException, ExecutionException, IOException {
+        List<Outage> unknownVictims = declared.file() != null
+                ? List.of(new Outage(0, Long.MAX_VALUE))
+                : outcomes().stream()
+                        .filter(outcome -> outcome.fault().action() == Action.ROLL)
+                        .map(roll -> new Outage(roll.beganNanos(), roll.overNanos()))
+                        .sorted(Comparator.comparingLong(Outage::fromNanos))
+                        .toList();
+        Timeline timeline = new Timeline(workload.phases());
+        return new LagJudge(testbed.cluster().config(), health, timeline, startNanos, declared.read(), unknownVictims);
     }
 
     public List<RuleSwitch> switches() {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import meridian.harness.load.RunClock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -22,7 +23,10 @@ final class Health {
     private final List<NodeConfig> witnesses;
     private final Map<NodeConfig, Integer> faultsByNode = new HashMap<>();
     private final List<Outage> outages = new ArrayList<>();
+    private final List<Change> changes = new ArrayList<>();
     private long outageSinceNanos = NEVER;
+
+    private record Change(long nanos, Set<NodeConfig> hurt) {}
 
     Health(ClusterConfig cluster, List<NodeConfig> witnesses) {
         this.cluster = cluster;
@@ -31,6 +35,7 @@ final class Health {
 
     synchronized void hurt(NodeConfig node) {
         faultsByNode.merge(node, 1, Integer::sum);
+        noteChange();
         if (outageSinceNanos == NEVER && isOutage()) {
             outageSinceNanos = RunClock.now();
         }
@@ -38,6 +43,7 @@ final class Health {
 
     synchronized void healed(NodeConfig node) {
         faultsByNode.computeIfPresent(node, (same, count) -> count == 1 ? null : count - 1);
+        noteChange();
         if (outageSinceNanos != NEVER && !isOutage()) {
             outages.add(new Outage(outageSinceNanos, RunClock.now()));
             outageSinceNanos = NEVER;
@@ -72,10 +78,35 @@ final class Health {
         return all;
     }
 
+    /**
+     * When a role could not help falling behind: all of these replicas of it were hurt, or nothing could be committed or relayed,
+     * or, for a role that sends only what is certified, a majority of witnesses was hurt. The gateways make no difference.
+     */
+    synchronized List<Outage> excusesFor(Collection<NodeConfig> replicas, boolean needsWitnesses) {
+        List<Outage> excuses = new ArrayList<>();
+        for (int index = 0; index < changes.size(); index++) {
+            Set<NodeConfig> hurt = changes.get(index).hurt();
+            if (hurt.containsAll(replicas)
+                    || hurt.containsAll(cluster.nodes(NodeRole.RELAY))
+                    || lacksMajority(cluster.nodes(NodeRole.SEQUENCER), hurt)
+                    || (needsWitnesses && lacksMajority(witnesses, hurt))) {
+                long toNanos =
+                        index + 1 < changes.size() ? changes.get(index + 1).nanos() : NEVER;
+                excuses.add(new Outage(changes.get(index).nanos(), toNanos));
+            }
+        }
+        return excuses;
+    }
+
+    private void noteChange() {
+        changes.add(new Change(RunClock.now(), Set.copyOf(faultsByNode.keySet())));
+    }
+
     private boolean lacksMajority(Collection<NodeConfig> members) {
-        return members.stream()
-                        .filter(member -> !faultsByNode.containsKey(member))
-                        .count()
-                <= members.size() / 2;
+        return lacksMajority(members, faultsByNode.keySet());
+    }
+
+    private static boolean lacksMajority(Collection<NodeConfig> members, Set<NodeConfig> hurt) {
+        return members.stream().filter(member -> !hurt.contains(member)).count() <= members.size() / 2;
     }
 }

@@ -3,6 +3,7 @@ package meridian.harness.fault;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import meridian.harness.load.RunClock;
+import meridian.harness.watch.Findings;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Testbed;
 import meridian.operator.cluster.Await;
@@ -44,8 +45,10 @@ final class Recovery {
                 leastBehind = Math.min(behind, leastBehind);
                 progressNanos = RunClock.now();
             } else if (RunClock.now() - progressNanos > PATIENCE_NANOS) {
-                testbed.violation(node.name() + " did not recover: "
-                        + status.whyNotReady().orElse(behind + " behind"));
+                testbed.violation(
+                        Findings.Kind.NOT_RECOVERED,
+                        node.name() + " did not recover: "
+                                + status.whyNotReady().orElse(behind + " behind"));
                 return;
             }
         }

@@ -38,7 +38,11 @@ final class Victims {
     }
 
     static NodeRole role(Target target) {
-        return target.isSequencer() ? NodeRole.SEQUENCER : NodeRole.valueOf(target.name());
+        return switch (target) {
+            case LEADER, FOLLOWER -> NodeRole.SEQUENCER;
+            case GATEWAY_REPLICA -> NodeRole.GATEWAY;
+            default -> NodeRole.valueOf(target.name());
+        };
     }
 
     /** Waits, if need be, for a node that fits. The result is disabled and hurt, and holds each node's last status. */

@@ -16,7 +16,7 @@ import meridian.platform.net.Tls;
 /**
  * All that a load process needs to know.
  *
- * @param share null for the process that subscribes to market data and drop copy
+ * @param share of the traders or of the audience
  * @param recording where to record; null for a process on another machine, which sends its recording at the end
  * @param venueCertificate the authority to trust, in PEM; null for plain TCP
  */
@@ -24,9 +24,16 @@ record Assignment(
         Workload workload,
         Passwords passwords,
         Map<NodeRole, List<Address>> services,
+        Part part,
         Share share,
         String recording,
         String venueCertificate) {
+
+    enum Part {
+        TRADERS,
+        SUBSCRIBERS,
+        AUDIENCE
+    }
 
     record Address(String host, int port) {}
 

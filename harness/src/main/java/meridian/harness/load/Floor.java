@@ -1,6 +1,7 @@
 package meridian.harness.load;
 
 import meridian.client.session.RequestPool;
+import meridian.client.session.Session;
 import meridian.harness.traffic.OrderFlow;
 import meridian.harness.traffic.Trader;
 import meridian.protocol.Envelope;
@@ -103,6 +104,13 @@ final class Floor {
         stopwatch.onOutcome(dueNanos, lastOutcomeNanos - startNanos, timed, shed);
         if (timed && trader.isInQuietHalfOf(sessions)) {
             stopwatch.onQuietSessionsOutcome(dueNanos, lastOutcomeNanos - startNanos);
+        }
+    }
+
+    void onDisconnected(String reason) {
+        count("disconnected." + reason.replaceAll("[0-9]+", "N"));
+        if (startNanos != 0 && !reason.equals(Session.LEFT_BY_CHOICE)) {
+            count(Measurements.connectionsLostAt(RunClock.now() - startNanos));
         }
     }
 

@@ -22,7 +22,7 @@ import meridian.operator.local.Jvm;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 
-/** The load processes of a run, as its benchmark sees them: one for the subscribers, and one for each share of traders. */
+/** The load processes of a run, as its benchmark sees them: one for the subscribers, and one for each share of the traders and of the audience. */
 public final class LoadGenerator implements AutoCloseable {
     /** A pause here would be reported as the venue's latency, so the young space holds a whole run's garbage (journal/085). */
     private static final List<String> JVM_FLAGS = List.of(
@@ -48,11 +48,14 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<Process> processes = new ArrayList<>();
     private final List<ControlLink> links = new ArrayList<>();
     private final ServerSocket door;
-    private final int shares;
+    private final List<Job> jobs = new ArrayList<>();
+
+    private record Job(Assignment.Part part, Share share) {}
 
     /** @param remotePort where processes started by hand on other machines report; 0 to start them here */
     public LoadGenerator(
             int shares,
+            int audienceShares,
             int sharesPerProcess,
             int remotePort,
             List<String> jvmFlags,
@@ -60,14 +63,16 @@ public final class LoadGenerator implements AutoCloseable {
             Path evidence,
             Path logs)
             throws IOException {
-        this.shares = shares;
+        addJobs(Assignment.Part.TRADERS, shares);
+        addJobs(Assignment.Part.SUBSCRIBERS, 1);
+        addJobs(Assignment.Part.AUDIENCE, audienceShares);
         this.remotePort = remotePort;
         this.evidence = evidence;
-        door = new ServerSocket(remotePort, shares + 1, remotePort == 0 ? InetAddress.getLoopbackAddress() : null);
+        door = new ServerSocket(remotePort, jobs.size(), remotePort == 0 ? InetAddress.getLoopbackAddress() : null);
         door.setSoTimeout((int) ARRIVAL_PATIENCE.toMillis());
         List<String> flags =
                 Stream.concat(JVM_FLAGS.stream(), jvmFlags.stream()).toList();
-        for (int left = shares + 1; left > 0 && remotePort == 0; left -= sharesPerProcess) {
+        for (int left = jobs.size(); left > 0 && remotePort == 0; left -= sharesPerProcess) {
             List<String> arguments = List.of(
                     door.getInetAddress().getHostAddress(),
                     Integer.toString(door.getLocalPort()),
@@ -79,6 +84,10 @@ public final class LoadGenerator implements AutoCloseable {
                             logs.resolve("load.log").toFile()))
                     .start());
         }
+    }
+
+    private void addJobs(Assignment.Part part, int shares) {
+        IntStream.range(0, shares).forEach(index -> jobs.add(new Job(part, new Share(index, shares))));
     }
 
     public void assign(Workload workload, Passwords passwords, ClusterConfig cluster) throws IOException {
@@ -93,11 +102,13 @@ public final class LoadGenerator implements AutoCloseable {
         String certificate = cluster.keys().isEmpty()
                 ? null
                 : Files.readString(cluster.keys().get().nodeAuthority().certificate());
-        for (int number = 0; number <= shares; number++) {
+        for (int number = 0; number < jobs.size(); number++) {
             links.add(new ControlLink(door.accept()));
-            Share share = number == shares ? null : new Share(number, shares);
+            Job job = jobs.get(number);
             String recording = remotePort == 0 ? recording(number).toString() : null;
-            links.get(number).send(new Assignment(workload, passwords, services, share, recording, certificate));
+            links.get(number)
+                    .send(new Assignment(
+                            workload, passwords, services, job.part(), job.share(), recording, certificate));
         }
         door.close();
     }
@@ -132,7 +143,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** Complete after {@link #finish}. */
     public List<Path> recordings() {
-        return IntStream.rangeClosed(0, shares).mapToObj(this::recording).toList();
+        return IntStream.range(0, jobs.size()).mapToObj(this::recording).toList();
     }
 
     private Path recording(int number) {

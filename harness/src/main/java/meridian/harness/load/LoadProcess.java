@@ -91,9 +91,11 @@ public final class LoadProcess implements Subcommand {
     private Measurements run(Assignment assignment, Path recording, ControlLink control) throws IOException {
         try (Network network = new NettyNetwork(assignment.tls());
                 Recorder recorder = new Recorder(recording)) {
-            Load load = assignment.share() == null
-                    ? new Subscribers(assignment, network, recorder)
-                    : new Traders(assignment, network, recorder);
+            Load load = switch (assignment.part()) {
+                case TRADERS -> new Traders(assignment, network, recorder);
+                case SUBSCRIBERS -> new Subscribers(assignment, network, recorder);
+                case AUDIENCE -> new Audience(assignment, network, recorder);
+            };
             Queue<Command> commands = new ConcurrentLinkedQueue<>();
             new Daemons("control")
                     .newThread(() -> listen(control, commands, network))

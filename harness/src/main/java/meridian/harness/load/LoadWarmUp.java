@@ -33,7 +33,7 @@ final class LoadWarmUp {
     private static final Phase PHASE =
             new Phase(2.5, 20_000, true, Phase.Arrivals.POISSON, 0, 0, 1.1, 0.8, MIX, 2, 0, 0.005, 0.005, 1_000, 0);
     private static final Workload WORKLOAD =
-            new Workload("rehearsal", 1, 500, 200, 20, 0.5, 10_000, 200, 0, 0, List.of(PHASE), List.of());
+            new Workload("rehearsal", 1, 500, 200, 20, 0.5, 10_000, 200, 0, 0, 0, 0, List.of(PHASE), List.of());
     private static final List<Step> STEPS =
             List.of(Step.CONNECT, Step.OPEN_POSITIONS, Step.FILL_BOOKS, Step.WATCH, Step.RUN, Step.AWAIT_OUTCOMES);
 
@@ -52,7 +52,13 @@ final class LoadWarmUp {
             }
             var address = new Assignment.Address(gateway.getHostString(), gateway.getPort());
             var assignment = new Assignment(
-                    WORKLOAD, passwords, Map.of(NodeRole.GATEWAY, List.of(address)), new Share(0, 1), null, null);
+                    WORKLOAD,
+                    passwords,
+                    Map.of(NodeRole.GATEWAY, List.of(address)),
+                    Assignment.Part.TRADERS,
+                    new Share(0, 1),
+                    null,
+                    null);
             return trade(new Traders(assignment, network, recorder), network);
         } finally {
             Files.delete(recording);

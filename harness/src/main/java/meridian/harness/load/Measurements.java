@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
@@ -18,24 +19,28 @@ import org.HdrHistogram.Histogram;
  * @param worstWaitsMicros the longest wait that ended in each {@link #WAIT_SLOT_NANOS} from the first phase's start
  */
 public record Measurements(
-        Map<String, Long> counts, Map<String, List<byte[]>> histograms, List<Long> worstWaitsMicros) {
+        Map<String, Long> counts,
+        Map<String, List<byte[]>> histograms,
+        List<Long> worstWaitsMicros,
+        List<Delay> delays) {
     public static final long WAIT_SLOT_NANOS = 100_000_000;
 
     public static final String SESSIONS_CONNECTED = "sessions_connected";
+    public static final String AUDIENCE_CONNECTED = "audience_connected";
     public static final String UNANSWERED = "unanswered";
     public static final String RESTING_ORDERS = "resting_orders";
-    public static final String QUIET_HALF_LATENCY = "quiet_half_latency";
     public static final String SEND_LATENESS = "send_lateness";
     public static final String MARKETDATA_LAG = "marketdata_lag";
     public static final String DROPCOPY_LAG = "dropcopy_lag";
     /** The prefix of counts whose names describe something that should never have happened. */
     public static final String PROBLEM = "problem.";
 
+    private static final String CONNECTIONS_LOST = "connections_lost.";
     private static final long HIGHEST_MICROS = 1L << 32;
     private static final int SIGNIFICANT_DIGITS = 2;
 
     public Measurements() {
-        this(new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
+        this(new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
     }
 
     public static Histogram newHistogram() {
@@ -49,6 +54,15 @@ public record Measurements(
 
     public static String latencyIn(int phase, int second) {
         return "latency." + phase + "." + second;
+    }
+
+    public static String quietHalfLatencyIn(int phase) {
+        return "quiet_half_latency." + phase;
+    }
+
+    /** Traders' connections lost in the {@link #WAIT_SLOT_NANOS} that holds this time from the first phase's start. */
+    static String connectionsLostAt(long nanos) {
+        return CONNECTIONS_LOST + Math.floorDiv(nanos, WAIT_SLOT_NANOS);
     }
 
     public static String answeredIn(int phase) {
@@ -101,6 +115,14 @@ public record Measurements(
                 .orElse(0L);
     }
 
+    /** Traders' connections that ended between two such times, other than by their own choice. */
+    public long connectionsLost(long fromNanos, long toNanos) {
+        return LongStream.rangeClosed(
+                        Math.floorDiv(fromNanos, WAIT_SLOT_NANOS), Math.floorDiv(toNanos, WAIT_SLOT_NANOS))
+                .map(slot -> count(CONNECTIONS_LOST + slot))
+                .sum();
+    }
+
     public void add(String name, long count) {
         counts.merge(name, count, Long::sum);
     }
@@ -113,6 +135,7 @@ public record Measurements(
 
     public void add(Measurements other) {
         other.counts.forEach(this::add);
+        delays.addAll(other.delays);
         other.histograms.forEach((name, parts) ->
                 histograms.computeIfAbsent(name, absent -> new ArrayList<>()).addAll(parts));
         for (int slot = 0; slot < other.worstWaitsMicros.size(); slot++) {

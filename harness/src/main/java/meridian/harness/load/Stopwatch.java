@@ -13,7 +13,7 @@ final class Stopwatch {
     private final Timeline timeline;
     private final Histogram[][] latencies;
     private final Histogram sendLateness = Measurements.newHistogram();
-    private final Histogram quietHalf = Measurements.newHistogram();
+    private final Histogram[] quietHalves;
     private final long[] worstWaitsNanos;
     private final long[] answered;
     private final long[] shed;
@@ -28,6 +28,9 @@ final class Stopwatch {
                         .toArray(Histogram[]::new));
         worstWaitsNanos =
                 new long[(int) ((timeline.endNanos() + DRAIN_ALLOWANCE_NANOS) / Measurements.WAIT_SLOT_NANOS)];
+        quietHalves = Stream.generate(Measurements::newHistogram)
+                .limit(timeline.phaseCount())
+                .toArray(Histogram[]::new);
         answered = new long[timeline.phaseCount()];
         shed = new long[timeline.phaseCount()];
     }
@@ -57,20 +60,18 @@ final class Stopwatch {
 
     /** Under overload, the sessions that send least show whether the others are held back. */
     void onQuietSessionsOutcome(long dueNanos, long nowNanos) {
-        if (timeline.phase(timeline.phaseAt(dueNanos)).measured()) {
-            Measurements.record(quietHalf, nowNanos - dueNanos);
-        }
+        Measurements.record(quietHalves[timeline.phaseAt(dueNanos)], nowNanos - dueNanos);
     }
 
     void addTo(Measurements measurements) {
         for (int phase = 0; phase < latencies.length; phase++) {
             measurements.add(Measurements.answeredIn(phase), answered[phase]);
             measurements.add(Measurements.shedIn(phase), shed[phase]);
+            measurements.add(Measurements.quietHalfLatencyIn(phase), quietHalves[phase]);
             for (int second = 0; second < latencies[phase].length; second++) {
                 measurements.add(Measurements.latencyIn(phase, second), latencies[phase][second]);
             }
         }
-        measurements.add(Measurements.QUIET_HALF_LATENCY, quietHalf);
         measurements.add(Measurements.SEND_LATENESS, sendLateness);
         Arrays.stream(worstWaitsNanos)
                 .forEach(nanos -> measurements.worstWaitsMicros().add(nanos / 1_000));

@@ -23,7 +23,6 @@ import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.reference.record.Recorder;
-import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 
 /** Every book's feed and every clearing firm's drop copy, spread over the replicas. Lag runs from the sequencer's stamp. */
@@ -34,20 +33,18 @@ final class Subscribers implements Load {
 
     private final Assignment assignment;
     private final Workload workload;
-    private final Timeline timeline;
     private final Network network;
     private final Recorder recorder;
     private final List<Duty> clients = new ArrayList<>();
     private final Measurements measurements = new Measurements();
-    private final Histogram feedLag = Measurements.newHistogram();
-    private final Histogram clearingLag = Measurements.newHistogram();
+    private final LagMeter feedLag;
+    private final LagMeter clearingLag;
     private final BitSet connectedFirms = new BitSet();
     /** By instrument ID less one: the sequence number of its newest index update. */
     private final long[] newestUpdates;
 
     private Step step = Step.FINISH;
     private long stepNanos;
-    private long startNanos = Long.MAX_VALUE;
     private long awaitedSequence;
     private long lastReportNanos;
     private long lastProgressNanos;
@@ -57,7 +54,9 @@ final class Subscribers implements Load {
         this.network = network;
         this.recorder = recorder;
         workload = assignment.workload();
-        timeline = new Timeline(workload.phases());
+        Timeline timeline = new Timeline(workload.phases());
+        feedLag = new LagMeter(NodeRole.MARKETDATA, timeline);
+        clearingLag = new LagMeter(NodeRole.DROPCOPY, timeline);
         newestUpdates = new long[workload.instruments()];
     }
 
@@ -68,7 +67,10 @@ final class Subscribers implements Load {
         switch (step) {
             case CONNECT -> connectClearing();
             case WATCH, DRAIN -> awaitedSequence = argument;
-            case RUN -> startNanos = argument;
+            case RUN -> {
+                feedLag.startTimeline(argument);
+                clearingLag.startTimeline(argument);
+            }
             default -> {}
         }
         if (step == (workload.historyMessages() == 0 ? Step.CONNECT : Step.WATCH)) {
@@ -139,20 +141,17 @@ final class Subscribers implements Load {
 
     @Override
     public Measurements measurements() {
-        measurements.add(Measurements.MARKETDATA_LAG, feedLag);
-        measurements.add(Measurements.DROPCOPY_LAG, clearingLag);
+        feedLag.addTo(measurements, Measurements.MARKETDATA_LAG);
+        clearingLag.addTo(measurements, Measurements.DROPCOPY_LAG);
         return measurements;
     }
 
     /** Feed messages and clearing reports begin as responses do, with the record's number and time. */
-    private void time(Histogram lag, DirectBuffer message, int offset, long nowNanos) {
+    private void time(LagMeter lag, DirectBuffer message, int offset, long nowNanos) {
         if (Envelope.sequence(message, offset) <= awaitedSequence) {
             lastProgressNanos = nowNanos;
         }
-        long stampNanos = Envelope.timeNanos(message, offset);
-        if (timeline.isMeasured(stampNanos - startNanos)) {
-            Measurements.record(lag, nowNanos - stampNanos);
-        }
+        lag.onArrival(Envelope.timeNanos(message, offset), nowNanos);
     }
 
     private final class Feed implements MarketDataListener {
@@ -170,8 +169,10 @@ final class Subscribers implements Load {
         @Override
         public void onMessage(int instrumentId, DirectBuffer message, int offset, int length) {
             switch (Envelope.templateId(message, offset)) {
-                case InstrumentUpdateDecoder.TEMPLATE_ID ->
+                case InstrumentUpdateDecoder.TEMPLATE_ID -> {
                     newestUpdates[instrumentId - 1] = Envelope.sequence(message, offset);
+                    feedLag.noteIfLate(Envelope.timeNanos(message, offset), RunClock.now());
+                }
                 case BookOrderAddedDecoder.TEMPLATE_ID,
                         BookOrderReducedDecoder.TEMPLATE_ID,
                         BookTradeDecoder.TEMPLATE_ID -> time(feedLag, message, offset, RunClock.now());

@@ -177,7 +177,7 @@ final class TraderSession implements SessionListener {
     @Override
     public void onDisconnected(InetSocketAddress gateway, String reason) {
         if (connected) {
-            floor.count("disconnected." + reason.replaceAll("[0-9]+", "N"));
+            floor.onDisconnected(reason);
         }
         connected = false;
         askForTurn();

@@ -60,7 +60,20 @@ public final class Figures {
     }
 
     public Report.Lag lag(String name) {
-        Histogram lag = measurements.histogram(name);
+        return lag(measurements.histogram(name));
+    }
+
+    public Report.Lag measuredQuietHalfLatency() {
+        Histogram all = Measurements.newHistogram();
+        measuredPhases().forEach(phase -> all.add(measurements.histogram(Measurements.quietHalfLatencyIn(phase))));
+        return lag(all);
+    }
+
+    public double cpuMicrosPerRequest(double cores) {
+        return measuredRate() == 0 ? 0 : Math.round(cores * 1e8 / measuredRate()) / 100.0;
+    }
+
+    private static Report.Lag lag(Histogram lag) {
         return new Report.Lag(lag.getValueAtPercentile(50), lag.getValueAtPercentile(99), lag.getMaxValue());
     }
 
@@ -72,7 +85,8 @@ public final class Figures {
                         Math.round(measurements.count(Measurements.answeredIn(phase))
                                 / timeline.phase(phase).seconds()),
                         measurements.count(Measurements.shedIn(phase)),
-                        latency(latencies.get(phase))))
+                        latency(latencies.get(phase)),
+                        lag(Measurements.quietHalfLatencyIn(phase))))
                 .toList();
     }
 
@@ -104,7 +118,8 @@ public final class Figures {
                 rounded(overNanos / 1e9),
                 (measurements.worstWaitMicros(beganNanos, overNanos + AFTERMATH_NANOS) + 999) / 1_000,
                 outcome.caughtUpMillis(),
-                outcome.messagesBehind());
+                outcome.messagesBehind(),
+                measurements.connectionsLost(beganNanos, overNanos + AFTERMATH_NANOS));
     }
 
     public Report.Traffic traffic() {

@@ -7,12 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import meridian.harness.watch.ThreadUsage;
 
 /** A run's results. In JSON the names are in snake case, and are the contract of {@code docs/bench.md}. */
 public record Report(
         String name,
         long seed,
+        String layout,
+        Map<String, Object> settings,
         List<String> violations,
+        Map<String, Long> violationCounts,
         long sent,
         long unanswered,
         long shed,
@@ -20,6 +24,7 @@ public record Report(
         long fills,
         long liquidations,
         long sessionsConnected,
+        long audienceConnected,
         int replicas,
         long rateAchieved,
         int elections,
@@ -34,6 +39,9 @@ public record Report(
         List<Switch> switches,
         Map<String, Double> cpuCores,
         Map<String, Long> maxRssMb,
+        double cpuUsPerRequest,
+        Map<String, ThreadUsage.Busiest> busiestThreads,
+        double hostStealS,
         Traffic traffic,
         List<Second> seconds) {
 
@@ -41,7 +49,13 @@ public record Report(
 
     public record Lag(long p50, long p99, long max) {}
 
-    public record PhaseResult(double seconds, boolean measured, long rateAchieved, long shed, Latency latencyUs) {}
+    public record PhaseResult(
+            double seconds,
+            boolean measured,
+            long rateAchieved,
+            long shed,
+            Latency latencyUs,
+            Lag quietHalfLatencyUs) {}
 
     public record FaultResult(
             String action,
@@ -52,7 +66,8 @@ public record Report(
             double overS,
             long worstWaitMs,
             long caughtUpMs,
-            long messagesBehind) {}
+            long messagesBehind,
+            long disconnected) {}
 
     public record Fenced(String replica, long firstDivergentSeq, long detectedMs, String reason) {}
 

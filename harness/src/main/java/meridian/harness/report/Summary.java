@@ -29,6 +29,13 @@ public final class Summary {
         out.format("Rejections    %s%n", list(traffic.rejections()));
         out.format("Disconnected  %s%n", list(traffic.disconnections()));
         out.format("Cores         %s%n", list(report.cpuCores()));
+        out.format(
+                "Processors    %.1f us a request; the host withheld %.1f s%n",
+                report.cpuUsPerRequest(), report.hostStealS());
+        report.busiestThreads()
+                .forEach((role, busiest) ->
+                        out.format("Busiest       %.2f %s on %s%n", busiest.share(), busiest.thread(), busiest.node()));
+        out.format("Settings      %s layout; not as by default: %s%n", report.layout(), list(report.settings()));
         out.format("Memory, MB    %s%n", list(report.maxRssMb()));
     }
 
@@ -49,10 +56,13 @@ public final class Summary {
         for (Report.FaultResult fault : report.faults()) {
             out.format("Fault         %s %s at %.1f s: ", fault.action(), fault.target(), fault.beganS());
             out.format(
-                    fault.landed() ? "worst wait %,d ms; %,d messages behind, caught up in %,d ms%n" : "DID NOT LAND%n",
+                    fault.landed()
+                            ? "worst wait %,d ms; %,d messages behind, caught up in %,d ms; %,d disconnected%n"
+                            : "DID NOT LAND%n",
                     fault.worstWaitMs(),
                     fault.messagesBehind(),
-                    fault.caughtUpMs());
+                    fault.caughtUpMs(),
+                    fault.disconnected());
         }
         report.fenced()
                 .forEach(fence -> out.format(
@@ -65,6 +75,9 @@ public final class Summary {
         report.violations().stream()
                 .limit(VIOLATIONS_SHOWN)
                 .forEach(violation -> out.format("VIOLATION     %s%n", violation));
+        if (!report.violationCounts().isEmpty()) {
+            out.format("Violations    %s%n", list(report.violationCounts()));
+        }
     }
 
     private static void describeTotals(Report report, Formatter out) {
@@ -92,7 +105,9 @@ public final class Summary {
                 "%s %s: %d violations, %d unanswered, p99 %d us, worst wait %d ms",
                 report.passed() ? "PASSED" : "FAILED",
                 report.name(),
-                report.violations().size(),
+                report.violationCounts().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum(),
                 report.unanswered(),
                 report.latencyUs().p99(),
                 report.latencyUs().max() / 1_000);

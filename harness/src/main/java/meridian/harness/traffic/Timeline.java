@@ -2,6 +2,7 @@ package meridian.harness.traffic;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.harness.workload.Phase;
 
 /**
@@ -52,6 +53,13 @@ public final class Timeline {
 
     public boolean isMeasured(long nanos) {
         return nanos >= 0 && nanos < endNanos() && phases.get(phaseAt(nanos)).measured();
+    }
+
+    public boolean isEverMeasured(long fromNanos, long toNanos) {
+        return IntStream.range(0, phases.size())
+                .anyMatch(index -> phases.get(index).measured()
+                        && fromNanos < startNanos[index + 1]
+                        && toNanos >= startNanos[index]);
     }
 
     /** Every mid as a multiple of its opening value. */

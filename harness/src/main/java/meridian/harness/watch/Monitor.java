@@ -1,6 +1,7 @@
 package meridian.harness.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import meridian.harness.load.Delay;
 import meridian.harness.load.RunClock;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.node.ProcessorTime;
 
 /** Looks at the cluster twice a second, for elections, fences, crashes and what its processes use. */
 public final class Monitor implements AutoCloseable {
@@ -22,11 +25,16 @@ public final class Monitor implements AutoCloseable {
     /** Replicas remember their fences, so they need not be disturbed as often as sequencers. */
     private static final int LOOKS_PER_REPLICA_LOOK = 4;
 
+    private static final long RISK_INTERVAL_MILLIS = 250;
+    private static final long THREADS_INTERVAL_MILLIS = 1_000;
+
     public record Fence(String replica, long firstDivergentSequence, long epochMillis, String reason) {}
 
     private final Testbed testbed;
     private final List<ProcessHandle> load;
-    private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(2);
+    private final ScheduledExecutorService timers;
+    private final ThreadUsage threads = new ThreadUsage();
+    private final List<RiskWatch> riskWatches = new ArrayList<>();
     private final Usage usage = new Usage();
     private final Map<NodeConfig, ProcessHandle> lastSeen = new HashMap<>();
     private final Set<Long> ledTerms = ConcurrentHashMap.newKeySet();
@@ -35,11 +43,17 @@ public final class Monitor implements AutoCloseable {
     private volatile LongPredicate isMeasured = nanos -> false;
     private long sampledNanos = RunClock.now();
     private long measuredNanos;
+    private long threadsSampledNanos = RunClock.now();
     private int looks;
 
     public Monitor(Testbed testbed, List<ProcessHandle> load) {
         this.testbed = testbed;
         this.load = load;
+        List<NodeConfig> risk = testbed.cluster().config().nodes(NodeRole.RISK);
+        // A thread for each task, so that a node that does not answer holds up no other look.
+        timers = Executors.newScheduledThreadPool(3 + risk.size());
+        risk.forEach(this::watchRisk);
+        timers.scheduleWithFixedDelay(this::sampleThreads, 0, THREADS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         timers.scheduleAtFixedRate(this::sampleProcesses, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         timers.scheduleWithFixedDelay(this::askNodes, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -82,6 +96,41 @@ public final class Monitor implements AutoCloseable {
         return usage.maxRssMb();
     }
 
+    /** All of the venue's processes. Those on other machines have only their own word for it. */
+    public synchronized double venueCores() {
+        return testbed.isLocal() ? usage.coresWithout(Set.of("load", "bench"), measuredNanos) : threads.cores();
+    }
+
+    public Map<String, ThreadUsage.Busiest> busiestThreads() {
+        return threads.busiestByRole();
+    }
+
+    /** Whatever the cause, faults included. */
+    public List<Delay> riskDelays() {
+        return riskWatches.stream().flatMap(watch -> watch.delays().stream()).toList();
+    }
+
+    private void watchRisk(NodeConfig node) {
+        RiskWatch watch = new RiskWatch(node.name(), RunClock.now());
+        riskWatches.add(watch);
+        Runnable look = () -> {
+            long askedNanos = RunClock.now();
+            watch.onStatus(testbed.cluster().status(node), askedNanos);
+        };
+        timers.scheduleWithFixedDelay(look, 0, RISK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void sampleThreads() {
+        long nowNanos = RunClock.now();
+        boolean measured = isMeasured.test(threadsSampledNanos + (nowNanos - threadsSampledNanos) / 2);
+        threadsSampledNanos = nowNanos;
+        for (NodeConfig node : testbed.enabled()) {
+            testbed.cluster()
+                    .view(node, ProcessorTime.VIEW, ProcessorTime.class)
+                    .ifPresent(time -> threads.sample(node, time, measured));
+        }
+    }
+
     private void askNodes() {
         boolean all = looks++ % LOOKS_PER_REPLICA_LOOK == 0;
         ask(all ? testbed.enabled() : testbed.enabled(NodeRole.SEQUENCER));
@@ -103,8 +152,10 @@ public final class Monitor implements AutoCloseable {
             ProcessHandle process = testbed.process(node).orElse(null);
             ProcessHandle before = lastSeen.put(node, process);
             if (before != null && !before.equals(process) && !testbed.isDoomed(before)) {
-                testbed.violation(node.name() + " ended by itself; its log ends:\n"
-                        + testbed.processes().process(node.name()).lastWords());
+                testbed.violation(
+                        Findings.Kind.PROCESS_ENDED,
+                        node.name() + " ended by itself; its log ends:\n"
+                                + testbed.processes().process(node.name()).lastWords());
             }
             if (process != null) {
                 usage.sample(node.role().label(), process, measured);

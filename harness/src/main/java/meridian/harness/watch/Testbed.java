@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -25,7 +24,7 @@ public final class Testbed {
     private final LocalCluster local;
     private final Set<NodeConfig> disabled = ConcurrentHashMap.newKeySet();
     private final Set<Long> doomedPids = ConcurrentHashMap.newKeySet();
-    private final List<String> violations = new CopyOnWriteArrayList<>();
+    private final Findings findings = new Findings();
 
     /** @param local null for a cluster on other machines */
     public Testbed(Cluster cluster, LocalCluster local) {
@@ -35,6 +34,10 @@ public final class Testbed {
 
     public Cluster cluster() {
         return cluster;
+    }
+
+    public boolean isLocal() {
+        return local != null;
     }
 
     public LocalCluster processes() {
@@ -114,11 +117,11 @@ public final class Testbed {
         return hashes;
     }
 
-    public void violation(String description) {
-        violations.add(description);
+    public void violation(Findings.Kind kind, String description) {
+        findings.add(kind, description, 1);
     }
 
-    public List<String> violations() {
-        return List.copyOf(violations);
+    public Findings findings() {
+        return findings;
     }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +39,14 @@ final class Usage {
         Map<String, Double> cores = new TreeMap<>();
         measuredCpu.forEach((role, cpu) -> cores.put(role, Math.round(100.0 * cpu.toNanos() / measuredNanos) / 100.0));
         return cores;
+    }
+
+    double coresWithout(Set<String> roles, long measuredNanos) {
+        return measuredCpu.entrySet().stream()
+                        .filter(role -> !roles.contains(role.getKey()))
+                        .mapToDouble(role -> role.getValue().toNanos())
+                        .sum()
+                / Math.max(1, measuredNanos);
     }
 
     /** A role's largest process. */

@@ -29,6 +29,8 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         LEADER,
         FOLLOWER,
         GATEWAY,
+        /** The same processes as {@link #GATEWAY}, for as long as one holds both the connections and the replica. */
+        GATEWAY_REPLICA,
         RISK,
         MATCHING,
         MARKETDATA,

@@ -17,6 +17,8 @@ public record Workload(
         int bookLevels,
         int replicas,
         long historyMessages,
+        int orderSubscribers,
+        int levelSubscribers,
         @JsonProperty("phase") List<Phase> phases,
         @JsonProperty("fault") List<Fault> faults) {
     private static final int MAX_SESSIONS = 990_000;
@@ -34,8 +36,18 @@ public record Workload(
         require(bookLevels >= 1 && bookLevels <= MAX_BOOK_LEVELS, "book_levels must be from 1 to " + MAX_BOOK_LEVELS);
         require(replicas >= 0 && replicas <= MAX_REPLICAS, "replicas must be from 0 to " + MAX_REPLICAS);
         require(historyMessages >= 0, "history_messages cannot be negative");
+        require(
+                orderSubscribers >= 0
+                        && levelSubscribers >= 0
+                        && (long) orderSubscribers + levelSubscribers <= MAX_SESSIONS,
+                "order_subscribers and level_subscribers must add up to between 0 and " + MAX_SESSIONS);
         require(phases != null && !phases.isEmpty(), "there must be at least one [[phase]]");
         faults = faults == null ? List.of() : faults;
+    }
+
+    /** The subscribers besides those that follow every book. */
+    public int audience() {
+        return orderSubscribers + levelSubscribers;
     }
 
     public double seconds() {

@@ -22,6 +22,8 @@ class BenchTest {
             perpetual_share = 0.5
             resting_orders = 400
             book_levels = 50
+            order_subscribers = 2
+            level_subscribers = 6
 
             [[phase]]
             seconds = 8
@@ -71,6 +73,15 @@ class BenchTest {
         assertThat(report.at("/latency_us/worst_second_p99").asLong()).isPositive();
         assertThat(report.at("/marketdata_lag_us/p99").asLong()).isPositive();
         assertThat(report.at("/dropcopy_lag_us/p99").asLong()).isPositive();
+        assertThat(report.get("audience_connected").asLong()).isEqualTo(8);
+        assertThat(report.get("layout").asText()).isEqualTo("spread");
+        assertThat(report.get("settings").fieldNames())
+                .toIterable()
+                .containsExactly("jvm_flags", "retain_messages", "warm_up_ms");
+        assertThat(report.get("violation_counts")).isEmpty();
+        assertThat(report.get("cpu_us_per_request").asDouble()).isPositive();
+        assertThat(report.at("/busiest_threads/sequencer/share").asDouble()).isPositive();
+        assertThat(report.at("/phases/0/quiet_half_latency_us/p99").asLong()).isPositive();
         assertThat(directory.resolve("smoke.html")).content().contains("kill leader");
         assertThat(data).isEmptyDirectory();
         assertThat(ProcessHandle.current().children()).isEmpty();

@@ -90,6 +90,15 @@ public final class Cluster {
         return Await.found("a leader", timeout, "no sequencer leads", () -> leaderAmong(statuses(sequencers.get())));
     }
 
+    /** Empty if the node does not answer. */
+    public <T> Optional<T> view(NodeConfig node, String name, Class<T> type) {
+        try {
+            return Optional.of(admin.view(node, name, type));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
     public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters) {
         try {
             return admin.action(node, name, parameters);

@@ -62,6 +62,10 @@ public final class AdminClient {
         return new String(request(node, "GET", "/metrics", STATUS_TIMEOUT), StandardCharsets.UTF_8);
     }
 
+    public <T> T view(NodeConfig node, String name, Class<T> type) throws IOException {
+        return JSON.readValue(request(node, "GET", "/view/" + name, STATUS_TIMEOUT), type);
+    }
+
     /** Returns the action's result. If the node refuses, the exception gives its reason. */
     public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters) throws IOException {
         return JSON.readTree(request(node, "POST", "/admin/" + name + query(parameters), ACTION_TIMEOUT));

@@ -120,6 +120,7 @@ public final class LiveNode implements Node, AutoCloseable {
                 "1 when the node is ready",
                 () -> admin.reasonsNotReady().isEmpty() ? 1 : 0);
         admin.fact("pid", ProcessHandle.current()::pid);
+        admin.view(ProcessorTime.VIEW, parameters -> ProcessorTime.now());
         admin.fact("incarnation", this::incarnation);
         admin.fact("isolated", this::isolated);
         admin.fault("isolate", parameters -> {

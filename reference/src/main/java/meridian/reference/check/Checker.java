@@ -35,8 +35,13 @@ public final class Checker implements RecordHandler, AutoCloseable {
 
     /** Keeps a scratch file in the directory, of about 45 bytes a record, until it is closed. */
     public Checker(Path scratchDirectory) throws IOException {
+        this(scratchDirectory, false);
+    }
+
+    /** @param feedDigests whether recordings may hold {@link FeedDigest}s, which takes 24 bytes more for each feed message */
+    public Checker(Path scratchDirectory, boolean feedDigests) throws IOException {
         spill = new Spill(Files.createDirectories(scratchDirectory).resolve("checker-" + UUID.randomUUID()));
-        expected = new Expected(spill, violations);
+        expected = new Expected(spill, violations, feedDigests);
         conveyor = new Conveyor(expected);
         model = new Exchange(conveyor);
         feeder = new Feeder(model);
@@ -89,6 +94,7 @@ public final class Checker implements RecordHandler, AutoCloseable {
         List<Verdict.Switch> switches = checkSwitches(trial);
         return new Verdict(
                 violations.inWords(),
+                violations.counts(),
                 trial.sent.sum(),
                 trial.unanswered.sum(),
                 trial.shed.sum(),

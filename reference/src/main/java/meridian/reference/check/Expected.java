@@ -20,7 +20,13 @@ final class Expected {
         /** Each request's deadline. */
         DEADLINES,
         /** The book's fingerprint after each feed message. */
-        BOOKS
+        BOOKS,
+        /** The same for the book of price levels. This and the next two are kept only for a {@link FeedDigest}. */
+        LEVEL_BOOKS,
+        /** The sum of the hashes of the feed's messages, up to each. */
+        ORDER_SUMS,
+        /** The same for the price-level view. */
+        LEVEL_SUMS
     }
 
     final Executions executions;
@@ -35,7 +41,11 @@ final class Expected {
     private final Stamp reportStamp = new Stamp();
     private final Stamp feedStamp = new Stamp();
 
-    Expected(Spill spill, Violations violations) {
+    private final boolean feedDigests;
+    private final LevelView levelView = new LevelView();
+
+    Expected(Spill spill, Violations violations, boolean feedDigests) {
+        this.feedDigests = feedDigests;
         this.violations = violations;
         this.spill = spill;
         executions = new Executions(spill.new Column());
@@ -73,6 +83,11 @@ final class Expected {
         fingerprints[instrumentId] += RebuiltBook.fingerprintChange(message);
         append(Stream.BOOKS, instrumentId, fingerprints[instrumentId]);
         rules.onFeed(message);
+        if (feedDigests) {
+            accumulate(Stream.LEVEL_BOOKS, instrumentId, RebuiltBook.levelFingerprintChange(message));
+            accumulate(Stream.ORDER_SUMS, instrumentId, feedStamp.hash(message));
+            accumulate(Stream.LEVEL_SUMS, instrumentId, feedStamp.hash(levelView.of(message)));
+        }
     }
 
     Spill.Cursor cursor(Stream stream, int key) {
@@ -82,6 +97,11 @@ final class Expected {
 
     List<Integer> keys(Stream stream) {
         return columns.get(stream).keySet().stream().sorted().toList();
+    }
+
+    private void accumulate(Stream stream, int key, long change) {
+        Spill.Column column = columns.get(stream).get(key);
+        append(stream, key, (column == null ? 0 : column.last()) + change);
     }
 
     private long append(Stream stream, int key, long value) {

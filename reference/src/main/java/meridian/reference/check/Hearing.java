@@ -3,6 +3,7 @@ package meridian.reference.check;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import meridian.protocol.sbe.BookView;
 import meridian.reference.check.Violations.Kind;
 import meridian.reference.record.Event;
 import meridian.reference.record.EventKind;
@@ -22,6 +23,8 @@ final class Hearing {
     private final Int2ObjectHashMap<Judge> clearingSessions = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<Judge> feeds = new Long2ObjectHashMap<>();
 
+    private final Int2ObjectHashMap<Judge> digests = new Int2ObjectHashMap<>();
+
     Hearing(Trial trial, Path recording, int share, int shares) {
         this.trial = trial;
         this.recording = recording;
@@ -38,6 +41,7 @@ final class Hearing {
         sessions.values().forEach(Judge::finish);
         clearingSessions.values().forEach(Judge::finish);
         feeds.values().forEach(Judge::finish);
+        digests.values().forEach(Judge::finish);
     }
 
     private void onEvent(Event event) {
@@ -45,6 +49,7 @@ final class Hearing {
             switch (event.kind()) {
                 case FEED_SUBSCRIBED -> onFeedEvent((int) event.first(), event);
                 case FEED_RECEIVED -> onFeedEvent(Messages.instrumentId(event.message()), event);
+                case DIGEST_SUBSCRIBED, DIGEST_OF_SNAPSHOT, DIGEST_OF_RUN -> onDigestEvent(event);
                 default -> onSessionEvent(event);
             }
         } catch (IndexOutOfBoundsException e) {
@@ -67,6 +72,16 @@ final class Hearing {
         if (instrumentId != 0 && isOurs(instrumentId)) {
             long key = (long) event.party() << Integer.SIZE | instrumentId;
             feeds.computeIfAbsent(key, unused -> new FeedJudge(trial, stamp, event.party(), instrumentId))
+                    .onEvent(event);
+        }
+    }
+
+    /** A subscription's first event is the one that names its book and its view. */
+    private void onDigestEvent(Event event) {
+        if (isOurs(event.party())) {
+            digests.computeIfAbsent(
+                            event.party(),
+                            id -> new DigestJudge(trial, id, (int) event.first(), BookView.get((short) event.second())))
                     .onEvent(event);
         }
     }

@@ -25,11 +25,20 @@ final class RebuiltBook {
 
     /** Adding this up over a feed gives the fingerprint of its book, without building the book. */
     static long fingerprintChange(DirectBuffer message) {
+        return fingerprintChange(message, true);
+    }
+
+    /** The same for a book that has one order, with ID 0, for each price level. */
+    static long levelFingerprintChange(DirectBuffer message) {
+        return fingerprintChange(message, false);
+    }
+
+    private static long fingerprintChange(DirectBuffer message, boolean byOrder) {
         BookOrderAddedDecoder change = change(message);
         if (change == null) {
             return 0;
         }
-        long weight = change.quantity() * Stamp.mix(change.orderId(), change.sideRaw(), change.price());
+        long weight = change.quantity() * Stamp.mix(byOrder ? change.orderId() : 0, change.sideRaw(), change.price());
         return Messages.template(message) == BookOrderAddedDecoder.TEMPLATE_ID ? weight : -weight;
     }
 
@@ -106,7 +115,7 @@ final class RebuiltBook {
      * The three messages that change a book start with the same fields. Null for any other, and for a trade of what the
      * book never showed: an iceberg's reserve, or deleveraging.
      */
-    private static BookOrderAddedDecoder change(DirectBuffer message) {
+    static BookOrderAddedDecoder change(DirectBuffer message) {
         int template = Messages.template(message);
         if (template < BookOrderAddedDecoder.TEMPLATE_ID || template > BookTradeDecoder.TEMPLATE_ID) {
             return null;

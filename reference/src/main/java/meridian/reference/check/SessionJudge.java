@@ -15,8 +15,6 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Holds a session's requests against the sequence, its responses against the model, and its waits against the clock. */
 final class SessionJudge implements Judge {
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     private final Trial trial;
     private final Stamp stamp;
     private final int sessionId;
@@ -129,7 +127,8 @@ final class SessionJudge implements Judge {
             onRejected(request, Messages.read(new RejectedDecoder(), response).reason(), timeNanos);
         } else if (request.invalid) {
             trial.violations.add(Kind.INVALID_ACCEPTED, "an invalid request of %s got %s", name, response);
-        } else if (isLate(request, timeNanos)) {
+        }
+        if (isLate(request, timeNanos)) {
             long waitMillis = TimeUnit.NANOSECONDS.toMillis(timeNanos - request.sentNanos);
             trial.violations.add(Kind.LATE_OUTCOME, "%s waited %d ms for %s", name, waitMillis, response);
         }
@@ -152,18 +151,10 @@ final class SessionJudge implements Judge {
         }
     }
 
-    /** The two seconds start afresh when the client resumes reading, and when an outage that began within them ends. */
+    /** The two seconds start afresh when the client resumes reading. */
     private boolean isLate(Pending request, long timeNanos) {
         long startNanos = Math.max(request.sentNanos, readingSinceNanos);
-        boolean flooding = request.cancel && rateLimitedNanos >= request.sentNanos - LONGEST_WAIT_NANOS;
-        if (timeNanos - LONGEST_WAIT_NANOS <= startNanos || flooding) {
-            return false;
-        }
-        for (Evidence.Outage outage : trial.evidence.outages()) {
-            if (outage.fromNanos() - LONGEST_WAIT_NANOS <= startNanos) {
-                startNanos = Math.max(startNanos, outage.toNanos());
-            }
-        }
-        return timeNanos - LONGEST_WAIT_NANOS > startNanos;
+        boolean flooding = request.cancel && rateLimitedNanos >= request.sentNanos - TwoSeconds.NANOS;
+        return !flooding && timeNanos > TwoSeconds.end(startNanos, trial.evidence.outages());
     }
 }

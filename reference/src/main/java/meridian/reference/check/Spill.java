@@ -48,6 +48,10 @@ final class Spill implements AutoCloseable {
             return size;
         }
 
+        long last() {
+            return tail[(int) ((size - 1) % CHUNK_VALUES)];
+        }
+
         Cursor cursor() {
             return new Cursor(this);
         }

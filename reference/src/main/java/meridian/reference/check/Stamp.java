@@ -49,6 +49,12 @@ final class Stamp {
         return HASHER.hashLongLongLongToLong(first, second, third);
     }
 
+    /** All 64 bits, for sums over many messages. */
+    long hash(DirectBuffer message) {
+        message.getBytes(0, bytes, 0, message.capacity());
+        return HASHER.hashBytesToLong(bytes, 0, message.capacity());
+    }
+
     int digest(DirectBuffer message) {
         message.getBytes(0, bytes, 0, message.capacity());
         return digestOfCopy(message.capacity());

@@ -1,11 +1,13 @@
 package meridian.reference.check;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * What the checker found. The counts are of what recorded clients sent and received.
  *
  * @param violations the first few of each kind, in words; empty if every promise held
+ * @param violationCounts all of them, by kind
  * @param sent distinct requests, so not counting resends
  * @param shed valid orders rejected for lateness or by a rate limit
  * @param rejected all other rejections
@@ -14,6 +16,7 @@ import java.util.List;
  */
 public record Verdict(
         List<String> violations,
+        Map<String, Long> violationCounts,
         long sent,
         long unanswered,
         long shed,

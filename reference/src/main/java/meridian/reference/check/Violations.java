@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 
 /** Collects findings from any thread. One bug can break a million messages, so only a few of each kind are kept. */
@@ -46,6 +47,12 @@ final class Violations {
                     .toArray();
             examples.computeIfAbsent(kind, unused -> new ArrayList<>()).add(kind + ": " + format.formatted(readable));
         }
+    }
+
+    synchronized Map<String, Long> counts() {
+        Map<String, Long> byKind = new TreeMap<>();
+        examples.keySet().forEach(kind -> byKind.put(kind.name(), counts[kind.ordinal()]));
+        return byKind;
     }
 
     synchronized List<String> inWords() {

@@ -17,6 +17,7 @@ public final class Recorder implements AutoCloseable {
     private static final DirectBuffer NO_MESSAGE = new UnsafeBuffer(new byte[0]);
 
     private final RecordingWriter writer;
+    private final UnsafeBuffer sum = new UnsafeBuffer(new byte[Long.BYTES]);
 
     public Recorder(Path file) throws IOException {
         writer = new RecordingWriter(file);
@@ -64,6 +65,21 @@ public final class Recorder implements AutoCloseable {
     /** Every message from a market data replica, snapshots included. */
     public void feedReceived(int subscriberId, DirectBuffer message, int offset, int length) {
         record(EventKind.FEED_RECEIVED, subscriberId, 0, 0, 0, message, offset, length);
+    }
+
+    /** This and the next two are for a {@code FeedDigest}. */
+    public void digestSubscribed(int subscriberId, int instrumentId, int view) {
+        record(EventKind.DIGEST_SUBSCRIBED, subscriberId, 0, instrumentId, view);
+    }
+
+    public void digestOfSnapshot(int subscriberId, long number, long fingerprint) {
+        record(EventKind.DIGEST_OF_SNAPSHOT, subscriberId, 0, number, fingerprint);
+    }
+
+    /** The event's message is the sum. */
+    public void digestOfRun(int subscriberId, long firstNumber, long lastNumber, long sumOfHashes) {
+        sum.putLong(0, sumOfHashes);
+        record(EventKind.DIGEST_OF_RUN, subscriberId, 0, firstNumber, lastNumber, sum, 0, Long.BYTES);
     }
 
     /** Every ExecutionReport with its MsgSeqNum and PossDupFlag, turned back into a {@code ClearingFill}. */

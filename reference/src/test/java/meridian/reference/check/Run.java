@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.protocol.Channel;
 import meridian.protocol.RecordKind;
@@ -33,6 +34,7 @@ final class Run {
     final List<Evidence.Outage> outages = new ArrayList<>();
     final Set<Integer> unrecordedSessions = new HashSet<>();
     final Exchange exchange = new Exchange(this::onOutput);
+    Consumer<Recorder> moreToRecord = recorder -> {};
     long recordedAfter;
     long drainedThrough;
 
@@ -133,8 +135,9 @@ final class Run {
         try (Recorder even = new Recorder(files.get(0));
                 Recorder odd = new Recorder(files.get(1))) {
             events.forEach(event -> write(event, event.party % 2 == 0 ? even : odd));
+            moreToRecord.accept(even);
         }
-        try (Checker checker = new Checker(directory)) {
+        try (Checker checker = new Checker(directory, true)) {
             for (Sequenced record : sequence) {
                 checker.onRecord(
                         record.number,

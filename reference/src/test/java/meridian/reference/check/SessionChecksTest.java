@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -167,8 +168,29 @@ class SessionChecksTest extends PlantedBugs {
     }
 
     @Test
-    void onlyARejectionMayTakeOverTwoSeconds() throws IOException {
-        run.some(RejectedDecoder.TEMPLATE_ID).timeNanos += 5 * SECOND;
+    void aRejectionMayNotTakeOverTwoSecondsEither() throws IOException {
+        Seen rejected = run.last(event -> event.template() == RejectedDecoder.TEMPLATE_ID
+                && Messages.outcomeOf(event.message) != 0
+                && requestOf(event).template() == NewOrderDecoder.TEMPLATE_ID);
+        rejected.timeNanos = requestOf(rejected).timeNanos + 2 * SECOND;
+        expectNothingWrong();
+
+        rejected.timeNanos++;
+        expect(Kind.LATE_OUTCOME, "Rejected");
+    }
+
+    @Test
+    void everyViolationIsCountedThoughFewAreDescribed() throws IOException {
+        List<Seen> accepted = run.all(event ->
+                        event.template() == OrderAcceptedDecoder.TEMPLATE_ID && Messages.outcomeOf(event.message) != 0)
+                .subList(0, 40);
+        accepted.forEach(event -> event.timeNanos += 5 * SECOND);
+
+        assertThat(expect(Kind.LATE_OUTCOME, "and 35 more").violationCounts()).isEqualTo(Map.of("LATE_OUTCOME", 40L));
+    }
+
+    @Test
+    void anOutcomeMayNotTakeOverTwoSeconds() throws IOException {
         Seen accepted = run.some(OrderAcceptedDecoder.TEMPLATE_ID);
         accepted.timeNanos = requestOf(accepted).timeNanos + 2 * SECOND;
         expectNothingWrong();

@@ -1,0 +1,58 @@
+package meridian.harness.bench;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import meridian.harness.workload.Fault;
+import meridian.operator.OperatorException;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.Processors;
+import meridian.platform.Setting;
+
+/** How the venue was run: its layout, and everything that differs from what a user gets. */
+record Setup(String layout, Map<String, Object> settings) {
+    static void requireKnownLayout(String layout) {
+        if (!layout.equals("spread")) {
+            throw new OperatorException((layout.equals("compact")
+                            ? "the compact layout does not exist yet"
+                            : "there is no layout " + layout)
+                    + "; use --layout spread");
+        }
+    }
+
+    /** @param jvmFlags what a node was given besides its role's options; nothing is known of those on other machines */
+    static Setup of(String layout, ClusterConfig cluster, Function<NodeConfig, List<String>> jvmFlags) {
+        Map<String, Object> settings = new TreeMap<>();
+        for (Setting setting : Setting.values()) {
+            if (cluster.get(setting) != setting.defaultValue()) {
+                settings.put(Fault.label(setting), cluster.get(setting));
+            }
+        }
+        if (cluster.keys().isPresent()) {
+            settings.put("tls", true);
+        }
+        String pinning = "-D" + Processors.PROPERTY + "=";
+        Map<String, String> pinned = new TreeMap<>();
+        Set<String> otherFlags = new TreeSet<>();
+        for (NodeConfig node : cluster.nodes()) {
+            for (String flag : jvmFlags.apply(node)) {
+                if (flag.startsWith(pinning)) {
+                    pinned.put(node.name(), flag.substring(pinning.length()));
+                } else if (!flag.isEmpty()) {
+                    otherFlags.add(flag);
+                }
+            }
+        }
+        if (!pinned.isEmpty()) {
+            settings.put("pinned_processors", pinned);
+        }
+        if (!otherFlags.isEmpty()) {
+            settings.put("jvm_flags", otherFlags);
+        }
+        return new Setup(layout, settings);
+    }
+}

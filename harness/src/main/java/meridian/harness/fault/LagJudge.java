@@ -1,0 +1,88 @@
+package meridian.harness.fault;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import meridian.harness.load.Delay;
+import meridian.harness.traffic.Timeline;
+import meridian.harness.watch.Findings;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.reference.check.Evidence.Outage;
+import meridian.reference.check.TwoSeconds;
+
+/** Decides which delays of market data, drop copy and risk break the promise to be at most two seconds behind. */
+public final class LagJudge {
+    private final ClusterConfig cluster;
+    private final Health health;
+    private final Timeline timeline;
+    private final long startNanos;
+    private final List<Outage> declaredOutages;
+    private final List<Outage> unknownVictims;
+
+    /** @param unknownVictims when replicas were being stopped, but not by name: in a roll, or from outside */
+    LagJudge(
+            ClusterConfig cluster,
+            Health health,
+            Timeline timeline,
+            long startNanos,
+            List<Outage> declaredOutages,
+            List<Outage> unknownVictims) {
+        this.cluster = cluster;
+        this.health = health;
+        this.timeline = timeline;
+        this.startNanos = startNanos;
+        this.declaredOutages = declaredOutages;
+        this.unknownVictims = unknownVictims;
+    }
+
+    public void judge(List<Delay> delays, Findings findings) {
+        List<Delay> late = delays.stream()
+                .filter(this::isLateInAMeasuredPhase)
+                .sorted(Comparator.comparingLong(Delay::nanos).reversed())
+                .toList();
+        for (Delay delay : late) {
+            if (!mayBeAVictim(delay, delays)) {
+                findings.addOneOfMany(
+                        Findings.Kind.valueOf(delay.role() + "_BEHIND"),
+                        String.format(
+                                Locale.ROOT,
+                                "%s was %d ms behind at %.1f s",
+                                delay.node() == null ? "a subscriber" : delay.node(),
+                                delay.nanos() / 1_000_000,
+                                (delay.lackedAtNanos() - startNanos) / 1e9));
+            }
+        }
+    }
+
+    /** A subscriber can move to another replica, but each risk replica answers for itself. */
+    private boolean isLateInAMeasuredPhase(Delay delay) {
+        List<NodeConfig> replicas = delay.node() == null
+                ? cluster.nodes(delay.role())
+                : List.of(cluster.node(delay.node()).orElseThrow());
+        List<Outage> excuses = new ArrayList<>(health.excusesFor(replicas, delay.role() != NodeRole.RISK));
+        excuses.addAll(declaredOutages);
+        excuses.sort(Comparator.comparingLong(Outage::fromNanos));
+        long dueNanos = TwoSeconds.end(delay.stampNanos(), excuses);
+        return delay.lackedAtNanos() > dueNanos
+                && (timeline.isMeasured(delay.stampNanos() - startNanos)
+                        || timeline.isEverMeasured(dueNanos - startNanos, delay.lackedAtNanos() - startNanos));
+    }
+
+    /** When nobody can say which replica is under a fault, one may be behind, so long as another is not. */
+    private boolean mayBeAVictim(Delay delay, List<Delay> all) {
+        if (delay.node() == null || TwoSeconds.end(delay.stampNanos(), unknownVictims) < delay.lackedAtNanos()) {
+            return false;
+        }
+        long behindAtOnce = all.stream()
+                .filter(other -> other.role() == delay.role())
+                .filter(other -> other.stampNanos() + TwoSeconds.NANOS <= delay.lackedAtNanos()
+                        && delay.lackedAtNanos() <= other.lackedAtNanos())
+                .map(Delay::node)
+                .distinct()
+                .count();
+        return behindAtOnce < cluster.nodes(delay.role()).size();
+    }
+}

@@ -1,0 +1,124 @@
+package meridian.reference.check;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.SnapshotEndEncoder;
+import meridian.protocol.sbe.SnapshotEntryEncoder;
+import meridian.protocol.sbe.SnapshotStartEncoder;
+import meridian.reference.check.Run.Seen;
+import meridian.reference.check.Violations.Kind;
+import meridian.reference.record.EventKind;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A subscriber that is recorded by digest, and that joins the busiest feed from a snapshot halfway through. */
+class DigestChecksTest extends PlantedBugs {
+    private final List<UnsafeBuffer> snapshot = new ArrayList<>();
+    private final List<UnsafeBuffer> messages = new ArrayList<>();
+
+    @ParameterizedTest
+    @EnumSource(names = {"Orders", "Levels"})
+    void aWrongMessage(BookView view) throws IOException {
+        subscribe(view);
+        expectNothingWrong();
+
+        UnsafeBuffer wrong = messages.get(messages.size() / 2);
+        wrong.putByte(wrong.capacity() - 1, (byte) (wrong.getByte(wrong.capacity() - 1) + 1));
+        expect(Kind.WRONG_FEED, "differs from the model's in numbers");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Orders", "Levels"})
+    void aSnapshotThatLacksAnEntryAndALostLastMessage(BookView view) throws IOException {
+        subscribe(view);
+        snapshot.remove(1);
+        messages.remove(messages.size() - 1);
+        expect(Kind.BOOK, "another snapshot");
+        expect(Kind.MISSING_FEED, "ends at number");
+    }
+
+    @Test
+    void aMessageRepeatedLostOrOutOfTurn() throws IOException {
+        subscribe(BookView.Levels);
+        messages.add(5, messages.get(5));
+        expect(Kind.FEED_ORDER, "went from number");
+
+        messages.remove(5);
+        Collections.swap(messages, 5, 6);
+        expect(Kind.FEED_ORDER, "went from number");
+
+        messages.remove(6);
+        expect(Kind.FEED_ORDER, "went from number");
+    }
+
+    @Test
+    void aSubscriptionThatStaysSilent() throws IOException {
+        subscribe(BookView.Levels);
+        snapshot.clear();
+        messages.clear();
+        expect(Kind.MISSING_FEED, "ends at number 0");
+    }
+
+    private void subscribe(BookView view) {
+        List<Seen> feed = run.all(event -> event.kind == EventKind.FEED_RECEIVED).stream()
+                .collect(Collectors.groupingBy(event -> event.first))
+                .values()
+                .stream()
+                .max(Comparator.comparingInt(List::size))
+                .orElseThrow();
+        RebuiltBook book = new RebuiltBook();
+        int joinedAt = 0;
+        while (joinedAt < feed.size() / 2 || book.orders(Side.Buy).size() < 2) {
+            book.apply(feed.get(joinedAt++).message);
+        }
+        takeSnapshot(book, view, joinedAt);
+        for (Seen event : feed.subList(joinedAt, feed.size())) {
+            DirectBuffer sent = view == BookView.Levels ? new LevelView().of(event.message) : event.message;
+            messages.add(new UnsafeBuffer(sent.byteArray().clone()));
+        }
+        run.moreToRecord = recorder -> {
+            FeedDigest digest = new FeedDigest(recorder, 77, (int) feed.get(0).first, view);
+            snapshot.forEach(message -> digest.onReceived(message, 0, message.capacity()));
+            messages.forEach(message -> digest.onReceived(message, 0, message.capacity()));
+            digest.flush();
+        };
+    }
+
+    private void takeSnapshot(RebuiltBook book, BookView view, long number) {
+        add(new SnapshotStartEncoder()).number(number);
+        for (Side side : List.of(Side.Buy, Side.Sell)) {
+            Map<List<Long>, Long> entries = new LinkedHashMap<>();
+            book.orders(side)
+                    .forEach(order -> entries.merge(
+                            List.of(view == BookView.Levels ? 0 : order.orderId(), order.price()),
+                            order.shownQuantity(),
+                            Long::sum));
+            entries.forEach((key, quantity) -> add(new SnapshotEntryEncoder())
+                    .orderId(key.get(0))
+                    .side(side)
+                    .price(key.get(1))
+                    .quantity(quantity));
+        }
+        add(new SnapshotEndEncoder()).number(number);
+    }
+
+    private <E extends MessageEncoderFlyweight> E add(E encoder) {
+        UnsafeBuffer message = new UnsafeBuffer(new byte[BODY + encoder.sbeBlockLength()]);
+        snapshot.add(message);
+        return Envelope.begin(encoder, new MessageHeaderEncoder(), message, 0);
+    }
+}
