@@ -161,3 +161,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [144](144-which-sequencers-a-relay-counts.md) Which sequencers a relay counts
 - [145](145-retention-in-bytes.md) Retention in bytes
 - [146](146-status-names-the-cause.md) `status` names the cause
+
+## The benchmark
+
+- [150](150-the-benchmarks-new-contract.md) Checking an audience, judging lag, and timing the core alone
