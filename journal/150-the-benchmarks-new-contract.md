@@ -32,6 +32,10 @@ Judging only the best replica would have let one of two stall unnoticed, so each
 The contract excuses a role only when all of its replicas are under a fault. We read that to include the times when none can be fed: no majority of sequencers, no relay, or no
 majority of witnesses to certify. Otherwise the promise that nothing uncertified is sent would itself be a violation. Losing every gateway excuses late outcomes, but not late feeds.
 
+Our first rule for risk was the one for outcomes: a fault excuses only what was stamped at most 2 s before it began. Chaos seed 1 showed that to be wrong, because a
+restarted replica replays records from long before its fault. The same run had 12,695 late outcomes, and those were real. Everything had been killed for 4 s, and on a machine with a load average
+of about 60 the backlog took over 2 s to be sequenced after the quorum returned. Seeds 2 to 4 passed.
+
 ## The core alone
 
 Recording a real cluster's sequence would have needed a venue that can carry the workload, which is what is in question. So the generator talks to a core in its own process, in

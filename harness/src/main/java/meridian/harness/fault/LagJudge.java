@@ -65,15 +65,29 @@ public final class LagJudge {
         List<Outage> excuses = new ArrayList<>(health.excusesFor(replicas, delay.role() != NodeRole.RISK));
         excuses.addAll(declaredOutages);
         excuses.sort(Comparator.comparingLong(Outage::fromNanos));
-        long dueNanos = TwoSeconds.end(delay.stampNanos(), excuses);
+        long dueNanos = dueNanos(delay, excuses);
         return delay.lackedAtNanos() > dueNanos
                 && (timeline.isMeasured(delay.stampNanos() - startNanos)
                         || timeline.isEverMeasured(dueNanos - startNanos, delay.lackedAtNanos() - startNanos));
     }
 
+    /**
+     * A restarted replica goes back to a snapshot, and so to records from long before its fault. Had it been behind before the
+     * fault, an earlier look at it would have shown that.
+     */
+    private static long dueNanos(Delay delay, List<Outage> excuses) {
+        long sinceNanos = delay.stampNanos();
+        for (Outage excuse : excuses) {
+            if (delay.node() != null && excuse.fromNanos() <= delay.lackedAtNanos()) {
+                sinceNanos = Math.max(sinceNanos, excuse.toNanos());
+            }
+        }
+        return TwoSeconds.end(sinceNanos, excuses);
+    }
+
     /** When nobody can say which replica is under a fault, one may be behind, so long as another is not. */
     private boolean mayBeAVictim(Delay delay, List<Delay> all) {
-        if (delay.node() == null || TwoSeconds.end(delay.stampNanos(), unknownVictims) < delay.lackedAtNanos()) {
+        if (delay.node() == null || dueNanos(delay, unknownVictims) < delay.lackedAtNanos()) {
             return false;
         }
         long behindAtOnce = all.stream()

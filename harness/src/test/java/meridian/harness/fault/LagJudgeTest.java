@@ -64,9 +64,19 @@ class LagJudgeTest {
     }
 
     @Test
+    void aRestartedRiskReplicaMayApplyOldRecordsOnlyUntilItHasRecovered() {
+        health.hurt(cluster.node("risk-1").orElseThrow());
+        assertThat(judge(delay(NodeRole.RISK, "risk-1", -5, 29))).isEmpty();
+        assertThat(judge(delay(NodeRole.RISK, "risk-1", -5, 19))).isNotEmpty();
+
+        health.healed(cluster.node("risk-1").orElseThrow());
+        assertThat(judge(delay(NodeRole.RISK, "risk-1", -5, 29))).isNotEmpty();
+    }
+
+    @Test
     void inARollOneRiskReplicaMayBeBehindButNotAll() {
         unknownVictims.add(new Outage(startNanos + 12 * SECOND, startNanos + 25 * SECOND));
-        Delay first = delay(NodeRole.RISK, "risk-1", 13, 17);
+        Delay first = delay(NodeRole.RISK, "risk-1", -5, 17);
 
         assertThat(judge(first, delay(NodeRole.RISK, "risk-2", 18, 22))).isEmpty();
         assertThat(judge(first, delay(NodeRole.RISK, "risk-2", 14, 18))).isNotEmpty();
