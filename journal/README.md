@@ -149,6 +149,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [124](124-a-model-for-the-new-rules.md) A model for the new rules, and knowing that its sequences reach them
 - [125](125-a-heap-for-the-capacity.md) A heap for the venue's capacity, and traffic for the new rules
 - [126](126-paying-for-junk.md) Paying for junk, and putting a session out
+- [127](127-robbing-the-new-rules.md) Robbing the new rules
 
 ## Ports
 
@@ -166,3 +167,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [144](144-which-sequencers-a-relay-counts.md) Which sequencers a relay counts
 - [145](145-retention-in-bytes.md) Retention in bytes
 - [146](146-status-names-the-cause.md) `status` names the cause
+
+## The benchmark
+
+- [150](150-the-benchmarks-new-contract.md) Checking an audience, judging lag, and timing the core alone
