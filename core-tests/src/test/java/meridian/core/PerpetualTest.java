@@ -78,6 +78,7 @@ class PerpetualTest {
 
         // One that the index price does not reach goes when it is met.
         carol.buys(1).at(100);
+        send.index(PERPETUAL, 96);
         send.index(PERPETUAL, 94);
         bob.hears();
         carol.cancels(1);

@@ -110,6 +110,20 @@ class PricesTest {
     }
 
     @Test
+    void norCanALargeOrderThatIsShownOnlyAsEachPriceArrives() {
+        for (int round = 0; round < 20; round++) {
+            long bid = maker.buys(100 * COIN).at(MARK + 30_000);
+            feed(exchange, MARK, 1);
+            maker.cancels(bid);
+        }
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
+
+        maker.buys(100 * COIN).at(MARK + 30_000);
+        feed(exchange, MARK, 3);
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK + 7_500);
+    }
+
+    @Test
     void aCheapCoinsPremiumDiesAway() {
         Exchange cheap = Exchange.bitcoin(terms -> terms.referencePrice(2_000).impactNotional(1));
         Trader quoter = cheap.trader(PERPETUAL, 1_000 * USD);

@@ -47,6 +47,7 @@ class WorkedExamplesTest {
     void funding() {
         carol.buys(1).at(50_200);
         carol.buys(3).at(50_100);
+        send.index(PERPETUAL, 50_000);
         for (int beat = 1; beat <= 360; beat++) {
             send.advance(HOUR_NANOS / 360);
             send.index(PERPETUAL, 50_000);

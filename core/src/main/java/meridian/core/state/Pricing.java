@@ -14,6 +14,7 @@ public final class Pricing extends DenseTable {
     private static final Column IMPACT_NOTIONAL = LAYOUT.number("impactNotional");
     private static final Column SUSPECT_PRICES = LAYOUT.number("suspectPrices");
     private static final Column PACE = LAYOUT.number("pace");
+    private static final Column FEED_NUMBER = LAYOUT.number("feedNumberAtIndex");
     private static final Column PREMIUM = LAYOUT.number("premiumPpm");
     private static final Column ACCRUED = LAYOUT.number("accrued");
     private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
@@ -57,6 +58,15 @@ public final class Pricing extends DenseTable {
 
     public void setPace(int id, long move) {
         set(id, PACE, move);
+    }
+
+    /** How far the instrument's feed had come when its index was last set. */
+    public long feedNumberAtIndex(int id) {
+        return get(id, FEED_NUMBER);
+    }
+
+    public void setFeedNumberAtIndex(int id, long number) {
+        set(id, FEED_NUMBER, number);
     }
 
     public long premiumPpm(int id) {

@@ -52,6 +52,7 @@ final class MarkPrices {
         drift.onNewMark(perpetual, markBefore);
 
         long sample = perpetual.status() == InstrumentStatus.Open ? samplePpm(perpetual) : 0;
+        pricing.setFeedNumberAtIndex(id, perpetual.lastFeedNumber());
         long gap = sample - pricing.premiumPpm(id);
         pricing.addPremium(id, Long.signum(gap) * Arithmetic.ceil(Math.abs(gap), 1, SMOOTHING));
 
@@ -75,6 +76,7 @@ final class MarkPrices {
     private long impactPrice(Instrument perpetual, Side side) {
         long index = perpetual.indexPrice();
         long missing = pricing.impactNotional(perpetual.id());
+        long standingSince = pricing.feedNumberAtIndex(perpetual.id());
         int row = books.first(perpetual, side);
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {
             long price = order.moveTo(row).price();
@@ -86,7 +88,8 @@ final class MarkPrices {
                 cancels.cancel(order.row(), CancelReason.MarkMoved);
                 continue;
             }
-            missing -= perpetual.down(price, order.shown());
+            // An order that is shown only as each index price arrives is no offer to trade either.
+            missing -= order.joined() <= standingSince ? perpetual.down(price, order.shown()) : 0;
             if (missing <= 0) {
                 return price;
             }
