@@ -80,7 +80,7 @@ final class DeepBooks {
         long farPrice = market.mid + market.tick * (side == Side.Buy ? -4 : 4);
         nodes.jumpTo(market, farPrice);
         for (long lots = icebergs ? 1_531 : 1_002; lots > (icebergs ? 1_470 : 997); lots--) {
-            traders.pause(dice.between(55, 65));
+            traders.pause(dice.between(120, 130));
             if (traders.place(taker, market, Traders.opposite(side), TimeInForce.FillOrKill, farPrice, lots)) {
                 break;
             }

@@ -68,10 +68,13 @@ final class Liquidation {
     }
 
     private boolean canClose(Account account, Instrument instrument) {
-        return instrument != null
-                && account.position(instrument).size != 0
-                && instrument.status == InstrumentStatus.Open
-                && instrument.indexIsLive(venue.nowNanos);
+        long size = instrument == null ? 0 : account.position(instrument).size;
+        if (size == 0 || instrument.status != InstrumentStatus.Open || !instrument.indexIsLive(venue.nowNanos)) {
+            return false;
+        }
+        boolean favoured = instrument.suspect != 0 && instrument.suspect > instrument.index == size > 0;
+        venue.countIf(favoured, Case.LIQUIDATION_WAITS_FOR_SUSPECT);
+        return !favoured;
     }
 
     /** Steps 2 to 4. Returns the order, whose price is the limit. */

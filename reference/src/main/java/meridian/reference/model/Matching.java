@@ -20,6 +20,8 @@ final class Matching {
     private final Settlement settlement;
     /** The icebergs that the incoming order has caused to be refilled. */
     private final Set<Order> refilled = new HashSet<>();
+    /** That the incoming order has had. */
+    private int meetings;
 
     Matching(Venue venue, Outputs outputs, Cancelling cancelling, Settlement settlement) {
         this.venue = venue;
@@ -28,8 +30,8 @@ final class Matching {
         this.settlement = settlement;
     }
 
-    /** For a trader's order that has been accepted or replaced. */
-    void enter(Order order) {
+    /** For a trader's order that has been accepted or replaced. Returns how many meetings it had. */
+    int enter(Order order) {
         cancelling.trimBeside(order, CancelReason.ReduceOnly);
         CancelReason stopped = match(order, price -> Long.MAX_VALUE);
         if (stopped != null) {
@@ -39,6 +41,7 @@ final class Matching {
         } else if (order.open > 0) {
             cancelling.cancel(order, CancelReason.Unfilled);
         }
+        return meetings;
     }
 
     /**
@@ -48,14 +51,17 @@ final class Matching {
      */
     CancelReason match(Order incoming, LongUnaryOperator wanted) {
         refilled.clear();
-        for (int meetings = 0; incoming.open > 0; meetings++) {
+        meetings = 0;
+        while (incoming.open > 0) {
             Order resting = incoming.crossed();
             if (resting == null || wanted.applyAsLong(resting.price) == 0) {
                 break;
             }
             if (meetings == MAX_MEETINGS) {
                 return CancelReason.MatchLimit;
-            } else if (resting.hasLapsed()) {
+            }
+            meetings++;
+            if (resting.hasLapsed()) {
                 venue.count(Case.LAPSED_AT_MEETING);
                 cancelling.cancel(resting, CancelReason.MarkMoved);
             } else if (resting.account == incoming.account) {

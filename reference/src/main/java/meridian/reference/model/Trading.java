@@ -17,7 +17,7 @@ import meridian.protocol.sbe.TimeInForce;
 /** A trader's four requests: sections 4 and 5, with what version 2 adds in section 10. */
 final class Trading {
     private static final int ICEBERG_RATIO = 100;
-    private static final int MEETINGS_PER_UNIT = 16;
+    private static final int MEETINGS_PER_UNIT = 8;
 
     private final Venue venue;
     private final Outputs outputs;
@@ -69,7 +69,7 @@ final class Trading {
 
         outputs.accepted(order);
         openOrders.add(order);
-        matching.enter(order);
+        charge(session, matching.enter(order), Case.MEETINGS_CHARGED);
     }
 
     void cancel(Session session, CancelOrderDecoder request) {
@@ -120,7 +120,7 @@ final class Trading {
         order.amend(price, open, reservedMark);
         outputs.replaced(order, keepsPlace);
         if (!keepsPlace) {
-            matching.enter(order);
+            charge(session, matching.enter(order), Case.MEETINGS_CHARGED);
         }
     }
 
@@ -192,10 +192,14 @@ final class Trading {
             venue.count(walk.fills() ? Case.FILL_OR_KILL_FILLS_AT_LAST_MEETING : Case.FILL_OR_KILL_OUT_OF_MEETINGS);
         }
         if (!walk.fills()) {
-            int units = walk.meetings / MEETINGS_PER_UNIT;
-            venue.countIf(units > 0 && order.session.isRateLimited(), Case.WALK_CHARGED);
-            order.session.spend(units, venue.nowNanos);
+            charge(order.session, walk.meetings, Case.WALK_CHARGED);
             throw new Rejection(RejectReason.WouldNotFill, 0);
         }
+    }
+
+    private void charge(Session session, int meetings, Case charged) {
+        int units = meetings / MEETINGS_PER_UNIT;
+        venue.countIf(units > 0 && session.isRateLimited(), charged);
+        session.spend(units, venue.nowNanos);
     }
 }
