@@ -15,6 +15,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +64,20 @@ class JunkTest {
     @Test
     void aSessionWithNoRateLimitWritesLittlePadding() {
         flood(ALICE, id -> padded(Messages.order(id), Envelope.MAX_REQUEST_BYTES));
+    }
+
+    @Test
+    void aDebugPacketIsPaidForByItsLength() {
+        BareClient chatty = loggedIn(venue, 1, ALICE, 0);
+        UnsafeBuffer debug = new UnsafeBuffer(new byte[60_000]);
+        debug.putByte(0, Soup.DEBUG);
+        chatty.link.send(debug, 0, debug.capacity());
+        chatty.request(Messages.order(1));
+        venue.runMillis(200);
+        assertThat(chatty.outcomes()).isEmpty();
+
+        venue.runMillis(300);
+        assertThat(chatty.outcomes()).containsExactly(1L);
     }
 
     /** It leaves before any outcome can reach it, and goes to another gateway each time. */

@@ -1,5 +1,6 @@
 package meridian.gateway.clients;
 
+import meridian.gateway.venue.Waste;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.protocol.Envelope;
@@ -42,7 +43,7 @@ final class ClientPackets implements LinkHandler {
         try {
             switch (length == 0 ? 0 : packet.getByte(offset)) {
                 case Soup.UNSEQUENCED_DATA -> onRequest(connection, packet, offset + 1, length - 1);
-                case Soup.CLIENT_HEARTBEAT, Soup.DEBUG -> onChatter(connection);
+                case Soup.CLIENT_HEARTBEAT, Soup.DEBUG -> onChatter(connection, length);
                 case Soup.LOGIN_REQUEST -> onLogin(connection, LoginRequest.decode(packet, offset, length));
                 case Soup.LOGOUT_REQUEST -> connection.close();
                 default -> throw new MalformedPacketException("a client's packet has type L, U, R, O or +");
@@ -64,9 +65,9 @@ final class ClientPackets implements LinkHandler {
         connection.session().onRequest(request, offset, length);
     }
 
-    private void onChatter(Connection connection) throws MalformedPacketException {
+    private void onChatter(Connection connection, int length) throws MalformedPacketException {
         if (connection.accepted()) {
-            connection.session().countWaste(1);
+            connection.session().countWaste(1 + Waste.unitsOfPadding(length, false));
         } else if (!connection.toleratesChatter()) {
             throw new MalformedPacketException("too many packets came before Login Accepted");
         } else if (!connection.loginRequested()) {

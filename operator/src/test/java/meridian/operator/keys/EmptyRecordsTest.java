@@ -8,12 +8,15 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLSocket;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.config.FreePorts;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.platform.net.Tls;
 import meridian.platform.net.Wire;
@@ -21,6 +24,7 @@ import meridian.platform.node.LiveNode;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,9 +88,7 @@ class EmptyRecordsTest {
     @CsvSource({"1000, 200, true", "1000, 1, false"})
     void dataDoesNotPayForKeyUpdates(int frames, int framesPerUpdate, boolean served) throws Exception {
         InetSocketAddress port = node.config().serviceAddress();
-        try (SSLSocket socket = (SSLSocket) Tls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
-                .getSocketFactory()
-                .createSocket(port.getAddress(), port.getPort())) {
+        try (SSLSocket socket = connect(port)) {
             socket.setTcpNoDelay(true);
             int echoed = 0;
             try {
@@ -103,6 +105,39 @@ class EmptyRecordsTest {
         }
     }
 
+    /** Those with hardly any data cost as much, so one client's must not make a long poll. None has fewer than 25 bytes. */
+    @Test
+    void onePollTakesFewOfAClientsRecords() throws Exception {
+        int records = 20_000;
+        InetSocketAddress port = new InetSocketAddress("127.0.0.1", FreePorts.next());
+        Echo echo = new Echo();
+        try (Network network = new NettyNetwork(Tls.forNode(cluster, "relay-1"))) {
+            network.listen(port, Wire.SOUP, echo);
+            try (SSLSocket socket = connect(port)) {
+                var sent = new FutureTask<>(() -> {
+                    for (int i = 0; i < records; i++) {
+                        socket.getOutputStream().write(FRAME);
+                    }
+                    return null;
+                });
+                new Thread(sent).start();
+                while (echo.frames < records) {
+                    Thread.sleep(50); // So that records pile up.
+                    int before = echo.frames;
+                    network.poll(0);
+                    assertThat(echo.frames - before).isLessThan((64 << 10) / 25);
+                }
+                sent.get();
+            }
+        }
+    }
+
+    private SSLSocket connect(InetSocketAddress port) throws IOException {
+        return (SSLSocket) Tls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
+                .getSocketFactory()
+                .createSocket(port.getAddress(), port.getPort());
+    }
+
     private static int firstByteOfReply(Socket socket, byte[] bytes) {
         try {
             socket.getOutputStream().write(bytes);
@@ -113,11 +148,14 @@ class EmptyRecordsTest {
     }
 
     private static final class Echo implements LinkHandler {
+        private int frames;
+
         @Override
         public void onOpen(Link link) {}
 
         @Override
         public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+            frames++;
             link.send(frame, offset, length);
             link.flush();
         }

@@ -19,6 +19,9 @@ final class ChannelLink extends FramedLink {
     private static final RecvByteBufAllocator READ_SIZES = new AdaptiveRecvByteBufAllocator(
                     1024, 2048, Buffers.LARGEST_READ_BYTES)
             .maxMessagesPerRead(NettyNetwork.READS_PER_POLL);
+    /** A TLS record costs about as much with one byte in it as with a request, so a poll takes few of one client's. */
+    private static final RecvByteBufAllocator READ_SIZES_FROM_TLS_CLIENTS =
+            new AdaptiveRecvByteBufAllocator(1024, 2048, 8 << 10).maxMessagesPerRead(NettyNetwork.READS_PER_POLL);
 
     private final Transport transport;
     private final Tls tls;
@@ -36,7 +39,7 @@ final class ChannelLink extends FramedLink {
         if (tls.isOn()) {
             accepted.pipeline().addLast(tls.accepting(wire, place(), this::isPaused));
         }
-        equip(accepted);
+        equip(accepted, tls.isOn() && wire != Wire.PEER ? READ_SIZES_FROM_TLS_CLIENTS : READ_SIZES);
         EventLoopGroup group = network.loop();
         group.register(accepted);
     }
@@ -53,7 +56,7 @@ final class ChannelLink extends FramedLink {
                         if (tls.isOn()) {
                             opened.pipeline().addLast(tls.connectingTo(remoteAddress(), Buffers.ALLOCATOR));
                         }
-                        equip(opened);
+                        equip(opened, READ_SIZES);
                     }
                 })
                 .connect(remoteAddress())
@@ -64,9 +67,9 @@ final class ChannelLink extends FramedLink {
                 });
     }
 
-    private void equip(Channel opened) {
+    private void equip(Channel opened, RecvByteBufAllocator readSizes) {
         opened.config().setOption(ChannelOption.TCP_NODELAY, true);
-        opened.config().setAllocator(Buffers.ALLOCATOR).setRecvByteBufAllocator(READ_SIZES);
+        opened.config().setAllocator(Buffers.ALLOCATOR).setRecvByteBufAllocator(readSizes);
         opened.pipeline().addLast(new Events());
     }
 
