@@ -149,6 +149,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [130](130-counting-from-the-accept.md) Counting a connection from the accept
 - [131](131-the-admin-port-on-netty.md) The admin port waits for no caller
+- [132](132-an-attack-on-the-ports-and-through-a-session.md) An attack on the ports, and through a session
 
 ## Power cuts and slow links
 
