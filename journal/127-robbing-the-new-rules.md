@@ -30,6 +30,7 @@ $4.8 million at full leverage which an accomplice has hedged. Left alone, it ear
 | The fall with no bids, against 10,000 small shorts; no attacker | Fund -$334,621, where it had been +$16,184 | Risk had begun to rank afresh after every proposal that was not enough. Now it does so only if the ranked holders no longer add up to the position | +$16,184 |
 | The fall with no bids, and positions of $10 on 397 other books | Fund -$84,753; -$230,764 among 60,000 idle accounts | A round has only one small position | +$21,699 |
 | Be found while worth $1, and grow while waiting among 60,000 others | Fund -$158,848 | Each pass moves a grown account up | -$2,472 |
+| Show a bid of $12,000 only as each index price arrives | $24,480 of funding in 8 hours, from a long of $4.8 million | An order counts towards the premium only if it has stood since the last index price. That understates the premium of a book whose quotes are all renewed faster, which errs towards the index | No premium (`PricesTest`) |
 
 For the first we also considered ranking afresh only when a proposal closes nothing, but one dust holder defeats that. For the second we considered going back
 to the largest position after each other one, but a decoy defeats that. Both were only reasoned about.
@@ -48,7 +49,6 @@ These still take money, and [solvency.md](../docs/solvency.md) says so.
 | The fall, with the long split among 60,000 accounts | Fund -$177,117; nothing with 10,000 | It is the rate of proposals, and only an operator can open accounts |
 | The fall with no bids, against 60,000 equal shorts | Fund -$487,690; nothing against 10,000 | It is the 32 counterparties of a proposal |
 | With the fund empty, arrange a loss on a second book | $18,145 from a short on that book | It is within the rules for deleveraging. The only cure that we saw is to drop the concession, and make every such loss the venue's |
-| Show a bid of $12,000 only as each index price arrives | $24,480 of funding in 8 hours, from a long of $4.8 million | It needs a book with no offers within 0.5%, and the rate is capped |
 | Lean an account into liquidation on a thin book | $36,055 | A liquidation must be able to give something to reach real bids |
 | One wild index price straight after a true jump | A healthy account's $457,600 became $10,969 | It is the price of following a steep fall, and no trader can cause it. A suspect price in a position's favour now stops its liquidation, but that saved nothing when the true price came a second later |
 | Pass the other side among funded accounts | Not measured | It pays fees each time, unless the rebate equals the fee |
