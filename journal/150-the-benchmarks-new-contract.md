@@ -34,7 +34,8 @@ majority of witnesses to certify. Otherwise the promise that nothing uncertified
 
 Our first rule for risk was the one for outcomes: a fault excuses only what was stamped at most 2 s before it began. Chaos seed 1 showed that to be wrong, because a
 restarted replica replays records from long before its fault. The same run had 12,695 late outcomes, and those were real. Everything had been killed for 4 s, and on a machine with a load average
-of about 60 the backlog took over 2 s to be sequenced after the quorum returned. Seeds 2 to 4 passed.
+of about 60 the backlog took over 2 s to be sequenced after the quorum returned. Seeds 2 to 4 passed. Seed 1 was run once more, to try the new rule for risk, and passed
+on a less busy machine. Nothing about the backlog had been changed, so its failure stands.
 
 ## The core alone
 

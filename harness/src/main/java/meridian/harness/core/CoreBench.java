@@ -28,7 +28,7 @@ public final class CoreBench {
             String name,
             long seed,
             long requests,
-            long rejected,
+            Map<String, Long> rejections,
             long liquidations,
             long restingOrders,
             List<Row> core) {}
@@ -59,8 +59,8 @@ public final class CoreBench {
                 throw new OperatorException(workload.name() + " has no request in a measured phase");
             }
             out.printf(
-                    "measured phases: %,d requests, %,d rejected, %,d liquidations; %,d resting orders at the end%n",
-                    traffic.requests(), traffic.rejected(), traffic.liquidations(), traffic.restingOrders());
+                    "measured phases: %,d requests, %,d liquidations, %,d resting orders at the end; rejected %s%n",
+                    traffic.requests(), traffic.liquidations(), traffic.restingOrders(), traffic.rejections());
             Map<Integer, List<Timing.Result>> results = new LinkedHashMap<>();
             for (int round = 0; round < ROUNDS; round++) {
                 for (int threads : new LinkedHashSet<>(threadCounts)) {
@@ -73,7 +73,7 @@ public final class CoreBench {
                     workload.name(),
                     workload.seed(),
                     traffic.requests(),
-                    traffic.rejected(),
+                    traffic.rejections(),
                     traffic.liquidations(),
                     traffic.restingOrders(),
                     rows);

@@ -2,6 +2,8 @@ package meridian.harness.core;
 
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.OperatorRequests;
@@ -32,12 +34,13 @@ final class InProcessVenue implements Proposer {
 
     private final Core core = new Core(this::onOutput);
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
+    private final RejectedDecoder rejection = new RejectedDecoder();
+    private final Map<String, Long> measuredRejections = new TreeMap<>();
     private final Tape.Writer tape;
     private final TraderResponses responses;
     private long nowNanos = START_NANOS;
     private boolean measured;
     private long measuredRequests;
-    private long measuredRejections;
     private long measuredLiquidations;
     private Response lastOperatorResponse;
 
@@ -146,7 +149,10 @@ final class InProcessVenue implements Proposer {
             return;
         }
         int template = Envelope.templateId(message, offset);
-        measuredRejections += measured && template == RejectedDecoder.TEMPLATE_ID ? 1 : 0;
+        if (measured && template == RejectedDecoder.TEMPLATE_ID) {
+            rejection.wrap(message, offset + Envelope.HEADER_BYTES, RejectedDecoder.BLOCK_LENGTH, 0);
+            measuredRejections.merge(rejection.reason().name(), 1L, Long::sum);
+        }
         measuredLiquidations += measured && template == LiquidatedDecoder.TEMPLATE_ID ? 1 : 0;
         responses.onResponse(key - Market.sessionId(0), message, offset);
     }

@@ -3,6 +3,7 @@ package meridian.harness.core;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ final class Traffic {
     private static final int RISK_REPLICAS = 2;
 
     /** The counts are of the measured phases; the open orders and the chain are those at the end. */
-    record Summary(long requests, long rejected, long liquidations, long restingOrders, long chain) {}
+    record Summary(long requests, Map<String, Long> rejections, long liquidations, long restingOrders, long chain) {}
 
     private final Workload workload;
     private final Timeline timeline;

@@ -45,7 +45,10 @@ class CoreBenchTest {
         CoreBench.Report report = bench.run(List.of(1), data, false);
 
         assertThat(report.requests()).isBetween(19_000L, 21_000L);
-        assertThat(report.rejected()).isLessThan(report.requests() / 10);
+        assertThat(report.rejections().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isLessThan(report.requests() / 10);
         assertThat(report.liquidations()).isPositive();
         CoreBench.Row row = report.core().get(0);
         assertThat(row.nsPerRequest()).hasSize(3).allMatch(nanos -> nanos > 0);
