@@ -41,6 +41,8 @@ final class DeepBooks {
             tooManyIcebergs();
         } else if (dice.oneIn(12)) {
             dustStallsLiquidation();
+        } else if (dice.oneIn(12)) {
+            massCancelBehindJob();
         } else if (dice.oneIn(3)) {
             fillOrKillAtTheBound();
         } else {
@@ -119,6 +121,26 @@ final class DeepBooks {
         }
     }
 
+    /** A session asks for more mass cancels before any tick has worked on the job that is queued for it or its account. */
+    private void massCancelBehindJob() {
+        Market market = new Market(true);
+        if (!listings.list(market)) {
+            return;
+        }
+        Trader trader = operators.openUnlimited(market.notional(10_000));
+        traders.pileUp(trader, market, Side.Sell, 10_010, false);
+        if (dice.oneIn(4)) {
+            operators.block(trader.owner(), true);
+        } else {
+            traders.massCancel(trader, dice.oneOf(0, market.id));
+        }
+        traders.massCancel(trader, dice.oneOf(market.id, dice.pick(world.markets).id));
+        traders.massCancel(trader, 0);
+        scenarios.ticks(1);
+        traders.massCancel(trader, market.id);
+        operators.setStatus(market, InstrumentStatus.Delisted);
+    }
+
     /** Two sessions of one account have orders on two books, and go on trading while those are cancelled. */
     private void cancelOverTenThousand() {
         List<Market> markets = List.of(new Market(true), new Market(true));
@@ -145,9 +167,6 @@ final class DeepBooks {
                     nodes.proposeLiquidation(first.owner(), main);
                 }
             }
-        }
-        for (int count = dice.oneOf(0, 1, 2); count > 0; count--) {
-            traders.massCancel(dice.oneIn(4) ? first : second, dice.oneOf(0, main.id, markets.get(1).id));
         }
         scenarios.ticks(dice.between(0, 1));
         operators.block(first.owner(), false);

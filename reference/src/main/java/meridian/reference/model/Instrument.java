@@ -62,6 +62,8 @@ final class Instrument {
 
     long index;
     long indexTimeNanos;
+    /** The record that last set the index, or 0 if none has. */
+    long indexSetIn;
     /** 0 if no price is. */
     long suspect;
     /** The last move of the index, or 0 if that was no more than a step. */

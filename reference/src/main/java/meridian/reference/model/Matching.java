@@ -129,6 +129,7 @@ final class Matching {
     }
 
     private void rest(Order order) {
+        order.joinedIn = venue.sequence;
         long shown = order.display == 0 ? order.open : Math.min(order.display, order.open);
         outputs.bookOrderAdded(order, order.instrument.side(order.side).join(order, shown));
     }

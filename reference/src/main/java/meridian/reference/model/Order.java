@@ -27,6 +27,8 @@ final class Order {
     long filledValue;
     /** What the book shows; 0 unless the order rests. */
     long shown;
+    /** The record in which it last joined the back of a level. */
+    long joinedIn;
 
     BookSide.Level level;
     Order ahead;

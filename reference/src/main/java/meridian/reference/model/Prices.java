@@ -51,6 +51,7 @@ final class Prices {
             instrument.reference = instrument.index;
         }
         instrument.indexTimeNanos = venue.nowNanos;
+        instrument.indexSetIn = venue.sequence;
         outputs.instrumentUpdate(instrument);
     }
 
@@ -100,6 +101,13 @@ final class Prices {
             if (order.hasLapsed()) {
                 venue.count(Case.LAPSED_AT_INDEX);
                 cancelling.cancel(order, CancelReason.MarkMoved);
+                continue;
+            }
+            if (order.joinedIn > instrument.indexSetIn) {
+                venue.count(
+                        order.id < instrument.indexSetIn
+                                ? Case.PREMIUM_SKIPS_REQUEUED_ORDER
+                                : Case.PREMIUM_SKIPS_NEW_ORDER);
                 continue;
             }
             sum += instrument.down(order.price, order.shown);
