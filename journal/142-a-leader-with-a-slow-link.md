@@ -20,6 +20,7 @@ leader that was descheduled counts once. A load that fills every link looks just
 | Prompt means 250 ms; the successor's answer must be recent | 557, 651, 1,007, **1,515**, 626 |
 | Any recent frame from the successor will do | 704, 544, 983, **1,728**, 921; and 835, 1,261, 823, 1,003, 499 |
 | **Prompt means 125 ms** (five separate runs, each passed by the checker) | 376, 376, 655, 696, 339 |
+| The same with the fix below, five tries in one run | 536, 417, 489, 360, 464 |
 
 **Wrong guesses.** We expected the delay on the link to grow with the backlog, and blamed the first long wait on stale answers. A trace showed surveys taking 60 to 380 ms throughout,
 while orders waited 1.7 s: few entries are in flight, so the backlog is in the gateways. The threshold had to be under that delay, and over the 70 ms that a full window takes at 1 Gbit/s (reasoned).
