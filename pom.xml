@@ -12,24 +12,24 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>platform</module>
-    <module>simulator</module>
-    <module>core</module>
-    <module>rules-v2</module>
-    <module>core-tests</module>
-    <module>stream</module>
-    <module>sequencer</module>
-    <module>replica</module>
-    <module>gateway</module>
-    <module>risk</module>
-    <module>marketdata</module>
-    <module>dropcopy</module>
-    <module>client</module>
-    <module>operator</module>
-    <module>reference</module>
-    <module>harness</module>
-    <module>simulation</module>
+    <module>protocol/messages</module>
+    <module>core/exchange</module>
+    <module>core/rules-v2</module>
+    <module>core/scenarios</module>
+    <module>cluster/platform</module>
+    <module>cluster/stream</module>
+    <module>cluster/sequencer</module>
+    <module>cluster/replica</module>
+    <module>roles/gateway</module>
+    <module>roles/risk</module>
+    <module>roles/marketdata</module>
+    <module>roles/dropcopy</module>
+    <module>clients/java</module>
+    <module>apps/operator</module>
+    <module>testing/simulator</module>
+    <module>testing/reference</module>
+    <module>testing/harness</module>
+    <module>testing/simulation</module>
   </modules>
 
   <properties>

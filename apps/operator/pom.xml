@@ -5,6 +5,7 @@
     <groupId>io.meridian</groupId>
     <artifactId>meridian</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-operator</artifactId>
   <description>The command line, the local cluster and the console.</description>

@@ -5,8 +5,9 @@
     <groupId>io.meridian</groupId>
     <artifactId>meridian</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>meridian-core-tests</artifactId>
+  <artifactId>meridian-core-scenarios</artifactId>
   <description>Scenarios, recorded histories, fuzzing and the benchmark of the core with every rule version.</description>
 
   <properties>
@@ -57,7 +58,7 @@
       <id>benchmark</id>
       <properties>
         <benchmark.java>${java.home}/bin/java</benchmark.java>
-        <benchmark.flags>@${project.basedir}/../operator/src/main/resources/jvm/replica.options</benchmark.flags>
+        <benchmark.flags>@${project.basedir}/../../apps/operator/src/main/resources/jvm/replica.options</benchmark.flags>
         <benchmark.cases>peak</benchmark.cases>
         <skipTests>true</skipTests>
       </properties>

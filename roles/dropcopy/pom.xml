@@ -5,6 +5,7 @@
     <groupId>io.meridian</groupId>
     <artifactId>meridian</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-dropcopy</artifactId>
   <description>FIX 4.4 execution reports for clearing firms.</description>

@@ -13,7 +13,7 @@ from verdict import judge
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="python3 audit", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python3 testing/audit", description=__doc__)
     parser.add_argument("--sessions", type=int, default=300)
     parser.add_argument("--rate", type=int, default=2000, help="requests a second")
     parser.add_argument("--seed", type=int, default=1, help="of the orders; timing is the machine's")

@@ -41,7 +41,7 @@ def await_that(what, obstacle):
 
 def build():
     """Returns the launcher of a build that stays as it is, whatever happens to the sources meanwhile."""
-    home = Path(__file__).resolve().parent.parent
+    home = Path(__file__).resolve().parents[2]
     subprocess.run([home / "meridian", "--help"], stdout=subprocess.DEVNULL, check=True)
     return (home / "dist/latest/meridian").resolve()
 

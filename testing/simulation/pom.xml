@@ -5,6 +5,7 @@
     <groupId>io.meridian</groupId>
     <artifactId>meridian</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-simulation</artifactId>
   <description>The whole venue on one thread, under faults drawn from a seed. See docs/simulation.md.</description>

@@ -5,6 +5,7 @@
     <groupId>io.meridian</groupId>
     <artifactId>meridian</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-simulator</artifactId>
   <description>The platform without a kernel: time, sockets and threads that follow from a seed. For tests.</description>

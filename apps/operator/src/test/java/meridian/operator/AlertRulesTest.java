@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AlertRulesTest {
-    private static final Path DIRECTORY = Path.of("../deploy/prometheus");
+    private static final Path DIRECTORY = Path.of("../../deploy/prometheus");
 
     @ParameterizedTest
     @ValueSource(
@@ -46,7 +46,8 @@ class AlertRulesTest {
     void everyAlertIsTestedAndHasItsRunbook() throws IOException {
         assertThat(Files.readString(DIRECTORY.resolve("alerts.test.yml"))).contains(inRules("alert: (\\w+)"));
         assertThat(inRules("runbook: (\\S+)"))
-                .allSatisfy(runbook -> assertThat(Path.of("../docs", runbook)).exists());
+                .allSatisfy(
+                        runbook -> assertThat(Path.of("../../docs", runbook)).exists());
     }
 
     /** An alert on a misspelt metric would pass its own tests, and never fire. */

@@ -23,7 +23,7 @@ class NodeCommandTest {
 
     @Test
     void aNodeRefusesToStartUntilItsSetupIsSafe() throws IOException {
-        Path file = Files.copy(Path.of("../deploy/cluster.toml"), directory.resolve("cluster.toml"));
+        Path file = Files.copy(Path.of("../../deploy/cluster.toml"), directory.resolve("cluster.toml"));
         assertThat(refusal(file)).contains("'operator_credential' is empty; 'meridian credential' makes one");
 
         String credential =
@@ -81,7 +81,7 @@ class NodeCommandTest {
     /** Systemd must not start it again and again. */
     private static String refusal(Path file, String node) throws IOException {
         Shell.Result result = Shell.run("node", node, "--cluster", file.toString());
-        assertThat(Files.readAllLines(Path.of("../deploy/systemd/meridian@.service")))
+        assertThat(Files.readAllLines(Path.of("../../deploy/systemd/meridian@.service")))
                 .contains("RestartPreventExitStatus=" + result.status());
         return result.output();
     }

@@ -20,7 +20,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The build replays these seeds. To search for more: {@code JAZZER_FUZZ=1 mvn -pl gateway -am test
+ * The build replays these seeds. To search for more: {@code JAZZER_FUZZ=1 mvn -pl roles/gateway -am test
  * -Dtest=HostileBytesTest#NAME -Dsurefire.failIfNoSpecifiedTests=false}.
  */
 class HostileBytesTest {

@@ -23,21 +23,21 @@ class PlantedBugsTest {
 
     private enum Bug {
         OUTPUT_BEFORE_CERTIFICATION(
-                "replica",
+                "cluster/replica",
                 "replica/Serving",
                 "recent.release(newlyCertified",
                 "recent.release(Long.MAX_VALUE",
                 "is not"),
         ONE_WITNESS_IS_ENOUGH(
-                "replica", "replica/certify/Certifier", "votes >= majority()", "votes >= 1", "wrong chain"),
+                "cluster/replica", "replica/certify/Certifier", "votes >= majority()", "votes >= 1", "wrong chain"),
         REQUESTS_NOT_DEDUPLICATED(
-                "sequencer",
+                "cluster/sequencer",
                 "sequencer/numbering/Numbering",
                 "!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1",
                 "row == Table.ABSENT",
                 "next request"),
-        NO_RESEND_TO_A_NEW_LEADER("stream", "stream/ingress/SequencerClient", "outbox.rewind();", "", "stuck"),
-        ONE_SEQUENCER_IS_ENOUGH("stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", "");
+        NO_RESEND_TO_A_NEW_LEADER("cluster/stream", "stream/ingress/SequencerClient", "outbox.rewind();", "", "stuck"),
+        ONE_SEQUENCER_IS_ENOUGH("cluster/stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", "");
 
         private final Path source;
         private final String right;
@@ -45,7 +45,7 @@ class PlantedBugsTest {
         private final String alarm;
 
         Bug(String module, String className, String right, String wrong, String alarm) {
-            source = Path.of("..", module, "src/main/java/meridian", className + ".java");
+            source = Path.of("../..", module, "src/main/java/meridian", className + ".java");
             this.right = right;
             this.wrong = wrong;
             this.alarm = alarm;

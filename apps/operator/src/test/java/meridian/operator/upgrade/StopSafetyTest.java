@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** On the three-machine cluster that ships in deploy/. */
 class StopSafetyTest {
-    private final ClusterConfig cluster = ClusterFile.read(Path.of("../deploy/cluster.toml"));
+    private final ClusterConfig cluster = ClusterFile.read(Path.of("../../deploy/cluster.toml"));
     private final Map<String, NodeStatus> statuses = new LinkedHashMap<>();
 
     @BeforeEach

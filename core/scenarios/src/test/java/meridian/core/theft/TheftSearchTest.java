@@ -50,7 +50,7 @@ class TheftSearchTest {
         for (Path patch : patches) {
             for (String change : afterFirst(Files.readString(patch).split("(?m)^--- a/"))) {
                 String source = Files.readString(
-                        Path.of("..", change.lines().findFirst().orElseThrow()));
+                        Path.of("../..", change.lines().findFirst().orElseThrow()));
                 for (String hunk : afterFirst(change.split("(?m)^@@.*\n"))) {
                     assertThat(source).as("the source that %s changes", patch).contains(original(hunk));
                 }

@@ -87,7 +87,8 @@ interface ClientUnderTest extends AutoCloseable {
             String gateways = config.gateways().stream()
                     .map(address -> address.getHostString() + ":" + address.getPort())
                     .collect(Collectors.joining(","));
-            var program = new ProcessBuilder("python3", "../client/python/trade.py", "" + config.sessionId(), gateways);
+            var program =
+                    new ProcessBuilder("python3", "../../clients/python/trade.py", "" + config.sessionId(), gateways);
             program.environment().put("MERIDIAN_PASSWORD", config.password());
             process = program.start();
             input = new PrintWriter(process.outputWriter(), true);

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class WorkloadFileTest {
-    private static final Path WORKLOADS = Path.of("..", "workloads");
+    private static final Path WORKLOADS = Path.of("../..", "workloads");
 
     static Stream<Path> shipped() throws IOException {
         return Files.list(WORKLOADS);
