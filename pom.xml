@@ -13,6 +13,7 @@
 
   <modules>
     <module>protocol/messages</module>
+    <module>protocol/transport</module>
     <module>core/exchange</module>
     <module>core/rules-v2</module>
     <module>core/scenarios</module>

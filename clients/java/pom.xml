@@ -18,8 +18,39 @@
     </dependency>
     <dependency>
       <groupId>io.meridian</groupId>
-      <artifactId>meridian-platform</artifactId>
+      <artifactId>meridian-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.6.3</version>
+        <executions>
+          <execution>
+            <id>nothing-of-the-server</id>
+            <goals><goal>enforce</goal></goals>
+            <configuration>
+              <rules>
+                <bannedDependencies>
+                  <message>A client may depend on the modules in protocol/, and on nothing else of ours.</message>
+                  <excludes><exclude>io.meridian</exclude></excludes>
+                  <includes>
+                    <include>io.meridian:meridian-protocol</include>
+                    <include>io.meridian:meridian-transport</include>
+                  </includes>
+                </bannedDependencies>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -8,12 +8,13 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-platform</artifactId>
-  <description>What every process stands on: configuration, network, clock and admin port.</description>
+  <description>What every process stands on: the cluster file, listening ports, threads, disks and the admin port.</description>
 
   <dependencies>
     <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
+      <groupId>io.meridian</groupId>
+      <artifactId>meridian-transport</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -21,20 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

@@ -3,8 +3,8 @@ package meridian.client;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Supplier;
-import meridian.platform.net.NettyNetwork;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
+import meridian.platform.net.NettyClientNetwork;
 
 /**
  * Who logs in, and where.
@@ -18,7 +18,7 @@ public record SessionConfig(
         int sessionId,
         String password,
         long firstResponse,
-        Supplier<Network> network) {
+        Supplier<ClientNetwork> network) {
     private static final int MAX_SESSION_ID = 999_999;
     private static final int MAX_PASSWORD_LENGTH = 10;
 
@@ -39,7 +39,7 @@ public record SessionConfig(
     }
 
     public SessionConfig(List<InetSocketAddress> gateways, int sessionId, String password) {
-        this(gateways, sessionId, password, 0, NettyNetwork::new);
+        this(gateways, sessionId, password, 0, NettyClientNetwork::new);
     }
 
     /** For a program that has restarted and wants every response since the last one that it handled. */
@@ -48,7 +48,7 @@ public record SessionConfig(
     }
 
     /** For example, a network that speaks TLS. */
-    public SessionConfig over(Supplier<Network> newNetwork) {
+    public SessionConfig over(Supplier<ClientNetwork> newNetwork) {
         return new SessionConfig(gateways, sessionId, password, firstResponse, newNetwork);
     }
 

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
-import meridian.platform.net.NettyNetwork;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
+import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
@@ -34,7 +34,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
 
     private final SessionConfig config;
     private final Consumer<Response> responses;
-    private final Network network;
+    private final ClientNetwork network;
     private final Thread thread;
     private final Semaphore room = new Semaphore(MAX_OUTSTANDING);
     private final Queue<Call> unsent = new ConcurrentLinkedQueue<>();
@@ -50,7 +50,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
         this.config = config;
         this.responses = responses;
         network = config.network().get();
-        thread = NettyNetwork.newPollingThread("meridian-session-" + config.sessionId(), this::run);
+        thread = NettyClientNetwork.newPollingThread("meridian-session-" + config.sessionId(), this::run);
         thread.setDaemon(true);
         thread.start();
         try {

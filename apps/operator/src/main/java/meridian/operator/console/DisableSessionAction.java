@@ -9,8 +9,8 @@ import meridian.operator.venue.Venue;
 import meridian.platform.Admin;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
-import meridian.platform.net.Tls;
 
 /**
  * {@code disable-session?session=ID&disabled=true&as=OPERATOR}, with that operator's password. A node has no right of its own to
@@ -27,7 +27,7 @@ record DisableSessionAction(ClusterConfig cluster) implements Admin.Action {
                         cluster.serviceAddresses(NodeRole.GATEWAY),
                         Integer.parseInt(required(parameters, "as")),
                         required(parameters, PASSWORD))
-                .over(() -> new NettyNetwork(Tls.forClient(cluster)));
+                .over(() -> new NettyNetwork(ClusterTls.forClient(cluster)));
         try (OperatorClient operator = OperatorClient.connect(login, PATIENCE)) {
             long sequence =
                     Venue.outcome(operator.disableSession(sessionId, disabled)).sequence();

@@ -21,6 +21,7 @@ import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.platform.net.Tls;
@@ -55,7 +56,7 @@ public final class Past implements AutoCloseable {
                         .map(keys -> Files.isReadable(keys.node(node.name()).privateKey()))
                         .orElse(true))
                 .findFirst()
-                .map(node -> Tls.forNode(config, node.name()))
+                .map(node -> ClusterTls.forNode(config, node.name()))
                 .orElseThrow(() ->
                         new OperatorException("run this on one of the cluster's machines: it needs a node's key"));
     }

@@ -18,9 +18,9 @@ import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.platform.Clock;
 import meridian.platform.NodeRole;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
-import meridian.platform.net.Tls;
 import meridian.protocol.sbe.BookView;
 
 /** A running cluster as its clients see it, through one session. */
@@ -102,6 +102,6 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
     }
 
     private Network newNetwork() {
-        return new NettyNetwork(Tls.forClient(cluster.config()));
+        return new NettyNetwork(ClusterTls.forClient(cluster.config()));
     }
 }

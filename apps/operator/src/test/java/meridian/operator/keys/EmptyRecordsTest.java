@@ -14,11 +14,11 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.FreePorts;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
-import meridian.platform.net.Tls;
 import meridian.platform.net.Wire;
 import meridian.platform.node.LiveNode;
 import org.agrona.DirectBuffer;
@@ -111,7 +111,7 @@ class EmptyRecordsTest {
         int records = 20_000;
         InetSocketAddress port = new InetSocketAddress("127.0.0.1", FreePorts.next());
         Echo echo = new Echo();
-        try (Network network = new NettyNetwork(Tls.forNode(cluster, "relay-1"))) {
+        try (Network network = new NettyNetwork(ClusterTls.forNode(cluster, "relay-1"))) {
             network.listen(port, Wire.SOUP, echo);
             try (SSLSocket socket = connect(port)) {
                 var sent = new FutureTask<>(() -> {
@@ -133,7 +133,7 @@ class EmptyRecordsTest {
     }
 
     private SSLSocket connect(InetSocketAddress port) throws IOException {
-        return (SSLSocket) Tls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
+        return (SSLSocket) ClusterTls.forAdminClient(cluster.keys().orElseThrow(), "stranger")
                 .getSocketFactory()
                 .createSocket(port.getAddress(), port.getPort());
     }

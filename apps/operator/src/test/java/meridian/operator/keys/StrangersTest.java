@@ -16,11 +16,11 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
-import meridian.platform.net.Tls;
 import meridian.platform.net.Wire;
 import meridian.platform.node.LiveNode;
 import org.agrona.CloseHelper;
@@ -138,7 +138,7 @@ class StrangersTest {
         String request = "GET /view/large HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n";
         node.admin().publicView("large", parameters -> reply);
         SSLSocketFactory tls = cluster.keys()
-                .map(present -> Tls.forAdminClient(present, "stranger").getSocketFactory())
+                .map(present -> ClusterTls.forAdminClient(present, "stranger").getSocketFactory())
                 .orElse(null);
         for (int i = 0; i < 12; i++) {
             Socket socket = new Socket();
@@ -176,7 +176,7 @@ class StrangersTest {
         network.listen(address(Port.PEER), Wire.PEER, new Echo());
         network.listen(address(Port.CLIENT), Wire.SOUP, new Echo());
         node.run("echo", network, nowNanos -> 0);
-        callers = new NettyNetwork(Tls.forNode(cluster, "relay-2"));
+        callers = new NettyNetwork(ClusterTls.forNode(cluster, "relay-2"));
         toClose.addAll(List.of(callers, node));
     }
 

@@ -22,6 +22,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.NettyNetwork;
@@ -74,18 +75,18 @@ class TlsTest {
 
     @Test
     void nodesTalkToEachOtherAndClientsToTheirPort() {
-        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isTrue();
-        assertThat(isEchoed(Tls.forClient(cluster), Wire.SOUP)).isTrue();
+        assertThat(isEchoed(ClusterTls.forNode(cluster, "relay-2"), Wire.PEER)).isTrue();
+        assertThat(isEchoed(ClusterTls.forClient(cluster), Wire.SOUP)).isTrue();
     }
 
     @Test
     void aPeerPortAdmitsOnlyThisClustersNodes() throws IOException {
         assertThat(isEchoed(Tls.NONE, Wire.PEER)).isFalse();
-        assertThat(isEchoed(Tls.forClient(cluster), Wire.PEER)).isFalse();
+        assertThat(isEchoed(ClusterTls.forClient(cluster), Wire.PEER)).isFalse();
         copy(keys.operator(AdminClient.operatorName()), keys.node("relay-2"));
-        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isFalse();
+        assertThat(isEchoed(ClusterTls.forNode(cluster, "relay-2"), Wire.PEER)).isFalse();
         copy(clusterWithKeys("theirs").keys().orElseThrow().node("relay-2"), keys.node("relay-2"));
-        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isFalse();
+        assertThat(isEchoed(ClusterTls.forNode(cluster, "relay-2"), Wire.PEER)).isFalse();
 
         assertThat(serverHeard).isEmpty();
     }
@@ -107,8 +108,8 @@ class TlsTest {
         assertThat(KeyMaker.makeMissing(cluster, List.of())).isOne();
         startServer();
 
-        assertThat(isEchoed(Tls.forNode(cluster, "relay-2"), Wire.PEER)).isTrue();
-        assertThat(isEchoed(Tls.forClient(cluster), Wire.SOUP)).isTrue();
+        assertThat(isEchoed(ClusterTls.forNode(cluster, "relay-2"), Wire.PEER)).isTrue();
+        assertThat(isEchoed(ClusterTls.forClient(cluster), Wire.SOUP)).isTrue();
         assertThat(new AdminClient(cluster.keys()).status(apart)).isPresent();
         for (int port :
                 new int[] {apart.adminAddress().getPort(), apart.peerAddress().getPort()}) {
@@ -119,7 +120,7 @@ class TlsTest {
 
     @Test
     void aClientRefusesAnotherVenue() {
-        assertThat(isEchoed(Tls.forClient(clusterWithKeys("theirs")), Wire.SOUP))
+        assertThat(isEchoed(ClusterTls.forClient(clusterWithKeys("theirs")), Wire.SOUP))
                 .isFalse();
     }
 
@@ -173,7 +174,7 @@ class TlsTest {
     private int statusOfView(String name, String operator) throws IOException {
         URI uri = URI.create(cluster.adminUrl(server.config()) + "/view/" + name);
         var connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-        connection.setSSLSocketFactory(Tls.forAdminClient(keys, operator).getSocketFactory());
+        connection.setSSLSocketFactory(ClusterTls.forAdminClient(keys, operator).getSocketFactory());
         try {
             return connection.getResponseCode();
         } finally {

@@ -6,9 +6,9 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
+import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
-import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import org.agrona.DirectBuffer;
 
@@ -19,7 +19,7 @@ public abstract class ReplicaConnection implements Duty {
 
     protected final Clock clock;
 
-    private final Network network;
+    private final ClientNetwork network;
     private final Wire wire;
     private final ServerRota rota;
     private final int refusalsTolerated;
@@ -37,7 +37,7 @@ public abstract class ReplicaConnection implements Duty {
     private long sentAtNanos;
 
     protected ReplicaConnection(
-            Network network,
+            ClientNetwork network,
             Clock clock,
             Wire wire,
             List<InetSocketAddress> replicas,

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.InetSocketAddress;
 import java.util.List;
 import meridian.platform.Clock;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -28,7 +28,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     protected SoupReplicaConnection(
-            Network network,
+            ClientNetwork network,
             Clock clock,
             List<InetSocketAddress> replicas,
             int sessionId,

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import meridian.client.connection.ReplicaConnection;
 import meridian.platform.Clock;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Wire;
 import meridian.protocol.fix.ExecutionReport;
 import meridian.protocol.fix.Fix;
@@ -48,7 +48,7 @@ public final class DropCopyClient extends ReplicaConnection {
 
     /** @param nextNumber 1 for a new clearing session */
     public DropCopyClient(
-            Network network,
+            ClientNetwork network,
             Clock clock,
             List<InetSocketAddress> replicas,
             int clearingSessionId,

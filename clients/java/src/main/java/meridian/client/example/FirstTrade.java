@@ -12,8 +12,8 @@ import meridian.client.TraderClient;
 import meridian.client.query.QueryClient;
 import meridian.client.query.ReferenceData.Instrument;
 import meridian.platform.Clock;
-import meridian.platform.net.NettyNetwork;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
+import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.sbe.Side;
 
 /** Buys a little bitcoin. Arguments: session ID, gateways, risk replicas; the password is in MERIDIAN_PASSWORD. */
@@ -25,7 +25,7 @@ public final class FirstTrade {
         String password = System.getenv("MERIDIAN_PASSWORD");
 
         Instrument bitcoin;
-        try (Network network = new NettyNetwork();
+        try (ClientNetwork network = new NettyClientNetwork();
                 QueryClient risk =
                         new QueryClient(network, Clock.SYSTEM, addresses(arguments[2]), sessionId, password)) {
             bitcoin = risk.reference().instrument("BTC-USD").orElseThrow();

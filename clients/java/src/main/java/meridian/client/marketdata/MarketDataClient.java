@@ -6,7 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import meridian.client.connection.SoupReplicaConnection;
 import meridian.platform.Clock;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -51,7 +51,7 @@ public final class MarketDataClient extends SoupReplicaConnection {
     private final Int2IntCounterMap unsubscribing = new Int2IntCounterMap(0);
 
     public MarketDataClient(
-            Network network,
+            ClientNetwork network,
             Clock clock,
             List<InetSocketAddress> replicas,
             int sessionId,

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import meridian.client.connection.ConnectionListener;
 import meridian.client.connection.SoupReplicaConnection;
 import meridian.platform.Clock;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
 import meridian.protocol.sbe.AccountQueryEncoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
@@ -40,7 +40,7 @@ public final class QueryClient extends SoupReplicaConnection {
         }
     }
 
-    private final Network network;
+    private final ClientNetwork network;
     private final LastFailure lastFailure;
     private long minSequence;
     private long queryId;
@@ -48,12 +48,13 @@ public final class QueryClient extends SoupReplicaConnection {
     private Replies replies;
     private RefusalReason refusal;
 
-    public QueryClient(Network network, Clock clock, List<InetSocketAddress> replicas, int sessionId, String password) {
+    public QueryClient(
+            ClientNetwork network, Clock clock, List<InetSocketAddress> replicas, int sessionId, String password) {
         this(network, clock, replicas, sessionId, password, new LastFailure());
     }
 
     private QueryClient(
-            Network network,
+            ClientNetwork network,
             Clock clock,
             List<InetSocketAddress> replicas,
             int sessionId,

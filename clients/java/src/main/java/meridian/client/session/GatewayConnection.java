@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
 import meridian.platform.Clock;
+import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
-import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
 import meridian.protocol.soup.LoginAccepted;
@@ -40,7 +40,7 @@ final class GatewayConnection implements LinkHandler {
     private long owedNothingNanos;
     private long sentNanos;
 
-    GatewayConnection(Session session, Network network, Clock clock, InetSocketAddress gateway) {
+    GatewayConnection(Session session, ClientNetwork network, Clock clock, InetSocketAddress gateway) {
         this.session = session;
         this.clock = clock;
         this.gateway = gateway;

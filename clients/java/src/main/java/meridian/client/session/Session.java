@@ -7,7 +7,7 @@ import meridian.client.SessionConfig;
 import meridian.client.connection.ServerRota;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
-import meridian.platform.net.Network;
+import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -31,7 +31,7 @@ public final class Session implements Duty {
     private static final long LONGEST_SCOUTING_NANOS = SECONDS.toNanos(1);
     private static final int REQUESTS_PER_FLUSH = 256;
 
-    private final Network network;
+    private final ClientNetwork network;
     private final Clock clock;
     private final SessionConfig config;
     private final SessionListener listener;
@@ -60,11 +60,12 @@ public final class Session implements Duty {
 
     private long scoutUntilNanos;
 
-    public Session(Network network, Clock clock, SessionConfig config, SessionListener listener) {
+    public Session(ClientNetwork network, Clock clock, SessionConfig config, SessionListener listener) {
         this(network, clock, config, listener, new RequestPool());
     }
 
-    public Session(Network network, Clock clock, SessionConfig config, SessionListener listener, RequestPool pool) {
+    public Session(
+            ClientNetwork network, Clock clock, SessionConfig config, SessionListener listener, RequestPool pool) {
         this.pool = pool;
         this.network = network;
         this.clock = clock;

@@ -17,7 +17,7 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
-import meridian.platform.net.Tls;
+import meridian.platform.net.ClusterTls;
 
 /** Talks to nodes' admin ports. Calls block, and any number of threads may share one client. */
 public final class AdminClient {
@@ -36,7 +36,7 @@ public final class AdminClient {
     }
 
     public AdminClient(Optional<Keys> keys) {
-        tls = keys.map(present -> Tls.forAdminClient(present, operator).getSocketFactory())
+        tls = keys.map(present -> ClusterTls.forAdminClient(present, operator).getSocketFactory())
                 .orElse(null);
     }
 

@@ -15,9 +15,9 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
 import meridian.platform.NodeConfig;
 import meridian.platform.admin.Routes.Lane;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.Newcomers;
 import meridian.platform.net.RequestPort;
-import meridian.platform.net.Tls;
 
 /** Serves an {@link AdminRegistry} over HTTP, on threads that no order ever waits for, and that wait for no caller. */
 public final class AdminServer implements AutoCloseable {
@@ -42,7 +42,7 @@ public final class AdminServer implements AutoCloseable {
         }
         port = new RequestPort(
                 node.adminAddress(),
-                cluster.keys().map(keys -> Tls.forAdminServer(keys, node.name())),
+                cluster.keys().map(keys -> ClusterTls.forAdminServer(keys, node.name())),
                 inCluster,
                 new Daemons("admin-port"),
                 this::speakHttp);

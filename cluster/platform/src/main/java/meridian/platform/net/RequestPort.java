@@ -50,7 +50,7 @@ public final class RequestPort implements AutoCloseable {
         Newcomers.Place place = limits.arrive(from.getAddress(), () -> Tls.drop(channel));
         channel.closeFuture().addListener(closed -> place.leave());
         channel.config().setAllocator(Buffers.ALLOCATOR);
-        tls.ifPresent(context -> channel.pipeline().addLast(Tls.accepting(context, place, () -> false)));
+        tls.ifPresent(context -> channel.pipeline().addLast(TlsAcceptor.of(context, place, () -> false)));
         addProtocol.accept(channel, place);
         group.register(channel);
     }

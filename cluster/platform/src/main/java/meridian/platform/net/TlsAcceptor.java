@@ -2,6 +2,7 @@ package meridian.platform.net;
 
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,6 +29,11 @@ final class TlsAcceptor extends ChannelDuplexHandler {
         this.newHandler = newHandler;
         this.place = place;
         this.paused = paused;
+    }
+
+    static TlsAcceptor of(SslContext context, Newcomers.Place place, BooleanSupplier paused) {
+        return new TlsAcceptor(
+                threads -> Tls.closingPromptly(context.newHandler(Buffers.ALLOCATOR, threads)), place, paused);
     }
 
     @Override

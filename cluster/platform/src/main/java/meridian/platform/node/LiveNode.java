@@ -27,6 +27,7 @@ import meridian.platform.admin.AdminServer;
 import meridian.platform.disk.DiskRoom;
 import meridian.platform.memory.Heap;
 import meridian.platform.memory.SerialHeap;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.platform.net.Tls;
@@ -89,7 +90,7 @@ public final class LiveNode implements Node, AutoCloseable {
         this.ownsProcess = ownsProcess;
         this.processors = ownsProcess ? Processors.ofThisProcess() : new Processors("");
         this.forwarding = new Forwarding(cluster);
-        this.tls = Tls.forNode(cluster, config.name());
+        this.tls = ClusterTls.forNode(cluster, config.name());
         try {
             Files.createDirectories(config.directory());
         } catch (IOException e) {

@@ -18,17 +18,21 @@ import java.net.InetSocketAddress;
 final class ChannelLink extends FramedLink {
     private static final RecvByteBufAllocator READ_SIZES = new AdaptiveRecvByteBufAllocator(
                     1024, 2048, Buffers.LARGEST_READ_BYTES)
-            .maxMessagesPerRead(NettyNetwork.READS_PER_POLL);
+            .maxMessagesPerRead(NettyClientNetwork.READS_PER_POLL);
     /** A TLS record costs about as much with one byte in it as with a request, so a poll takes few of one client's. */
     private static final RecvByteBufAllocator READ_SIZES_FROM_TLS_CLIENTS =
-            new AdaptiveRecvByteBufAllocator(1024, 2048, 8 << 10).maxMessagesPerRead(NettyNetwork.READS_PER_POLL);
+            new AdaptiveRecvByteBufAllocator(1024, 2048, 8 << 10).maxMessagesPerRead(NettyClientNetwork.READS_PER_POLL);
 
     private final Transport transport;
     private final Tls tls;
     private Channel channel;
 
     ChannelLink(
-            NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+            NettyClientNetwork network,
+            Wire wire,
+            LinkHandler handler,
+            InetSocketAddress remoteAddress,
+            boolean accepted) {
         super(network, wire, handler, remoteAddress, accepted);
         transport = network.transport();
         tls = network.tls();
@@ -37,7 +41,7 @@ final class ChannelLink extends FramedLink {
     @Override
     void takeOver(Channel accepted) {
         if (tls.isOn()) {
-            accepted.pipeline().addLast(tls.accepting(wire, place(), this::isPaused));
+            accepted.pipeline().addLast(arrival().handshake(tls.accepting(wire), this::isPaused));
         }
         equip(accepted, tls.isOn() && wire != Wire.PEER ? READ_SIZES_FROM_TLS_CLIENTS : READ_SIZES);
         EventLoopGroup group = network.loop();
@@ -49,7 +53,7 @@ final class ChannelLink extends FramedLink {
         new Bootstrap()
                 .group(network.loop())
                 .channelFactory(transport::newChannel)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, NettyNetwork.CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, NettyClientNetwork.CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel opened) {

@@ -16,7 +16,7 @@ abstract class FramedLink implements Link {
 
     private static final int LARGEST_FIRST_FRAME_BYTES = 64 << 10;
 
-    final NettyNetwork network;
+    final NettyClientNetwork network;
     final Wire wire;
 
     private final LinkHandler handler;
@@ -36,14 +36,17 @@ abstract class FramedLink implements Link {
     private boolean paused;
     private String endReason;
     private Object attachment;
-    /** Only an accepted link with a handshake to make has these. */
-    private PortLimits port;
+    /** Only an accepted link with a handshake to make has one. */
+    private Arrival arrival;
 
-    private Newcomers.Place place;
     private boolean awaitsGreeting;
 
     FramedLink(
-            NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+            NettyClientNetwork network,
+            Wire wire,
+            LinkHandler handler,
+            InetSocketAddress remoteAddress,
+            boolean accepted) {
         this.network = network;
         this.wire = wire;
         this.handler = handler;
@@ -188,17 +191,16 @@ abstract class FramedLink implements Link {
     }
 
     /** Counts an accepted link against its port's limits, before its socket is first read. */
-    final void arriveAt(PortLimits limits) {
-        port = limits;
-        place = limits.arrive(remoteAddress.getAddress(), this::close);
+    final void arriveAs(Arrival counted) {
+        arrival = counted;
     }
 
     final boolean isNewcomer() {
-        return place != null && !connected;
+        return arrival != null && !connected;
     }
 
-    final Newcomers.Place place() {
-        return place;
+    final Arrival arrival() {
+        return arrival;
     }
 
     /** Nodes without TLS greet each other with an empty frame, which tells a peer with nothing to say from an idle socket. */
@@ -219,10 +221,10 @@ abstract class FramedLink implements Link {
     }
 
     private void onHandshakeDone() {
-        if (place != null) {
-            place.leave();
+        if (arrival != null) {
+            arrival.leave();
         }
-        connected = port == null || port.tryOpenLink();
+        connected = arrival == null || arrival.tryOpenLink();
         if (!connected) {
             close();
         }
@@ -272,8 +274,8 @@ abstract class FramedLink implements Link {
     final void end(String reason) {
         if (endReason == null) {
             endReason = reason;
-            if (place != null) {
-                place.leave();
+            if (arrival != null) {
+                arrival.leave();
             }
             pushToSocket();
         }
@@ -309,8 +311,8 @@ abstract class FramedLink implements Link {
         if (endReason != null && !closeReported && unread == null) {
             closeReported = true;
             network.forget(this);
-            if (connected && port != null) {
-                port.onLinkClosed();
+            if (connected && arrival != null) {
+                arrival.onLinkClosed();
             }
             // A listener never hears of a stranger whose handshake failed.
             if (openReported || !accepted) {

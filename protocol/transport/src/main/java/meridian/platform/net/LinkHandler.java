@@ -2,7 +2,7 @@ package meridian.platform.net;
 
 import org.agrona.DirectBuffer;
 
-/** Called from {@link Network#poll}, never from inside a call on the link. */
+/** Called from {@link ClientNetwork#poll}, never from inside a call on the link. */
 public interface LinkHandler {
     void onOpen(Link link);
 

@@ -1,14 +1,8 @@
 package meridian.platform.net;
 
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.ServerChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -20,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.agrona.LangUtil;
 
@@ -28,7 +21,7 @@ import org.agrona.LangUtil;
  * Real sockets, on an event loop that runs only inside {@link #poll}. The first thread to poll it owns it from then on,
  * and is the one to close it. An exception from a handler comes out of {@code poll}.
  */
-public final class NettyNetwork implements Network {
+public class NettyClientNetwork implements ClientNetwork {
     static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     /** With the largest read, this bounds what one busy link can take from a poll. */
     static final int READS_PER_POLL = 4;
@@ -50,12 +43,10 @@ public final class NettyNetwork implements Network {
     private final Tls tls;
     private final BooleanSupplier isolated;
     private final UnaryOperator<InetSocketAddress> forwarding;
-    private final Predicate<InetAddress> inCluster;
     private final ManualIoEventLoop loop;
     private final boolean usesPlainSockets;
     private final Buffers buffers = new Buffers();
     private final Set<FramedLink> links = new HashSet<>();
-    private final Set<ServerChannel> listeners = new HashSet<>();
     private final Queue<FramedLink> toConnect = new ArrayDeque<>();
     private final Queue<FramedLink> toReport = new ArrayDeque<>();
     private final Set<FramedLink> heldBack = new LinkedHashSet<>();
@@ -71,35 +62,16 @@ public final class NettyNetwork implements Network {
     private boolean closed;
     private Throwable handlerFailure;
 
-    /** For a client. A node's networks come from {@link meridian.platform.Node#newNetwork}. */
-    public NettyNetwork() {
+    public NettyClientNetwork() {
         this(Tls.NONE);
     }
 
-    public NettyNetwork(Tls tls) {
-        this(tls, () -> false, UnaryOperator.identity(), any -> false);
+    public NettyClientNetwork(Tls tls) {
+        this(Transport.best(), tls, () -> false, UnaryOperator.identity());
     }
 
-    /**
-     * @param isolated while it is true no socket is touched; afterwards everything that waited goes through
-     * @param forwarding where a connection to an address really goes
-     * @param inCluster whether an address is that of one of the cluster's machines
-     */
-    public NettyNetwork(
-            Tls tls,
-            BooleanSupplier isolated,
-            UnaryOperator<InetSocketAddress> forwarding,
-            Predicate<InetAddress> inCluster) {
-        this(Transport.best(), tls, isolated, forwarding, inCluster);
-    }
-
-    NettyNetwork(
-            Transport transport,
-            Tls tls,
-            BooleanSupplier isolated,
-            UnaryOperator<InetSocketAddress> forwarding,
-            Predicate<InetAddress> inCluster) {
-        this.inCluster = inCluster;
+    NettyClientNetwork(
+            Transport transport, Tls tls, BooleanSupplier isolated, UnaryOperator<InetSocketAddress> forwarding) {
         this.forwarding = forwarding;
         this.tls = tls;
         this.transport = transport;
@@ -111,43 +83,6 @@ public final class NettyNetwork implements Network {
     /** Any thread can poll, but Netty's buffer caches are fastest on one of these. */
     public static Thread newPollingThread(String name, Runnable body) {
         return new FastThreadLocalThread(body, name);
-    }
-
-    @Override
-    public AutoCloseable listen(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        return listen(address, false, wire, handler);
-    }
-
-    @Override
-    public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        return listen(address, true, wire, handler);
-    }
-
-    private AutoCloseable listen(InetSocketAddress address, boolean shared, Wire wire, LinkHandler handler) {
-        ServerChannel listener;
-        try {
-            listener = transport.bind(address, shared);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
-        }
-        listeners.add(listener);
-        PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop, inCluster) : PortLimits.forClients(loop);
-        Acceptor.install(listener, (accepted, from) -> accept(accepted, from, limits, wire, handler));
-        EventLoopGroup group = loop;
-        group.register(listener);
-        return () -> {
-            if (listeners.remove(listener)) {
-                listener.close();
-            }
-        };
-    }
-
-    private void accept(Channel channel, InetSocketAddress from, PortLimits limits, Wire wire, LinkHandler handler) {
-        FramedLink link = newLink(wire, handler, from, true);
-        if (wire == Wire.PEER || tls.isOn()) {
-            link.arriveAt(limits);
-        }
-        link.takeOver(channel);
     }
 
     @Override
@@ -276,7 +211,7 @@ public final class NettyNetwork implements Network {
             claim();
             closed = true;
         }
-        listeners.forEach(Channel::close);
+        closeListeners();
         List.copyOf(links).forEach(FramedLink::abandon);
         heldBack.forEach(FramedLink::abandon);
         toReport.clear();
@@ -285,6 +220,9 @@ public final class NettyNetwork implements Network {
             endLoop();
         }
     }
+
+    /** A client has none. */
+    void closeListeners() {}
 
     private void endLoop() {
         loop.shutdownGracefully(0, 0, TimeUnit.NANOSECONDS);
@@ -304,7 +242,7 @@ public final class NettyNetwork implements Network {
         }
     }
 
-    private FramedLink newLink(Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+    FramedLink newLink(Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
         FramedLink link = usesPlainSockets
                 ? new SocketLink(this, wire, handler, remoteAddress, accepted)
                 : new ChannelLink(this, wire, handler, remoteAddress, accepted);

@@ -42,7 +42,11 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     private Queue<ByteBuf> behind;
 
     SocketLink(
-            NettyNetwork network, Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+            NettyClientNetwork network,
+            Wire wire,
+            LinkHandler handler,
+            InetSocketAddress remoteAddress,
+            boolean accepted) {
         super(network, wire, handler, remoteAddress, accepted);
     }
 
@@ -67,7 +71,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
             connectTimeout = network.loop()
                     .schedule(
                             () -> end("connection timed out: " + address),
-                            NettyNetwork.CONNECT_TIMEOUT_MILLIS,
+                            NettyClientNetwork.CONNECT_TIMEOUT_MILLIS,
                             TimeUnit.MILLISECONDS);
             registration.submit(EpollIoOps.EPOLLOUT);
         } catch (IOException | RuntimeException e) {
@@ -147,7 +151,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     private void read(boolean peerIsGone) throws IOException {
         ByteBuf bytes = network.buffers().forReading();
         for (int reads = 0;
-                reads < NettyNetwork.READS_PER_POLL && !hasEnded() && (peerIsGone || !isPaused());
+                reads < NettyClientNetwork.READS_PER_POLL && !hasEnded() && (peerIsGone || !isPaused());
                 reads++) {
             int length = socket.recvAddress(bytes.memoryAddress(), 0, Buffers.LARGEST_READ_BYTES);
             if (length < 0) {

@@ -32,6 +32,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.platform.net.Tls;
@@ -170,7 +171,7 @@ final class Run {
     }
 
     private OperatorClient connect(int sessionId, String password) {
-        Tls tls = Tls.forClient(testbed.cluster().config());
+        Tls tls = ClusterTls.forClient(testbed.cluster().config());
         var config = new SessionConfig(testbed.cluster().addresses(NodeRole.GATEWAY), sessionId, password);
         return OperatorClient.connect(config.over(() -> new NettyNetwork(tls)), PATIENCE);
     }
@@ -179,7 +180,7 @@ final class Run {
     private Network peerNetwork() {
         ClusterConfig cluster = testbed.cluster().config();
         return new NettyNetwork(
-                Tls.forNode(cluster, cluster.nodes(NodeRole.RELAY).get(0).name()));
+                ClusterTls.forNode(cluster, cluster.nodes(NodeRole.RELAY).get(0).name()));
     }
 
     private List<InetSocketAddress> relays() {

@@ -1,0 +1,118 @@
+package meridian.platform.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** A client's sockets, and listening ports with their {@link PortLimits}, on the same event loop. */
+public final class NettyNetwork extends NettyClientNetwork implements Network {
+    private final Predicate<InetAddress> inCluster;
+    private final Set<ServerChannel> listeners = new HashSet<>();
+
+    /** For a tool. A node's networks come from {@link meridian.platform.Node#newNetwork}. */
+    public NettyNetwork() {
+        this(Tls.NONE);
+    }
+
+    public NettyNetwork(Tls tls) {
+        this(tls, () -> false, UnaryOperator.identity(), any -> false);
+    }
+
+    /**
+     * @param isolated while it is true no socket is touched; afterwards everything that waited goes through
+     * @param forwarding where a connection to an address really goes
+     * @param inCluster whether an address is that of one of the cluster's machines
+     */
+    public NettyNetwork(
+            Tls tls,
+            BooleanSupplier isolated,
+            UnaryOperator<InetSocketAddress> forwarding,
+            Predicate<InetAddress> inCluster) {
+        this(Transport.best(), tls, isolated, forwarding, inCluster);
+    }
+
+    NettyNetwork(
+            Transport transport,
+            Tls tls,
+            BooleanSupplier isolated,
+            UnaryOperator<InetSocketAddress> forwarding,
+            Predicate<InetAddress> inCluster) {
+        super(transport, tls, isolated, forwarding);
+        this.inCluster = inCluster;
+    }
+
+    @Override
+    public AutoCloseable listen(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return listen(address, false, wire, handler);
+    }
+
+    @Override
+    public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return listen(address, true, wire, handler);
+    }
+
+    private AutoCloseable listen(InetSocketAddress address, boolean shared, Wire wire, LinkHandler handler) {
+        ServerChannel listener;
+        try {
+            listener = transport().bind(address, shared);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+        listeners.add(listener);
+        PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop(), inCluster) : PortLimits.forClients(loop());
+        Acceptor.install(listener, (accepted, from) -> accept(accepted, from, limits, wire, handler));
+        EventLoopGroup group = loop();
+        group.register(listener);
+        return () -> {
+            if (listeners.remove(listener)) {
+                listener.close();
+            }
+        };
+    }
+
+    private void accept(Channel channel, InetSocketAddress from, PortLimits limits, Wire wire, LinkHandler handler) {
+        FramedLink link = newLink(wire, handler, from, true);
+        if (wire == Wire.PEER || tls().isOn()) {
+            link.arriveAs(new CountedArrival(limits, limits.arrive(from.getAddress(), link::close)));
+        }
+        link.takeOver(channel);
+    }
+
+    @Override
+    void closeListeners() {
+        listeners.forEach(Channel::close);
+    }
+
+    private record CountedArrival(PortLimits port, Newcomers.Place place) implements Arrival {
+        @Override
+        public ChannelHandler handshake(SslContext context, BooleanSupplier paused) {
+            return TlsAcceptor.of(context, place, paused);
+        }
+
+        @Override
+        public void leave() {
+            place.leave();
+        }
+
+        @Override
+        public boolean tryOpenLink() {
+            return port.tryOpenLink();
+        }
+
+        @Override
+        public void onLinkClosed() {
+            port.onLinkClosed();
+        }
+    }
+}
