@@ -172,3 +172,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## The benchmark
 
 - [150](150-the-benchmarks-new-contract.md) Checking an audience, judging lag, and timing the core alone
+
+## The repository
+
+- [151](151-the-tree.md) A tree that reads like the picture, and clients without the server
