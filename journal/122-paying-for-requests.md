@@ -23,7 +23,7 @@ A mass cancel of nothing by an account with a million orders now takes 0.3 to 4 
 **Large cancels.** A million orders take most of a second to cancel, however they are found. So a record cancels 10,000, and ticks do the rest at 100,000 a second.
 We considered making the remainder unable to trade at once, by a mark on the session. The book would then show orders that nobody could hit, and would have to ask the
 account before each fill. Instead `MassCancelled` says that it is unfinished, and an order is live until its own `OrderCancelled`. We overlooked that each further mass cancel was useful too,
-so that a hundred at once did the whole million, and held others up for 831 ms ([132](132-stopping-the-venue.md)). A session now waits for its unfinished job.
+so that a hundred at once did the whole million, and held others up for 831 ms ([132](132-an-attack-on-the-ports-and-through-a-session.md)). A session now waits for its unfinished job.
 
 **A full venue.** Limits for each account that add up to the venue's memory would allow 33 orders each for 60,000 accounts, which is useless to a market maker. So accounts'
 limits may add up to more, the venue has one capacity that is sized to its heap ([125](125-a-heap-for-the-capacity.md)), and its last quarter is kept for accounts with fewer than 100 orders.
