@@ -33,7 +33,9 @@ final class TlsAcceptor extends ChannelDuplexHandler {
 
     static TlsAcceptor of(SslContext context, Newcomers.Place place, BooleanSupplier paused) {
         return new TlsAcceptor(
-                threads -> Tls.closingPromptly(context.newHandler(Buffers.ALLOCATOR, threads)), place, paused);
+                threads -> Tls.closingPromptly(new RationedTls(context.newEngine(Buffers.ALLOCATOR), threads)),
+                place,
+                paused);
     }
 
     @Override
