@@ -1,6 +1,7 @@
 package meridian.core;
 
 import static meridian.core.fixture.Exchange.COIN;
+import static meridian.core.fixture.Exchange.COINS;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.USD;
@@ -156,6 +157,29 @@ class LiquidatorTest implements Proposer {
         run(1_000, () -> {});
 
         assertThat(core.positionSize(trader, DECOY + 2)).isZero();
+    }
+
+    @Test
+    void anOrderThatIsPutBackAfterEachCancelDoesNotShieldAPosition() {
+        int spot = BOOKS + 1;
+        send.listAsset(COINS, 0);
+        send.listing(spot, InstrumentKind.Spot, COINS, MARK).maxPrice(MARK).maxQuantity(1);
+        send.request(Sender.OPERATOR);
+        int thief = whale();
+        send.deposit(thief, COINS, 1);
+        Runnable keepAnOrderOpen = () -> {
+            if (core.account(thief).openOrders() == 0) {
+                order(thief, spot, Side.Sell, 1, MARK);
+                assertThat(core.account(thief).openOrders()).isOne();
+            }
+        };
+        send.index(BOOK, UNHEALTHY);
+        run(500, keepAnOrderOpen);
+
+        order(hedge, BOOK, Side.Buy, WHALE, UNHEALTHY);
+        run(1_000, keepAnOrderOpen);
+
+        assertThat(core.belowMaintenance(thief)).isFalse();
     }
 
     @Test

@@ -77,7 +77,8 @@ final class DistressedAccount {
             last = null;
         }
         int next = nextPosition(account);
-        if (next == 0 && progressed) {
+        // An account with an open order gets no rest. Without a new round, none of its positions would be named again.
+        if (next == 0 && (progressed || account.openOrders() > 0)) {
             startRound();
             restNanos = FIRST_REST_NANOS;
             next = nextPosition(account);
