@@ -63,3 +63,28 @@ overflow, or a way to stop a healthy trader from closing. Firm orders were run i
 
 **The lesson.** The invariants of margin were sound. The large losses came from what the proof assumes, that liquidation keeps up, because an attacker could decide
 whether it did.
+
+## A second attack, on `55eb72d`
+
+Somebody else then attacked the mendings, by the same method. The bid that is shown only as each price arrives now costs the long $480, which is the interest
+alone, and an ask shown in the same way tips nobody into liquidation. The dust, the decoy and the swarm gave the figures above again.
+
+**One more theft, mended.** After a round that closed nothing, risk only cancelled the orders of an account that had any, and began no new round. Even a bankrupt
+account may offer a coin on spot, so it put back an order of $12 after each cancel, and no position of its was named again. The fall cost the fund $766,568, for
+$400 of fees and 100 orders a second. The first fruitless round needed a moment without bids, or 10,001 open orders. Now an open order starts the next round, and the fund
+earns the usual $21,569. The new case in `LiquidatorTest` was seen to fail first. Again the rules were sound, and the hole was in keeping up.
+
+| Left as it is | Measured |
+|---|---|
+| A leaning order that really stands | As before: $24,479 of funding in 8 hours, or $36,055 from a liquidation. Taken every 10 s, the bid loses its owner $157,650 |
+| Two index prices 1 ms apart, with a bid shown across both | The mark leans by 0.21%, at almost no risk. Funding is only $24 more in 8 hours |
+| Lean the mark while an accomplice is deleveraged | A short who never traded with them lost $8,089 against the index, on $3.2 million. The group still lost $8,008 |
+| Realise losses on one book against unrealised profits on another | The guard on debts refused index prices although nobody was bankrupt. It took $24 billion of margin at six decimals; the guard counts atoms, so finer ones would make it cheaper |
+| A cancel job behind another of 500,000 orders | A blocked account's last 15,000 orders could trade for up to 50 ticks. They were margined, and the fund lost nothing |
+| A million open orders | Liquidation's first fill came after 1.1 s |
+| Seven stalls, and a recovery without a liquidation | The count stays. An hour later one stall led to deleveraging at the mark, past a real bid |
+| 1,000 bids of $10 before a trader allowed 10 orders a second | The charge for meetings kept it from closing for 11.8 s |
+| Be bankrupt only through a spot order's hold, with an empty fund | Every withdrawal was refused until risk had cancelled the order |
+
+Random trading also ran on 9,089 venues whose listings were at the legal extremes, with firm sessions, for 61 million records. The core never threw, and stayed
+solvent. Of 272,670 moves none broke the bound, and the worst loss was 0.60 of it.
