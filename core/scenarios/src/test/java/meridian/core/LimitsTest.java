@@ -78,6 +78,20 @@ class LimitsTest {
     }
 
     @Test
+    void butNeverMoreThanABurst() {
+        Trader maker = exchange.trader(SPOT, 1);
+        for (int count = 0; count < 200; count++) {
+            maker.sells(1).at(100);
+        }
+        limited.buys(200).at(100);
+        send.advance(200_000_000);
+
+        limited.buys(1).at(90);
+
+        limited.hears("accepted #2: Buy 1 at 90");
+    }
+
+    @Test
     void aBlockedAccountGetsNoFurtherWithAnything() {
         send.block(alice.account(), Flag.Yes);
 

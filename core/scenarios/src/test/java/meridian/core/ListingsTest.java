@@ -132,6 +132,17 @@ class ListingsTest {
     }
 
     @Test
+    void theMarginAssetHasAtMostSixDecimals() {
+        Core core = new Core(Cores.DEAF);
+        Sender send = new Sender(core);
+        send.genesis(2);
+
+        send.listAsset(DOLLARS, 7);
+
+        assertThat(core.asset(DOLLARS)).isNull();
+    }
+
+    @Test
     void symbolsAreUniqueAndPlain() {
         Exchange exchange = new Exchange(2);
 

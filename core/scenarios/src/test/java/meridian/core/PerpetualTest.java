@@ -102,6 +102,14 @@ class PerpetualTest {
     }
 
     @Test
+    void theSmallestPositionHasMarginEnoughForTheRoundingOfFunding() {
+        Trader carol = exchange.trader(PERPETUAL, 10);
+        carol.buys(1).at(100);
+
+        assertThat(carol.margin().maintenance()).isEqualTo(10);
+    }
+
+    @Test
     void marginRisesWithSizeAndOnlyATakerIsHeldToTheOpenInterest() {
         Exchange small =
                 new Exchange(2, terms -> terms.tierQuantity(10).maxQuantity(30).maxOpenInterest(30));

@@ -23,6 +23,9 @@ import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 public final class Markets {
     private static final int MAX_DECIMALS = 12;
 
+    /** The limits on open interest and on debts are in atoms, and with finer ones traders could afford to reach them. */
+    private static final int MAX_MARGIN_DECIMALS = 6;
+
     /** What all open interest could be worth at the highest prices. Losses and funding may come to several times that. */
     private static final BigInteger BUDGET = BigInteger.valueOf(500_000_000_000_000_000L);
 
@@ -42,7 +45,7 @@ public final class Markets {
         byte[] symbol = new byte[ListAssetDecoder.symbolLength()];
         request.getSymbol(symbol, 0);
         if (!within(request.assetId(), 1, Assets.MAX_ID)
-                || request.decimals() > MAX_DECIMALS
+                || request.decimals() > (request.assetId() == Assets.MARGIN_ASSET ? MAX_MARGIN_DECIMALS : MAX_DECIMALS)
                 || !Symbols.isValid(symbol)) {
             return RejectReason.InvalidField;
         }

@@ -69,8 +69,9 @@ final class Matching {
         }
     }
 
+    /** At most a burst, so that dust on the book cannot shut a slow trader out for long. */
     void charge(Ticket incoming, int meetings) {
-        incoming.session.charge(meetings / MEETINGS_PER_UNIT, venue.nowNanos());
+        incoming.session.charge(Math.min(meetings / MEETINGS_PER_UNIT, incoming.session.burst()), venue.nowNanos());
     }
 
     /**
