@@ -29,10 +29,14 @@ final class Listings {
         this.dice = dice;
         this.world = world;
         this.tape = tape;
-        decimals[1] = dice.oneOf(6, 6, 6, 8, 12);
+        decimals[1] = dice.oneOf(6, 6, 6, 6, 4);
     }
 
     void listAssets() {
+        if (dice.oneIn(3)) {
+            // More decimals than the margin asset may have, though any other could.
+            listAsset(1, dice.oneOf(7, 7, 12));
+        }
         for (int assetId = 1; assetId <= ASSETS; assetId++) {
             listAsset(assetId, decimals[assetId]);
         }

@@ -38,7 +38,8 @@ final class Markets {
 
     void listAsset(ListAssetDecoder request) {
         int id = request.assetId();
-        require(between(id, 1, Numbers.MAX_SMALL_ID) && request.decimals() <= 12, RejectReason.InvalidField);
+        int mostDecimals = id == Numbers.MARGIN_ASSET ? 6 : 12;
+        require(between(id, 1, Numbers.MAX_SMALL_ID) && request.decimals() <= mostDecimals, RejectReason.InvalidField);
         String symbol = validSymbol(request::symbol);
         require(!venue.assets.containsKey(id), RejectReason.AlreadyExists);
         require(!assetSymbols.contains(symbol), RejectReason.DuplicateSymbol);

@@ -4,6 +4,8 @@ import meridian.protocol.sbe.Side;
 
 /** An account's position in a perpetual, and the quantities of its open orders there (section 7). */
 final class Position {
+    private static final long LEAST_MARGIN = 10;
+
     Instrument instrument;
 
     long size;
@@ -42,15 +44,16 @@ final class Position {
     }
 
     long initialMargin() {
-        long exposure = exposure();
-        return exposure == 0 ? 0 : instrument.margin(exposure, instrument.initialRate(exposure)) + instrument.slack();
+        return margin(instrument.initialRate(exposure()));
     }
 
     long maintenanceMargin() {
+        return margin(instrument.maintenanceRate(exposure()));
+    }
+
+    private long margin(long rate) {
         long exposure = exposure();
-        return exposure == 0
-                ? 0
-                : instrument.margin(exposure, instrument.maintenanceRate(exposure)) + instrument.slack();
+        return exposure == 0 ? 0 : Math.max(LEAST_MARGIN, instrument.margin(exposure, rate)) + instrument.slack();
     }
 
     /** How much of the position an order on this side opposes. */

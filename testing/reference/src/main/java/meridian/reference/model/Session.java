@@ -11,6 +11,7 @@ final class Session {
     final Account account;
 
     final boolean cancelOnDisconnect;
+    final long burst;
     final long firmBps;
     final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();
     int epoch;
@@ -24,7 +25,6 @@ final class Session {
     /** 0 for a session that has no rate limit. */
     private final long intervalNanos;
 
-    private final long burst;
     private long dueNanos;
 
     Session(

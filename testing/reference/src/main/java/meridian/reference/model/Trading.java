@@ -200,6 +200,7 @@ final class Trading {
     private void charge(Session session, int meetings, Case charged) {
         int units = meetings / MEETINGS_PER_UNIT;
         venue.countIf(units > 0 && session.isRateLimited(), charged);
-        session.spend(units, venue.nowNanos);
+        venue.countIf(units > session.burst && session.isRateLimited(), Case.CHARGE_CAPPED_AT_BURST);
+        session.spend((int) Math.min(units, session.burst), venue.nowNanos);
     }
 }
