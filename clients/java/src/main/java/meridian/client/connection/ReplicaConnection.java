@@ -14,6 +14,12 @@ import org.agrona.DirectBuffer;
 
 /** Keeps a connection to one of a role's replicas, and moves to the next when it closes or falls silent. */
 public abstract class ReplicaConnection implements Duty {
+    /**
+     * Longer than the second between FIX heartbeats, and than a login is held up after a wrong password. Short enough to have
+     * caught up at another replica within two seconds.
+     */
+    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1250);
+
     private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(900);
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
 
@@ -23,7 +29,6 @@ public abstract class ReplicaConnection implements Duty {
     private final Wire wire;
     private final ServerRota rota;
     private final int refusalsTolerated;
-    private final long patienceNanos;
     private final ConnectionListener listener;
     private final LinkHandler handler = new Handler();
     private InetSocketAddress replica;
@@ -42,14 +47,12 @@ public abstract class ReplicaConnection implements Duty {
             Wire wire,
             List<InetSocketAddress> replicas,
             int sessionId,
-            long patienceNanos,
             ConnectionListener listener) {
         this.network = network;
         this.clock = clock;
         this.wire = wire;
         this.rota = new ServerRota(replicas, sessionId);
         refusalsLeft = refusalsTolerated = 2 * replicas.size();
-        this.patienceNanos = patienceNanos;
         this.listener = listener;
         connectAtNanos = clock.nanoTime();
         cycleAtNanos = connectAtNanos;
@@ -74,14 +77,14 @@ public abstract class ReplicaConnection implements Duty {
     @Override
     public final int doWork(long nowNanos) {
         // If this process has not been listening, the silence says nothing about the replica.
-        if (nowNanos - cycleAtNanos > patienceNanos / 2) {
+        if (nowNanos - cycleAtNanos > PATIENCE_NANOS / 2) {
             heardAtNanos = nowNanos;
         }
         cycleAtNanos = nowNanos;
         if (link == null) {
             return closed || nowNanos - connectAtNanos < 0 ? 0 : connect(nowNanos);
         }
-        if (nowNanos - heardAtNanos > patienceNanos) {
+        if (nowNanos - heardAtNanos > PATIENCE_NANOS) {
             moveOn("the replica is silent");
             return 1;
         }

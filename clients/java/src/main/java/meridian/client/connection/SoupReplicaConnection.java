@@ -1,7 +1,5 @@
 package meridian.client.connection;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.net.InetSocketAddress;
 import java.util.List;
 import meridian.platform.Clock;
@@ -18,9 +16,6 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** SBE messages over SoupBinTCP, as market data and risk replicas speak them. */
 public abstract class SoupReplicaConnection extends ReplicaConnection {
-    /** Five heartbeats, and longer than a login is held up after a wrong password. */
-    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1250);
-
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
 
     private final DirectBuffer login;
@@ -34,7 +29,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
             int sessionId,
             String password,
             ConnectionListener listener) {
-        super(network, clock, Wire.SOUP, replicas, sessionId, PATIENCE_NANOS, listener);
+        super(network, clock, Wire.SOUP, replicas, sessionId, listener);
         login = new LoginRequest(Integer.toString(sessionId), password, "", 0).encode();
         request.putByte(0, Soup.UNSEQUENCED_DATA);
     }

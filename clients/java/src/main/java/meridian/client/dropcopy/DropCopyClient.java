@@ -1,7 +1,5 @@
 package meridian.client.dropcopy;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +26,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class DropCopyClient extends ReplicaConnection {
     private static final int HEARTBEAT_SECONDS = 1;
-    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(2000);
 
     private final int sessionId;
     private final String password;
@@ -55,7 +52,7 @@ public final class DropCopyClient extends ReplicaConnection {
             String password,
             long nextNumber,
             DropCopyListener listener) {
-        super(network, clock, Wire.RAW, replicas, clearingSessionId, PATIENCE_NANOS, listener);
+        super(network, clock, Wire.RAW, replicas, clearingSessionId, listener);
         this.replicas = Set.copyOf(replicas);
         this.sessionId = clearingSessionId;
         this.password = password;
