@@ -175,10 +175,12 @@ class LiquidatorTest implements Proposer {
         };
         send.index(BOOK, UNHEALTHY);
         run(500, keepAnOrderOpen);
+        assertThat(core.belowMaintenance(thief)).isTrue();
 
         order(hedge, BOOK, Side.Buy, WHALE, UNHEALTHY);
         run(1_000, keepAnOrderOpen);
 
+        assertThat(core.positionSize(thief, BOOK)).isLessThan(WHALE);
         assertThat(core.belowMaintenance(thief)).isFalse();
     }
 
