@@ -102,11 +102,15 @@ class PerpetualTest {
     }
 
     @Test
-    void theSmallestPositionHasMarginEnoughForTheRoundingOfFunding() {
-        Trader carol = exchange.trader(PERPETUAL, 10);
-        carol.buys(1).at(100);
+    void exactlyHalfOfMaintenanceLeavesNoRoomForTheRoundingOfFunding() {
+        send.deposit(alice.account(), DOLLARS, 120);
+        send.index(PERPETUAL, 90);
+        send.deposit(alice.account(), DOLLARS, 5);
+        assertThat(2 * alice.margin().equity()).isEqualTo(alice.margin().maintenance());
 
-        assertThat(carol.margin().maintenance()).isEqualTo(10);
+        alice.isLiquidated(bob);
+
+        assertThat(alice.size()).isLessThan(100);
     }
 
     @Test

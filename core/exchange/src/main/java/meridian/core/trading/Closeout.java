@@ -52,10 +52,10 @@ final class Closeout {
         return room >= 0 ? 0 : Math.max(0, -room(ticket.instrument(), totals()));
     }
 
-    /** Whether waiting for the book any longer would put the fund at risk. */
+    /** Whether waiting for the book any longer would put the fund at risk. Funding rounds up on each position. */
     boolean isUrgent() {
         Totals now = totals();
-        return now.equity() < 0 || 2 * now.equity() < now.maintenance();
+        return now.equity() < 0 || 2 * now.equity() < now.maintenance() + now.positions();
     }
 
     /** It is paid out of what the fills gained over the limit, so that it never leaves the account worse margined. */

@@ -10,9 +10,6 @@ final class MarginRates {
     /** A liquidation goes down a tier at a time, so there are few. */
     private static final long HIGHEST_TIER = 18;
 
-    /** Funding is rounded up to an atom on each position, however small, and its margin must leave room for that. */
-    private static final long LEAST_MARGIN = 10;
-
     private MarginRates() {}
 
     static long initial(Instrument perpetual, long exposure) {
@@ -44,6 +41,6 @@ final class MarginRates {
 
     /** The slack lets a healthy account pay for the rounding of the order that closes its position. */
     private static long required(long rateBps, Instrument perpetual, long exposure) {
-        return exposure == 0 ? 0 : Math.max(LEAST_MARGIN, at(rateBps, perpetual, exposure)) + perpetual.slack();
+        return exposure == 0 ? 0 : at(rateBps, perpetual, exposure) + perpetual.slack();
     }
 }

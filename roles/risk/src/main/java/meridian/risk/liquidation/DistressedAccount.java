@@ -63,7 +63,7 @@ final class DistressedAccount {
             }
             int instrumentId = last.instrumentId();
             long size = core.positionSize(id, instrumentId);
-            if (size != 0 && isUrgent(account.margin()) && last.counterparties().length == 0) {
+            if (size != 0 && isUrgent(account) && last.counterparties().length == 0) {
                 int[] counterparties = deleveraging.firstOpposing(instrumentId, size);
                 if (counterparties == null) {
                     return null;
@@ -88,7 +88,7 @@ final class DistressedAccount {
         }
         startRound();
         dueAtNanos = nowNanos + restNanos;
-        restNanos = Math.min(2 * restNanos, isUrgent(account.margin()) ? FIRST_REST_NANOS : LONGEST_REST_NANOS);
+        restNanos = Math.min(2 * restNanos, isUrgent(account) ? FIRST_REST_NANOS : LONGEST_REST_NANOS);
         return null;
     }
 
@@ -99,8 +99,9 @@ final class DistressedAccount {
         progressed = false;
     }
 
-    private static boolean isUrgent(MarginView margin) {
-        return margin.equity() < (margin.maintenance() + 1) / 2;
+    private static boolean isUrgent(AccountView account) {
+        MarginView margin = account.margin();
+        return margin.equity() < (margin.maintenance() + account.positions().size() + 1) / 2;
     }
 
     private Proposal propose(AccountView account, int instrumentId, int[] counterparties, long nowNanos) {
