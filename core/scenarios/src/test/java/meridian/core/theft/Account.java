@@ -102,11 +102,13 @@ final class Account {
         long worth = balance;
         long initial = 0;
         long maintenance = 0;
+        int held = 0;
         long[] exposures = new long[positions.size()];
         for (Position position : positions) {
             Book book = position.book;
             long exposure = exposure(book);
             exposures[book.id() - 1] = exposure;
+            held += position.size == 0 ? 0 : 1;
             worth += position.unrealised();
             initial += book.listing.initial(book.mark, exposure);
             maintenance += book.listing.maintenance(book.mark, exposure);
@@ -115,7 +117,7 @@ final class Account {
         for (OpenOrder order : orders) {
             holds += order.hold();
         }
-        return new Figures(balance, worth, holds, initial, maintenance, exposures, orders.size());
+        return new Figures(balance, worth, holds, initial, maintenance, exposures, held, orders.size());
     }
 
     @Override

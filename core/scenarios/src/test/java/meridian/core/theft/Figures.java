@@ -5,8 +5,17 @@ package meridian.core.theft;
  *
  * @param worth the balance and unrealised profit, before anything is held
  * @param exposures by perpetual, from 0
+ * @param positions how many are not flat
  */
-record Figures(long balance, long worth, long holds, long initial, long maintenance, long[] exposures, int orders) {
+record Figures(
+        long balance,
+        long worth,
+        long holds,
+        long initial,
+        long maintenance,
+        long[] exposures,
+        int positions,
+        int orders) {
     long equity() {
         return worth - holds;
     }
@@ -25,7 +34,7 @@ record Figures(long balance, long worth, long holds, long initial, long maintena
 
     /** Whether the liquidator has nothing left that it must do. */
     boolean settled() {
-        return healthy() || orders == 0 && 2 * equity() >= maintenance;
+        return healthy() || orders == 0 && 2 * equity() >= maintenance + positions;
     }
 
     @Override

@@ -23,7 +23,6 @@ record Listing(
     static final int INDEX_TIMEOUT_MILLIS = 30_000;
 
     private static final long FRACTIONAL_SLACK = 3_000;
-    private static final long LEAST_MARGIN = 10;
     private static final long HIGHEST_TIER = 18;
     private static final long MILLION = 1_000_000;
 
@@ -130,6 +129,6 @@ record Listing(
     private long margin(long mark, long exposure, long listedBps, long highestBps) {
         long tier = Math.min(HIGHEST_TIER, (exposure - 1) / tierQuantity);
         long rate = Math.min(highestBps, listedBps * (2 + tier) / 2);
-        return exposure == 0 ? 0 : Math.max(LEAST_MARGIN, Exact.ceil(up(mark, exposure), rate, BPS)) + slack();
+        return exposure == 0 ? 0 : Exact.ceil(up(mark, exposure), rate, BPS) + slack();
     }
 }

@@ -75,6 +75,11 @@ final class Account {
         return perpetuals.sum(Position::maintenanceMargin);
     }
 
+    /** How many it has that are not flat. */
+    long positions() {
+        return perpetuals.sum(position -> position.size == 0 ? 0 : 1);
+    }
+
     boolean isHealthy() {
         return equity() >= maintenance();
     }

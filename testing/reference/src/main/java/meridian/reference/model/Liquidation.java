@@ -89,7 +89,7 @@ final class Liquidation {
         if (stalled) {
             account.stalls = Math.min(MAX_STALLS, account.stalls + 1);
         }
-        if (order.open > 0 && 2 * account.equity() < account.maintenance()) {
+        if (order.open > 0 && 2 * account.equity() < account.maintenance() + account.positions()) {
             if (stalled && account.stalls < MAX_STALLS) {
                 venue.count(Case.STALL_DELAYS_DELEVERAGING);
                 return order;

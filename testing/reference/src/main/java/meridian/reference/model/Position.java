@@ -4,8 +4,6 @@ import meridian.protocol.sbe.Side;
 
 /** An account's position in a perpetual, and the quantities of its open orders there (section 7). */
 final class Position {
-    private static final long LEAST_MARGIN = 10;
-
     Instrument instrument;
 
     long size;
@@ -44,16 +42,15 @@ final class Position {
     }
 
     long initialMargin() {
-        return margin(instrument.initialRate(exposure()));
+        long exposure = exposure();
+        return exposure == 0 ? 0 : instrument.margin(exposure, instrument.initialRate(exposure)) + instrument.slack();
     }
 
     long maintenanceMargin() {
-        return margin(instrument.maintenanceRate(exposure()));
-    }
-
-    private long margin(long rate) {
         long exposure = exposure();
-        return exposure == 0 ? 0 : Math.max(LEAST_MARGIN, instrument.margin(exposure, rate)) + instrument.slack();
+        return exposure == 0
+                ? 0
+                : instrument.margin(exposure, instrument.maintenanceRate(exposure)) + instrument.slack();
     }
 
     /** How much of the position an order on this side opposes. */
