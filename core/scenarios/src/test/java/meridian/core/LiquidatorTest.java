@@ -122,6 +122,8 @@ class LiquidatorTest implements Proposer {
             trade(whale, account(200), BOOK, WHALE / 4_000, MARK);
         }
         send.index(BOOK, URGENT);
+        assertThat(2 * core.margin(whale).equity())
+                .isLessThan(core.margin(whale).maintenance());
 
         run(4_000, () -> {});
 
