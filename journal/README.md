@@ -162,6 +162,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [140](140-a-snapshot-that-was-not-there-yet.md) A replica goes on looking for a snapshot while it replays
 - [141](141-snapshots-in-a-busy-venue.md) A busy venue takes a snapshot about every 30 s
 - [142](142-a-leader-with-a-slow-link.md) A leader with a slow link hands over
+- [149](149-checking-0-2-0-under-faults.md) The promises under faults, after the new rules and formats
 
 ## Relays, retention and diagnosis
 
