@@ -42,7 +42,7 @@ A hold fixed at acceptance is not enough. A bid left on a quiet book while the m
 **A wrong guess.** We expected lapsing to cost few fills, since a seller who finds one stale bid gone would meet the next. At 30,000 requests a second
 `selloff.toml` lost a quarter of its fills (582,707 became 444,085; [125](125-a-heap-for-the-capacity.md)). That is liquidity leaving when it is
 needed, and it made the benchmark easier. So a session can now hold more in advance (`firmBps`), and its orders stand for that much longer. The
-benchmark gives that to every account but the leveraged tenth.
+benchmark gives that to every account but the leveraged tenth, and at the full rate `selloff.toml` then has 1% fewer fills than before.
 
 ## What counts as exposure
 

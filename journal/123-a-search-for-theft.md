@@ -34,6 +34,18 @@ nothing, an account lost about 90% of its maintenance margin, as two fifths for 
 An independent attack on that same commit then found faults that this search does not judge: ways to delay the real liquidator, a way
 round the cover through spot, and deleveraging that took more than the bankrupt account owed. A search finds only what its promises name.
 
+## After the attacks' fixes
+
+The long search was run again on the amended rules, and failed twice before it passed.
+
+| Rules | Result |
+|---|---|
+| As amended | Seed 263, after 67 million steps: the fund paid one atom in a harmless move. An account had two positions worth 150 atoms each and exactly half of its maintenance margin, and funding was rounded up on both |
+| With a least margin of 10 atoms | Seed 145, after 39 million steps: a closing order left its account unhealthy, because closing part of a tiny position no longer freed anything |
+| With an atom for each position in the threshold for deleveraging instead (`be25e60`) | Nothing in 100,031,409 steps (270 million judged records), in two minutes on 18 threads. The fund's worst loss after a jump was 56% of its bound |
+
+We could have allowed the atom in the published bound. Changing the threshold kept the bound as it was, at the price of a slightly narrower meaning of *settled*.
+
 ## That it can fail
 
 On the core of 57e8122, with default rates and still marks, in 500,000 steps a seed: 3 of 20 seeds left five times the group's money in margin

@@ -79,11 +79,11 @@ earns the usual $21,569. The new case in `LiquidatorTest` was seen to fail first
 | A leaning order that really stands | As before: $24,479 of funding in 8 hours, or $36,055 from a liquidation. Taken every 10 s, the bid loses its owner $157,650 |
 | Two index prices 1 ms apart, with a bid shown across both | The mark leans by 0.21%, at almost no risk. Funding is only $24 more in 8 hours |
 | Lean the mark while an accomplice is deleveraged | A short who never traded with them lost $8,089 against the index, on $3.2 million. The group still lost $8,008 |
-| Realise losses on one book against unrealised profits on another | The guard on debts refused index prices although nobody was bankrupt. It took $24 billion of margin at six decimals; the guard counts atoms, so finer ones would make it cheaper |
+| Realise losses on one book against unrealised profits on another | The guard on debts refused index prices although nobody was bankrupt. It took $24 billion of margin at six decimals; the guard counts atoms, so the margin asset may no longer have more |
 | A cancel job behind another of 500,000 orders | A blocked account's last 15,000 orders could trade for up to 50 ticks. They were margined, and the fund lost nothing |
 | A million open orders | Liquidation's first fill came after 1.1 s |
 | Seven stalls, and a recovery without a liquidation | The count stays. An hour later one stall led to deleveraging at the mark, past a real bid |
-| 1,000 bids of $10 before a trader allowed 10 orders a second | The charge for meetings kept it from closing for 11.8 s |
+| 1,000 bids of $10 before a trader allowed 10 orders a second | The charge for meetings kept it from closing for 11.8 s. That charge is now at most one burst |
 | Be bankrupt only through a spot order's hold, with an empty fund | Every withdrawal was refused until risk had cancelled the order |
 
 Random trading also ran on 9,089 venues whose listings were at the legal extremes, with firm sessions, for 61 million records. The core never threw, and stayed
