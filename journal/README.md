@@ -150,6 +150,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [125](125-a-heap-for-the-capacity.md) A heap for the venue's capacity, and traffic for the new rules
 - [126](126-paying-for-junk.md) Paying for junk, and putting a session out
 - [127](127-robbing-the-new-rules.md) Robbing the new rules
+- [128](128-what-the-new-rules-cost.md) What the new rules cost
 
 ## Ports
 
@@ -173,6 +174,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## The benchmark
 
 - [150](150-the-benchmarks-new-contract.md) Checking an audience, judging lag, and timing the core alone
+- [152](152-the-first-design-on-the-new-workloads.md) The first design fails the new workloads
 
 ## The repository
 
