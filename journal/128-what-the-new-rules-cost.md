@@ -59,5 +59,5 @@ The core's own benchmark, case `peak`, in nanoseconds of processor time for a me
 | The first new core, on the same kind of machine, three runs each | 755; 657; 658 | 949; 1,044; 905 |
 | After one change ([122](122-paying-for-requests.md)), side by side on a shared machine | 672 | 878 |
 
-**Conclusion.** The checks cost the core about 30%, and every replica pays it. This kind of machine had no slack at peak before, so that is our guess at why
+**Conclusion.** The checks cost the core about 30% by the last comparison (44% before that change), and every replica pays it. This kind of machine had no slack at peak before, so that is our guess at why
 p99 doubled and the cold start fails; we have not profiled it. We keep the rules, since the old ones could be robbed. The time has to come back from running fewer copies of the core.

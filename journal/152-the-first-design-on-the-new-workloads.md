@@ -33,7 +33,7 @@ These four runs had no wrong, lost or repeated answer, and left nothing unanswer
 - **`crash`** answered 223,000 requests a second of 300,000 during the fall.
 - **`flood`** answered 334,000 a second of 600,000. In the last phase, which begins 3 s after the flood, p99 was still 132 ms and the worst wait 2.1 s.
 - **`storm`** had a worst wait of 12 s around the killed gateway, and 17 s around the isolated one.
-- **`audience` did not finish.** It traded for its 50 s, and was still draining 190 s later, when we stopped it. There is no report, so nothing was checked, and we do not know the cause.
+- **`audience` did not finish.** It traded for its 50 s, and was still draining 190 s later, when we stopped it. There is no report, so nothing was checked. The likely cause is that its subscribers are owed about 100 million messages a second ([150](150-the-benchmarks-new-contract.md)).
 - `--core-only --threads 1` on `crash` was not run.
 
 **What it shows.** In all four the busiest thread was a gateway's socket thread, while the threads that run the core were at most 85% busy. So with default settings the sockets seem to be
