@@ -50,6 +50,9 @@ starts cold at the full rate, 90,174 orders were shed and waits reached 4.3 s. I
 [now counts late rejections](150-the-benchmarks-new-contract.md), which it did not for `57e8122`, but that build shed nothing and its warm-up's p99 stayed under 0.6 s.
 In the measured phase p50 was 16 ms, p99 124, p99.9 180 and the worst wait 277. The p99 of market data was 1.6 s, and that of drop copy 1.1 s.
 
+One more run, of `0c60311` with `--tuned` on another EPYC whose host withheld 21 s, passed with nothing shed and no election. Its p50 was 3.6 ms, its p99 18.6 ms
+and its worst wait 135 ms, at 51 µs of processor time a request. The drop copy clients left a replica as silent four times, with no fault, and lost nothing.
+
 ## The core alone
 
 The core's own benchmark, case `peak`, in nanoseconds of processor time for a message:
@@ -58,6 +61,7 @@ The core's own benchmark, case `peak`, in nanoseconds of processor time for a me
 |---|---|---|
 | The first new core, on the same kind of machine, three runs each | 755; 657; 658 | 949; 1,044; 905 |
 | After one change ([122](122-paying-for-requests.md)), side by side on a shared machine | 672 | 878 |
+| The final rules, with salted hashes (`0c60311`), side by side on an otherwise idle EPYC, three times | 751; 540; 586 | 1,088; 823; 743 |
 
-**Conclusion.** The checks cost the core about 30% by the last comparison (44% before that change), and every replica pays it. This kind of machine had no slack at peak before, so that is our guess at why
+**Conclusion.** The checks cost the core 27% to 52% by the last comparison, and every replica pays it. This kind of machine had no slack at peak before, so that is our guess at why
 p99 doubled and the cold start fails; we have not profiled it. We keep the rules, since the old ones could be robbed. The time has to come back from running fewer copies of the core.
