@@ -53,6 +53,9 @@ In the measured phase p50 was 16 ms, p99 124, p99.9 180 and the worst wait 277. 
 One more run, of `0c60311` with `--tuned` on another EPYC whose host withheld 21 s, passed with nothing shed and no election. Its p50 was 3.6 ms, its p99 18.6 ms
 and its worst wait 135 ms, at 51 µs of processor time a request. The drop copy clients left a replica as silent four times, with no fault, and lost nothing.
 
+`failover.toml` passed its one run there too, with the same build and settings and nothing shed. The worst wait was 172 ms for a killed leader, 444 for a frozen one,
+387 for one that was cut off, 59 for a handover and 444 for a killed gateway.
+
 ## The core alone
 
 The core's own benchmark, case `peak`, in nanoseconds of processor time for a message:
