@@ -59,7 +59,7 @@ groups:
         expr: min(meridian_insurance_fund) < 0
         labels: {severity: page}
         annotations:
-          summary: The insurance fund is below zero, and withdrawals of the margin asset may be refused
+          summary: The insurance fund is below zero, and all withdrawals may be refused
           runbook: runbooks/negative-insurance-fund.md
       - alert: VenueNearCapacity
         expr: max(meridian_open_orders / meridian_capacity) > 0.65
