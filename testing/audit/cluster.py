@@ -158,7 +158,7 @@ class Cluster:
         for role, count in ROLES.items():
             for name in (f"{role}-{number + 1}" for number in range(count)):
                 self.nodes[name] = Node(self, role, name, port)
-                lines += ["[[node]]", f"id = {len(self.nodes)}", f'name = "{name}"', f'role = "{role}"',
+                lines += ["[[node]]", f"id = {len(self.nodes)}", f'name = "{name}"', f'roles = ["{role}"]',
                           'host = "127.0.0.1"', f"port = {port}", f'directory = "{name}"']
                 port += PORTS_EACH
         directory.mkdir()

@@ -22,16 +22,25 @@ public record ClusterConfig(
     }
 
     public List<NodeConfig> nodes(NodeRole role) {
-        return nodes.stream().filter(node -> node.role() == role).toList();
+        return nodes.stream().filter(node -> node.has(role)).toList();
     }
 
     public List<NodeConfig> replicas() {
-        return nodes.stream().filter(node -> node.role().isReplica()).toList();
+        return nodes.stream().filter(NodeConfig::isReplica).toList();
     }
 
-    /** Where clients reach the nodes of a role. */
+    public List<NodeConfig> frontEnds() {
+        return nodes.stream().filter(NodeConfig::isFrontEnd).toList();
+    }
+
+    /**
+     * Where clients connect for a service, which may be named by its front ends' role or by its replicas'. A cluster with
+     * no front end for the service gives the replicas themselves.
+     */
     public List<InetSocketAddress> serviceAddresses(NodeRole role) {
-        return nodes(role).stream().map(NodeConfig::serviceAddress).toList();
+        NodeRole front = role.inFront().orElse(role);
+        NodeRole serving = nodes(front).isEmpty() ? front.behind() : front;
+        return nodes(serving).stream().map(node -> node.serviceAddress(serving)).toList();
     }
 
     public Optional<NodeConfig> node(int id) {

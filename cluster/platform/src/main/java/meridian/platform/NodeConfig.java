@@ -2,36 +2,89 @@ package meridian.platform;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * One process of the cluster. It uses four ports, starting at {@code port}.
+ * One process of the cluster. It uses four ports, starting at {@code port}, and one more for each served role after
+ * its first.
  *
  * @param id 1 to 1023; how the sequence names the node
+ * @param roles a sequencer's, a relay's, any of a replica's or any of a front end's; kept in the order of {@link NodeRole}
  * @param host where other nodes reach it; nodes with the same host share a machine, and its replicas read its relays' directories
  * @param adminHost the address of its admin port
- * @param clientHost the address of its port for clients, if its role has clients
+ * @param clientHost the address of its ports for clients, if it has clients
  */
 public record NodeConfig(
         int id,
         String name,
-        NodeRole role,
+        Set<NodeRole> roles,
         String host,
         String adminHost,
         String clientHost,
         int port,
         Path directory) {
+    /** How many ports a node with one role uses. */
     public static final int PORTS = 4;
 
-    /** With all its ports on one address. */
-    public NodeConfig(int id, String name, NodeRole role, String host, int port, Path directory) {
-        this(id, name, role, host, host, host, port, directory);
+    /** Enough for a node with any roles. */
+    public static final int MAX_PORTS = 8;
+
+    public NodeConfig {
+        roles = Collections.unmodifiableSet(EnumSet.copyOf(roles));
+        NodeRole first = roles.iterator().next();
+        for (NodeRole role : roles) {
+            if (!role.canShareANodeWith(first)) {
+                throw new IllegalArgumentException(first.label() + " and " + role.label() + " cannot share a node");
+            }
+        }
     }
 
-    /** Those of its four ports, in order. */
+    /** With all its ports on one address. */
+    public NodeConfig(int id, String name, Set<NodeRole> roles, String host, int port, Path directory) {
+        this(id, name, roles, host, host, host, port, directory);
+    }
+
+    public NodeConfig(int id, String name, NodeRole role, String host, int port, Path directory) {
+        this(id, name, Set.of(role), host, port, directory);
+    }
+
+    public boolean has(NodeRole role) {
+        return roles.contains(role);
+    }
+
+    /** The first of its roles, under which reports list it. To find out what a node does, use {@link #has}. */
+    public NodeRole role() {
+        return roles.iterator().next();
+    }
+
+    public boolean isReplica() {
+        return role().isReplica();
+    }
+
+    public boolean isFrontEnd() {
+        return role().isFrontEnd();
+    }
+
+    /** Those of its roles that have a port of their own, in the order of those ports. */
+    public List<NodeRole> servedRoles() {
+        return roles.stream().filter(NodeRole::isServed).toList();
+    }
+
+    public int portCount() {
+        return PORTS + Math.max(0, servedRoles().size() - 1);
+    }
+
+    /** Those of all its ports, in order. */
     public List<InetSocketAddress> addresses() {
-        return List.of(adminAddress(), peerAddress(), serviceAddress(), extraAddress());
+        List<InetSocketAddress> addresses =
+                new ArrayList<>(List.of(adminAddress(), peerAddress(), serviceAddress(), extraAddress()));
+        servedRoles().stream().skip(1).map(this::serviceAddress).forEach(addresses::add);
+        return List.copyOf(addresses);
     }
 
     /** Its different hosts, all of which its certificate must name. */
@@ -48,9 +101,18 @@ public record NodeConfig(
         return new InetSocketAddress(host, port + 1);
     }
 
-    /** Where its clients connect. A sequencer's clients are the nodes that submit input. */
+    /** Where a sequencer takes input. On another node it is the port of the first served role. */
     public InetSocketAddress serviceAddress() {
         return new InetSocketAddress(clientHost, port + 2);
+    }
+
+    /** Where one of its roles is served: to clients by a front end, and to front ends by a replica. */
+    public InetSocketAddress serviceAddress(NodeRole role) {
+        int index = servedRoles().indexOf(role);
+        if (index < 0) {
+            throw new IllegalArgumentException(name + " does not serve " + role.label());
+        }
+        return index == 0 ? serviceAddress() : new InetSocketAddress(clientHost, port + PORTS + index - 1);
     }
 
     /** Raft on a sequencer; the output archive on a snapshotter. */

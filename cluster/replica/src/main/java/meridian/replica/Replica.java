@@ -377,6 +377,6 @@ public final class Replica implements Duty {
     }
 
     private boolean is(NodeRole role) {
-        return node.config().role() == role;
+        return node.config().has(role);
     }
 }

@@ -107,7 +107,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
     private NodeConfig sequencer(String name) {
         return node.cluster()
                 .node(name)
-                .filter(config -> config.role() == NodeRole.SEQUENCER)
+                .filter(config -> config.has(NodeRole.SEQUENCER))
                 .orElseThrow(() -> new IllegalArgumentException("the cluster file has no sequencer " + name));
     }
 

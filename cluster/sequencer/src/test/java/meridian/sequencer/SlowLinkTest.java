@@ -42,7 +42,7 @@ class SlowLinkTest {
         for (String name : cluster.names()) {
             List<NodeConfig> nodes = new ArrayList<>();
             for (NodeConfig node : file.nodes()) {
-                boolean peer = node.role() == NodeRole.SEQUENCER && !node.name().equals(name);
+                boolean peer = node.has(NodeRole.SEQUENCER) && !node.name().equals(name);
                 nodes.add(peer ? behindAProxy(name, node) : node);
             }
             cluster.readdress(name, new ClusterConfig(file.name(), "", nodes, file.settings()));
@@ -103,6 +103,6 @@ class SlowLinkTest {
         SlowProxy proxy = new SlowProxy(to.extraAddress());
         ways.add(new Way(from, proxy));
         int port = proxy.port() - (to.extraAddress().getPort() - to.port());
-        return new NodeConfig(to.id(), to.name(), to.role(), to.host(), port, to.directory());
+        return new NodeConfig(to.id(), to.name(), to.roles(), to.host(), port, to.directory());
     }
 }

@@ -183,7 +183,7 @@ class TwinTest {
     private static ClusterConfig moving(String name, NodeConfig to, ClusterConfig file) {
         List<NodeConfig> nodes = file.nodes().stream()
                 .map(node -> node.name().equals(name)
-                        ? new NodeConfig(node.id(), name, node.role(), to.host(), to.port(), to.directory())
+                        ? new NodeConfig(node.id(), name, node.roles(), to.host(), to.port(), to.directory())
                         : node)
                 .toList();
         return new ClusterConfig(file.name(), "", nodes, file.settings());

@@ -117,9 +117,9 @@ class DetourTest {
                 .set(Setting.HISTORY_MB_PER_S, megabytesPerSecond)
                 .build();
         List<NodeConfig> nodes = one.nodes().stream()
-                .map(node -> node.role() == NodeRole.RELAY && !node.name().equals("relay-1")
+                .map(node -> node.has(NodeRole.RELAY) && !node.name().equals("relay-1")
                         ? new NodeConfig(
-                                node.id(), node.name(), node.role(), "localhost", node.port(), node.directory())
+                                node.id(), node.name(), node.roles(), "localhost", node.port(), node.directory())
                         : node)
                 .toList();
         return new StreamCluster(new ClusterConfig(one.name(), one.operatorCredential(), nodes, one.settings()));

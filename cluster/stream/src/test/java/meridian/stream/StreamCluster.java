@@ -58,9 +58,9 @@ public final class StreamCluster implements AutoCloseable {
     public void start(String name) {
         LiveNode node = LiveNode.embedded(config, name);
         nodes.put(name, node);
-        if (node.config().role() == NodeRole.RELAY) {
+        if (node.config().has(NodeRole.RELAY)) {
             Relay.start(node);
-        } else if (node.config().role() == NodeRole.SEQUENCER) {
+        } else if (node.config().has(NodeRole.SEQUENCER)) {
             StreamLog log = StreamLog.open(node);
             node.onStop(log);
             logs.put(name, log);

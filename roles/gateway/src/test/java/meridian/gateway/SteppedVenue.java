@@ -95,7 +95,8 @@ final class SteppedVenue implements Clock {
     /** Starts a second process under a gateway's name, on another machine, and returns the number that it goes by here. */
     int startTwin(int number) {
         NodeConfig first = gateway(number).config();
-        var moved = new NodeConfig(first.id(), first.name(), first.role(), "10.0.2.1", first.port(), first.directory());
+        var moved =
+                new NodeConfig(first.id(), first.name(), first.roles(), "10.0.2.1", first.port(), first.directory());
         gateways.add(new SteppedGateway(this, moved, ++incarnations));
         return gateways.size();
     }

@@ -75,7 +75,7 @@ class EmptyMachineTest {
         List<NodeConfig> nodes = drawn.nodes().stream()
                 .map(node -> ON_THE_MACHINE.contains(node.name())
                         ? new NodeConfig(
-                                node.id(), node.name(), node.role(), "localhost", node.port(), node.directory())
+                                node.id(), node.name(), node.roles(), "localhost", node.port(), node.directory())
                         : node)
                 .toList();
         Map<Setting, Long> settings = new EnumMap<>(drawn.settings());

@@ -227,7 +227,7 @@ final class Faults {
     }
 
     private void switchRules(Machine victim) {
-        if (victim.config().role().isReplica() && !victim.wasCorrupted() && scheduler.oneIn(2) && isFirst("offset")) {
+        if (victim.config().isReplica() && !victim.wasCorrupted() && scheduler.oneIn(2) && isFirst("offset")) {
             victim.corrupt("switch_offset", Map.of("by", scheduler.oneIn(2) ? "1" : "-1"));
         }
         int rules = scheduler.between(1, 2);

@@ -49,7 +49,7 @@ final class Machine implements AutoCloseable {
         Path directory = config.directory().resolveSibling(config.name() + "-twin");
         int port = config.port() + TWIN_PORT_OFFSET;
         return new Machine(
-                venue, new NodeConfig(config.id(), config.name(), config.role(), config.host(), port, directory));
+                venue, new NodeConfig(config.id(), config.name(), config.roles(), config.host(), port, directory));
     }
 
     NodeConfig config() {
@@ -69,7 +69,7 @@ final class Machine implements AutoCloseable {
     }
 
     boolean is(NodeRole role) {
-        return config.role() == role;
+        return config.has(role);
     }
 
     boolean wasCorrupted() {
@@ -121,7 +121,7 @@ final class Machine implements AutoCloseable {
 
     /** Rare paths that announce themselves with no event, so that the test can tell that its seeds reach them. */
     void noteCoverage() {
-        if (!config.role().isReplica() && admin().number("stream_oldest") > 1) {
+        if (!config.isReplica() && admin().number("stream_oldest") > 1) {
             venue.trace.saw("history_expired");
         } else if (is(NodeRole.SNAPSHOTTER) && admin().number("archive_reads") > 0) {
             venue.trace.saw("archive_read");
@@ -130,7 +130,7 @@ final class Machine implements AutoCloseable {
 
     /** Holds at every moment. */
     void checkSafety() {
-        if (!config.role().isReplica()) {
+        if (!config.isReplica()) {
             return;
         }
         Violation.unless(
@@ -142,7 +142,7 @@ final class Machine implements AutoCloseable {
     }
 
     Optional<String> whyNotAt(long sequence) {
-        long reached = admin().number(config.role().isReplica() ? "certified" : "sequence");
+        long reached = admin().number(config.isReplica() ? "certified" : "sequence");
         Optional<String> why = admin().whyNotReady();
         if (reached < sequence) {
             why = Optional.of(

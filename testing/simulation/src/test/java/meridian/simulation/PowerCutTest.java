@@ -98,7 +98,7 @@ class PowerCutTest {
     }
 
     private static List<Machine> replicas(Venue venue) {
-        return venue.machines(node -> node.config().role().isReplica());
+        return venue.machines(node -> node.config().isReplica());
     }
 
     private static ClusterConfig keepingAllHistory(ClusterConfig drawn) {

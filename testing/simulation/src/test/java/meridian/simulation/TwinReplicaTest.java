@@ -80,8 +80,7 @@ class TwinReplicaTest {
         witnesses.get(2).process().kill();
         long lastAttested = venue.oracle.sequence();
         runFor(4, () -> {
-            for (Machine replica :
-                    venue.machines(machine -> machine.config().role().isReplica())) {
+            for (Machine replica : venue.machines(machine -> machine.config().isReplica())) {
                 assertThat(replica.admin().number("certified")).isLessThanOrEqualTo(lastAttested);
             }
         });

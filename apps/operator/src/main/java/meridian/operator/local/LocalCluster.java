@@ -50,7 +50,9 @@ public final class LocalCluster implements AutoCloseable {
     public static ClusterLayout standardLayout(Path directory) {
         ClusterLayout layout = new ClusterLayout(directory);
         for (NodeRole role : NodeRole.values()) {
-            layout.nodes(role, role == NodeRole.SEQUENCER || role == NodeRole.MATCHING ? 3 : 2);
+            if (!role.isFrontEnd()) {
+                layout.nodes(role, role == NodeRole.SEQUENCER || role == NodeRole.MATCHING ? 3 : 2);
+            }
         }
         return layout;
     }
@@ -153,7 +155,7 @@ public final class LocalCluster implements AutoCloseable {
     public void form(Set<String> leftOff) {
         for (NodeConfig node : config().nodes()) {
             if (!leftOff.contains(node.name())) {
-                start(node, firstLaunch.apply(node), node.role() == NodeRole.SEQUENCER);
+                start(node, firstLaunch.apply(node), node.has(NodeRole.SEQUENCER));
             }
         }
     }
@@ -251,7 +253,7 @@ public final class LocalCluster implements AutoCloseable {
                     "the ports of " + node.name(),
                     PORT_RELEASE_TIMEOUT,
                     () -> Await.unless(
-                            FreePorts.areFree(node.port(), NodeConfig.PORTS),
+                            FreePorts.areFree(node.port(), node.portCount()),
                             "another process has one from " + node.port() + " on"));
         }
         List<String> arguments = new ArrayList<>();

@@ -76,7 +76,7 @@ public final class RollingUpgrade {
 
     private int replaceAll() {
         List<NodeConfig> plan = plan();
-        if (plan.stream().anyMatch(node -> node.role().isReplica())) {
+        if (plan.stream().anyMatch(node -> node.isReplica())) {
             snapshotPastLastSwitch();
         }
         List<NodeConfig> waiting = new ArrayList<>(plan);
@@ -99,7 +99,7 @@ public final class RollingUpgrade {
         StopSafety now = maintenance.safety();
         return now.statuses().stream()
                 .filter(status -> local.process(status.name()).launch().isPresent())
-                .filter(status -> status.node().role() != NodeRole.SEQUENCER
+                .filter(status -> !status.node().has(NodeRole.SEQUENCER)
                         || now.sequencers().contains(status))
                 .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
                 .sorted(Comparator.comparing(NodeStatus::ready)
@@ -166,7 +166,7 @@ public final class RollingUpgrade {
     }
 
     private void keepSnapshotFresh(NodeStatus next) {
-        if (next.node().role().isReplica() && next.sequence() - snapshotRequestedAt > SNAPSHOT_AGE_MESSAGES) {
+        if (next.node().isReplica() && next.sequence() - snapshotRequestedAt > SNAPSHOT_AGE_MESSAGES) {
             snapshotRequestedAt = maintenance.requestSnapshot();
         }
     }

@@ -27,7 +27,7 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .filter(status -> status.node().equals(node))
                 .findFirst()
                 .orElseThrow();
-        long sessions = node.role() == NodeRole.GATEWAY ? own.number("sessions") : 0;
+        long sessions = node.has(NodeRole.GATEWAY) ? own.number("sessions") : 0;
         return whyNeeded(node)
                 .or(() -> Await.unless(!own.leads(), "it is the leader; drain it first"))
                 .or(() -> Await.unless(sessions == 0, "it has " + sessions + " sessions; drain it first"));
@@ -38,12 +38,11 @@ public record StopSafety(List<NodeStatus> statuses) {
         List<Integer> witnessIds = NodeStatus.witnessIds(statuses);
         NodeConfig first = nodes.get(0);
         // With no replica to ask, any of them may be a witness.
-        if (witnessIds.isEmpty() || !first.role().isReplica()) {
+        if (witnessIds.isEmpty() || !first.isReplica()) {
             return List.of(first);
         }
-        Stream<NodeConfig> spares = nodes.stream()
-                .skip(1)
-                .filter(node -> node.role() == NodeRole.MATCHING && !witnessIds.contains(node.id()));
+        Stream<NodeConfig> spares =
+                nodes.stream().skip(1).filter(node -> node.has(NodeRole.MATCHING) && !witnessIds.contains(node.id()));
         return Stream.concat(Stream.of(first), spares.limit(mostSpares)).toList();
     }
 
@@ -51,12 +50,10 @@ public record StopSafety(List<NodeStatus> statuses) {
     private Predicate<NodeStatus> lostWith(NodeConfig node) {
         Predicate<NodeStatus> itself = status -> status.node().equals(node);
         Predicate<NodeStatus> neighbour = status -> status.node().host().equals(node.host());
-        boolean lastRelay = node.role() == NodeRole.RELAY
+        boolean lastRelay = node.has(NodeRole.RELAY)
                 && ofRole(NodeRole.RELAY).stream()
                         .noneMatch(neighbour.and(itself.negate()).and(NodeStatus::ready));
-        return lastRelay
-                ? itself.or(neighbour.and(status -> status.node().role().isReplica()))
-                : itself;
+        return lastRelay ? itself.or(neighbour.and(status -> status.node().isReplica())) : itself;
     }
 
     /** The cluster file may list sequencers that are not members yet, or no longer. Only the leader knows for sure. */
@@ -91,7 +88,7 @@ public record StopSafety(List<NodeStatus> statuses) {
     private Optional<String> whyARoleEnds(Predicate<NodeStatus> lost) {
         for (NodeRole role : NodeRole.values()) {
             List<NodeStatus> nodes = ofRole(role);
-            boolean expendable = nodes.size() == 1 && role != NodeRole.GATEWAY;
+            boolean expendable = nodes.isEmpty() || nodes.size() == 1 && role != NodeRole.GATEWAY;
             if (!expendable
                     && nodes.stream().anyMatch(lost)
                     && nodes.stream().noneMatch(lost.negate().and(NodeStatus::ready))) {
@@ -109,6 +106,6 @@ public record StopSafety(List<NodeStatus> statuses) {
     }
 
     private List<NodeStatus> ofRole(NodeRole role) {
-        return statuses.stream().filter(status -> status.node().role() == role).toList();
+        return statuses.stream().filter(status -> status.node().has(role)).toList();
     }
 }

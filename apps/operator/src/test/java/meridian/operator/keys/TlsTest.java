@@ -96,14 +96,7 @@ class TlsTest {
         server.close();
         NodeConfig was = server.config();
         NodeConfig apart = new NodeConfig(
-                was.id(),
-                was.name(),
-                NodeRole.GATEWAY,
-                was.host(),
-                "127.0.0.2",
-                "127.0.0.3",
-                was.port(),
-                was.directory());
+                was.id(), was.name(), was.roles(), was.host(), "127.0.0.2", "127.0.0.3", was.port(), was.directory());
         cluster = new ClusterConfig("apart", "", List.of(apart), Map.of(), cluster.keys());
         assertThat(KeyMaker.makeMissing(cluster, List.of())).isOne();
         startServer();

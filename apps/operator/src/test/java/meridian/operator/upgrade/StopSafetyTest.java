@@ -27,7 +27,7 @@ class StopSafetyTest {
     void everyNodeIsReady() {
         for (NodeConfig node : cluster.nodes()) {
             ObjectNode json = JsonNodeFactory.instance.objectNode().put("ready", true);
-            if (node.role().isReplica()) {
+            if (node.isReplica()) {
                 var witnesses = json.put("certified", 100).putArray("witnesses");
                 cluster.nodes(NodeRole.MATCHING).forEach(witness -> witnesses.add(witness.id()));
             }

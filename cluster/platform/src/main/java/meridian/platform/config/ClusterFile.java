@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
@@ -25,7 +27,7 @@ import meridian.platform.Setting;
 /** Reads and writes a {@link ClusterConfig} as TOML. Relative paths in it start at the file's own directory. */
 public final class ClusterFile {
     private static final int MAX_NODE_ID = 1023;
-    private static final int MAX_FIRST_PORT = 65_536 - NodeConfig.PORTS;
+    private static final int MAX_FIRST_PORT = 65_536 - NodeConfig.MAX_PORTS;
 
     private ClusterFile() {}
 
@@ -89,22 +91,23 @@ public final class ClusterFile {
     }
 
     private static NodeConfig readNode(TomlTable table, Path base) {
-        table.allowOnly(List.of("id", "name", "role", "host", "admin_host", "client_host", "port", "directory"));
+        table.allowOnly(List.of("id", "name", "roles", "host", "admin_host", "client_host", "port", "directory"));
         String name = table.text("name", "gateway-1");
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
             throw table.refusal("name", "cannot be \"" + name + "\"; use letters, digits, '-', '_' and '.'");
         }
-        NodeRole role = readRole(table);
-        if (table.has("client_host") && !role.servesClients()) {
+        Set<NodeRole> roles = readRoles(table);
+        if (table.has("client_host") && roles.stream().noneMatch(NodeRole::isServed)) {
             throw table.refusal(
                     "client_host",
-                    "is of no use to a " + role.label() + ", which only other nodes connect to; remove it");
+                    "is of no use to a " + roles.iterator().next().label()
+                            + ", which only other nodes connect to; remove it");
         }
         String host = table.text("host", "10.0.0.1");
         return new NodeConfig(
                 (int) table.number("id", 1, MAX_NODE_ID),
                 name,
-                role,
+                roles,
                 host,
                 table.has("admin_host") ? table.text("admin_host", "10.0.1.1") : host,
                 table.has("client_host") ? table.text("client_host", "192.0.2.1") : host,
@@ -113,14 +116,31 @@ public final class ClusterFile {
                         .normalize());
     }
 
-    private static NodeRole readRole(TomlTable table) {
-        String label = table.text("role", NodeRole.GATEWAY.label());
+    private static Set<NodeRole> readRoles(TomlTable table) {
+        JsonNode listed = table.content().path("roles");
+        if (!listed.isArray() || listed.isEmpty()) {
+            String fault = table.has("roles") ? "is not a list of roles" : "is missing";
+            throw table.refusal("roles", fault + "; write for example roles = [\"matching\", \"gateway\"]");
+        }
         List<String> labels =
                 Arrays.stream(NodeRole.values()).map(NodeRole::label).toList();
-        if (!labels.contains(label)) {
-            throw table.refusal("role", "cannot be \"" + label + "\"; use one of " + String.join(", ", labels));
+        Set<NodeRole> roles = EnumSet.noneOf(NodeRole.class);
+        for (JsonNode label : listed) {
+            if (!labels.contains(label.asText())) {
+                throw table.refusal("roles", "cannot hold " + label + "; use " + String.join(", ", labels));
+            }
+            NodeRole role = NodeRole.values()[labels.indexOf(label.asText())];
+            for (NodeRole other : roles) {
+                if (!role.canShareANodeWith(other)) {
+                    throw table.refusal(
+                            "roles",
+                            "cannot hold both " + other.label() + " and " + role.label()
+                                    + "; a node is a sequencer, a relay, a replica or a front end");
+                }
+            }
+            roles.add(role);
         }
-        return NodeRole.values()[labels.indexOf(label)];
+        return roles;
     }
 
     private static void refuseClash(TomlTable table, NodeConfig node, NodeConfig earlier) {
@@ -132,9 +152,12 @@ public final class ClusterFile {
             throw table.refusal("name", "repeats \"" + earlier.name() + "\"; give each node its own");
         }
         if (!Collections.disjoint(node.hosts(), earlier.hosts())
-                && Math.abs(node.port() - earlier.port()) < NodeConfig.PORTS) {
+                && node.port() < earlier.port() + earlier.portCount()
+                && earlier.port() < node.port() + node.portCount()) {
             throw table.refusal(
-                    "port", "overlaps the ports of " + earlier.name() + "; keep them " + NodeConfig.PORTS + " apart");
+                    "port",
+                    "overlaps the ports of " + earlier.name() + "; keep them "
+                            + (node.port() < earlier.port() ? node : earlier).portCount() + " apart");
         }
         if (sameHost && node.directory().equals(earlier.directory())) {
             throw table.refusal("directory", "is also that of " + earlier.name() + "; give each node its own");
@@ -158,7 +181,9 @@ public final class ClusterFile {
         }
         for (NodeConfig node : cluster.nodes()) {
             toml.append("\n[[node]]\nid = " + node.id() + "\nname = " + quote(node.name()));
-            toml.append("\nrole = " + quote(node.role().label()) + "\nhost = " + quote(node.host()));
+            List<String> roles =
+                    node.roles().stream().map(role -> quote(role.label())).toList();
+            toml.append("\nroles = " + roles + "\nhost = " + quote(node.host()));
             if (!node.adminHost().equals(node.host())) {
                 toml.append("\nadmin_host = " + quote(node.adminHost()));
             }

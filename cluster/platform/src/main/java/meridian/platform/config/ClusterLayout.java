@@ -2,10 +2,14 @@ package meridian.platform.config;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
@@ -17,11 +21,17 @@ public final class ClusterLayout {
     private static final String LOOPBACK = "127.0.0.1";
 
     private final Path directory;
-    private final Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
+    private final Map<String, Group> groups = new LinkedHashMap<>();
     private final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     private String operatorCredential = "";
     private int basePort;
     private Optional<Keys> keys = Optional.empty();
+
+    private record Group(String name, Set<NodeRole> roles, int count) {
+        NodeRole firstRole() {
+            return Collections.min(roles);
+        }
+    }
 
     /** Each node gets a directory of its own name inside this one. */
     public ClusterLayout(Path directory) {
@@ -34,8 +44,24 @@ public final class ClusterLayout {
     }
 
     public ClusterLayout nodes(NodeRole role, int count) {
-        counts.put(role, count);
+        return nodes(Set.of(role), count);
+    }
+
+    /** Nodes that each have all these roles, named after the first in the order of {@link NodeRole}. */
+    public ClusterLayout nodes(Set<NodeRole> roles, int count) {
+        return nodes(Collections.min(roles).label(), roles, count);
+    }
+
+    /** Replaces any nodes that were given this name before. */
+    public ClusterLayout nodes(String name, Set<NodeRole> roles, int count) {
+        groups.put(name, new Group(name, roles, count));
         return this;
+    }
+
+    /** The five replicas of the compact layout: {@code matching-1} to {@code 3}, and {@code risk-1} and {@code 2}. */
+    public ClusterLayout compactReplicas() {
+        return nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.MARKETDATA, NodeRole.DROPCOPY), 3)
+                .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 2);
     }
 
     public ClusterLayout set(Setting setting, long value) {
@@ -62,13 +88,19 @@ public final class ClusterLayout {
 
     public ClusterConfig build() {
         List<NodeConfig> nodes = new ArrayList<>();
-        counts.forEach((role, count) -> {
-            for (int number = 1; number <= count; number++) {
-                String name = role.label() + "-" + number;
-                int port = basePort == 0 ? FreePorts.next() : basePort + nodes.size() * NodeConfig.PORTS;
-                nodes.add(new NodeConfig(nodes.size() + 1, name, role, LOOPBACK, port, directory.resolve(name)));
+        int nextPort = basePort;
+        for (Group group : groups.values().stream()
+                .sorted(Comparator.comparing(Group::firstRole))
+                .toList()) {
+            for (int number = 1; number <= group.count(); number++) {
+                String name = group.name() + "-" + number;
+                int port = basePort == 0 ? FreePorts.next() : nextPort;
+                var node =
+                        new NodeConfig(nodes.size() + 1, name, group.roles(), LOOPBACK, port, directory.resolve(name));
+                nodes.add(node);
+                nextPort += node.portCount();
             }
-        });
+        }
         return new ClusterConfig("local", operatorCredential, List.copyOf(nodes), Map.copyOf(settings), keys);
     }
 }

@@ -22,8 +22,8 @@ public final class FreePorts {
     private static final int PORTS_SEARCHED = 14_720;
     private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
     private static final int BLOCK_PORTS = 128;
-    private static final int GROUPS_PER_BLOCK = BLOCK_PORTS / NodeConfig.PORTS - 1;
-    private static final int MAX_BLOCKS = 4;
+    private static final int GROUPS_PER_BLOCK = BLOCK_PORTS / NodeConfig.MAX_PORTS - 1;
+    private static final int MAX_BLOCKS = 8;
     private static final int CLAIM_ATTEMPTS = 1_000;
 
     private static final int END_PORT = endPort(ephemeralRange());
@@ -34,7 +34,7 @@ public final class FreePorts {
 
     private FreePorts() {}
 
-    /** The first of {@link NodeConfig#PORTS} free ports in a row. */
+    /** The first of {@link NodeConfig#MAX_PORTS} free ports in a row. */
     public static synchronized int next() {
         for (int attempt = 0; attempt < MAX_BLOCKS * GROUPS_PER_BLOCK; attempt++) {
             int group = nextGroup++ % (MAX_BLOCKS * GROUPS_PER_BLOCK);
@@ -42,8 +42,8 @@ public final class FreePorts {
             if (block == CLAIMS.size()) {
                 CLAIMS.add(claimBlock());
             }
-            int port = CLAIMS.get(block).getLocalPort() + (1 + group % GROUPS_PER_BLOCK) * NodeConfig.PORTS;
-            if (areFree(port, NodeConfig.PORTS)) {
+            int port = CLAIMS.get(block).getLocalPort() + (1 + group % GROUPS_PER_BLOCK) * NodeConfig.MAX_PORTS;
+            if (areFree(port, NodeConfig.MAX_PORTS)) {
                 return port;
             }
         }

@@ -46,16 +46,16 @@ final class Forwarding implements UnaryOperator<InetSocketAddress> {
         Map<InetSocketAddress, InetSocketAddress> addresses = new HashMap<>();
         for (NodeConfig was : original.nodes()) {
             NodeConfig now = newer.node(was.id()).orElse(was);
-            if (!now.name().equals(was.name()) || now.role() != was.role()) {
+            if (!now.name().equals(was.name()) || !now.roles().equals(was.roles())) {
                 throw new IllegalArgumentException(
-                        "node " + was.id() + " was " + was.name() + "; its 'name' and 'role' cannot change");
+                        "node " + was.id() + " was " + was.name() + "; its 'name' and 'roles' cannot change");
             }
             if (now.peerAddress().isUnresolved()) {
                 throw new IllegalArgumentException("the 'host' of " + now.name() + " does not resolve");
             }
             List<InetSocketAddress> before = was.addresses();
             List<InetSocketAddress> after = now.addresses();
-            for (int offset = 0; offset < NodeConfig.PORTS; offset++) {
+            for (int offset = 0; offset < before.size(); offset++) {
                 addresses.put(asWritten(before.get(offset)), after.get(offset));
             }
         }

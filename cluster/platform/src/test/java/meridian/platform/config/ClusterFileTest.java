@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -49,6 +51,28 @@ class ClusterFileTest {
         assertThat(ClusterFile.read(file)).isEqualTo(apart);
     }
 
+    @Test
+    void eachServedRoleHasAPortAndClientsGoToTheFrontEnds() throws IOException {
+        ClusterConfig compact = new ClusterLayout(file.getParent())
+                .compactReplicas()
+                .nodes("frontend", Set.of(NodeRole.FEEDS, NodeRole.ORDERS), 2)
+                .basePort(9000)
+                .build();
+        ClusterFile.write(compact, file);
+
+        assertThat(ClusterFile.read(file)).isEqualTo(compact);
+        assertThat(compact.nodes().stream().flatMap(node -> node.addresses().stream()))
+                .doesNotHaveDuplicates();
+        assertThat(compact.node("matching-2")
+                        .orElseThrow()
+                        .serviceAddress(NodeRole.DROPCOPY)
+                        .getPort())
+                .isEqualTo(9011);
+        assertThat(compact.serviceAddresses(NodeRole.MARKETDATA))
+                .extracting(InetSocketAddress::getPort)
+                .containsExactly(9030, 9035);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             segment_mb = 8   | segment_mb = 0    | 'segment_mb' cannot be 0; give a whole number from 1 to 1024
@@ -56,8 +80,11 @@ class ClusterFileTest {
             port = 9004      | port = 9003       | number 2: 'port' overlaps the ports of sequencer-1
             port = 9004      | port = "9004"     | 'port' cannot be "9004"
             id = 4           | id = 1            | 'id' is also that of sequencer-1
-            role = "gateway" | role = "gate"     | 'role' cannot be "gate"; use one of sequencer, relay
-            role = "gateway" | # no role         | number 4: 'role' is missing
+            ["gateway"]      | ["gate"]          | 'roles' cannot hold "gate"; use sequencer, relay
+            ["gateway"]      | ["risk", "feeds"] | 'roles' cannot hold both risk and feeds
+            ["gateway"]      | "gateway"         | 'roles' is not a list of roles
+            roles = ["gate   | # roles = ["gate  | number 4: 'roles' is missing
+            ["sequencer"]    | ["orders","feeds"]| number 2: 'port' overlaps the ports of sequencer-1; keep them 5 apart
             port = 9004      | client_host = "a" | 'client_host' is of no use to a sequencer
             "00ff"           | "secret"          | 'operator_credential' is not hex
             name = "local"   | name = local      | line 1 is not valid TOML

@@ -112,7 +112,7 @@ public final class SnapshotKeeper {
                 head - node.cluster().get(Setting.RETAIN_MESSAGES),
                 streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
                 MAX_SNAPSHOTS);
-        if (node.config().role() != NodeRole.SNAPSHOTTER) {
+        if (!node.config().has(NodeRole.SNAPSHOTTER)) {
             return standIn(copies, retention.kept(), wantedCopies);
         }
         if (retention.base() > released) {
@@ -124,7 +124,7 @@ public final class SnapshotKeeper {
 
     private CompletableFuture<Void> standIn(List<Copy> copies, Set<Long> kept, int wantedCopies) {
         List<Long> atSnapshotters = copies.stream()
-                .filter(copy -> copy.holder().role() == NodeRole.SNAPSHOTTER)
+                .filter(copy -> copy.holder().has(NodeRole.SNAPSHOTTER))
                 .map(Copy::sequence)
                 .toList();
         Set<Long> scarce = kept.stream()

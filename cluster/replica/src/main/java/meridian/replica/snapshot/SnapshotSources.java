@@ -38,7 +38,7 @@ public final class SnapshotSources {
     CompletableFuture<List<Copy>> survey() {
         CompletableFuture<List<Copy>> copies = inBackground(store::list).thenApply(own -> copies(own, node.config()));
         for (NodeConfig peer : node.cluster().nodes()) {
-            boolean keepsSnapshots = peer.role() == NodeRole.SNAPSHOTTER || peer.role() == STAND_INS;
+            boolean keepsSnapshots = peer.has(NodeRole.SNAPSHOTTER) || peer.has(STAND_INS);
             if (keepsSnapshots && peer.id() != node.config().id()) {
                 copies = copies.thenCombine(
                         peers.snapshots(peer),
@@ -57,7 +57,7 @@ public final class SnapshotSources {
     /** Puts a new snapshot in front of the copies, if a snapshotter that has just answered finds one worth taking. */
     CompletableFuture<List<Copy>> withFreshCopy(List<Copy> copies) {
         return copies.stream()
-                .filter(copy -> copy.holder().role() == NodeRole.SNAPSHOTTER && !isOwn(copy))
+                .filter(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && !isOwn(copy))
                 .findFirst()
                 .map(newest -> peers.freshSnapshot(newest.holder())
                         .thenApply(sequence -> sequence <= copies.get(0).sequence()

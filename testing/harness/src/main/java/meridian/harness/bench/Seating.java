@@ -58,7 +58,7 @@ final class Seating {
         for (NodeConfig node : cluster.nodes()) {
             seating.seatsByNode.put(
                     node.name(),
-                    node.role().isReplica()
+                    node.isReplica()
                             ? "replica=" + own.getOrDefault(node, rest) + "/clients=" + sockets + "/others=" + rest
                             : "others=" + sequencing);
         }

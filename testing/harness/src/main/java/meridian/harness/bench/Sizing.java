@@ -114,7 +114,7 @@ record Sizing(Workload workload, int cores) {
         Launch launch = Launch.supervised()
                 .withFlags(compilerFlags().toArray(String[]::new))
                 .withFlags(seating.flagsFor(node).toArray(String[]::new));
-        if (node.role().isReplica()) {
+        if (node.isReplica()) {
             launch = launch.withFlags(replicaHeapFlags(workload).toArray(String[]::new));
         }
         return workload.has(Fault.Action.ROLL) ? launch.with(Distribution.previous()) : launch;

@@ -77,11 +77,11 @@ public final class Testbed {
     }
 
     public List<NodeConfig> enabled(NodeRole role) {
-        return enabled().stream().filter(node -> node.role() == role).toList();
+        return enabled().stream().filter(node -> node.has(role)).toList();
     }
 
     public List<NodeConfig> enabledReplicas() {
-        return enabled().stream().filter(node -> node.role().isReplica()).toList();
+        return enabled().stream().filter(node -> node.isReplica()).toList();
     }
 
     /** The newest number that a sequencer has; 0 if none answers. */

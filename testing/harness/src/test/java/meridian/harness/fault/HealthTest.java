@@ -20,7 +20,7 @@ class HealthTest {
     @Test
     void oneNodeOfEveryRoleIsNoOutage() {
         for (NodeRole role : NodeRole.values()) {
-            health.hurt(cluster.nodes(role).get(0));
+            cluster.nodes(role).stream().findFirst().ifPresent(health::hurt);
         }
 
         assertThat(health.outages()).isEmpty();

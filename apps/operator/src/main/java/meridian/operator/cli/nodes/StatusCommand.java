@@ -97,12 +97,12 @@ public final class StatusCommand extends ClusterCommand {
         if (status.witnesses()) {
             notes.add("witness");
         }
-        if (status.node().role() == NodeRole.GATEWAY) {
+        if (status.node().has(NodeRole.GATEWAY)) {
             notes.add(
                     status.number("sessions") + " sessions at " + status.node().clientHost() + ":"
                             + status.node().serviceAddress().getPort());
         }
-        if (status.node().role().isReplica()) {
+        if (status.node().isReplica()) {
             notes.add("knows rules up to " + status.number("rules_max"));
         }
         if (status.hasFullDisk()) {
