@@ -1,5 +1,7 @@
 package meridian.replica;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.core.Core;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
@@ -22,8 +24,23 @@ public interface ReplicaContext {
      */
     Core core();
 
-    /** A majority of witnesses agrees with this replica up to here, and the role has had all output up to here. */
+    /**
+     * Reads the core. {@code look} runs later, on the core's thread and between two records: it must be short, touch nothing
+     * that the role may change meanwhile, and return something immutable (or null). {@code answer} gets that on the role's
+     * thread once the record is certified: after all output of the records up to it, before any of a later one, and with
+     * {@link #certified()} at its number. Answers come in the order asked, never before this returns, and not at all once
+     * the role is closed. A look sees at least the record that was certified when it was asked for.
+     */
+    <T> void ask(Function<Core, T> look, Consumer<T> answer);
+
+    /**
+     * A majority of witnesses agrees with this replica up to here, and the role has had all output up to here. Outside
+     * {@code onOutput} it has had none of a later record.
+     */
     long certified();
+
+    /** The venue time of about the record {@link #certified()}. It never goes back. */
+    long venueNanos();
 
     /** Whether the replica has heard from the witnesses lately and is close behind the head of the sequence. */
     boolean current();

@@ -1,5 +1,9 @@
 package meridian.replica;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.core.Core;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
@@ -10,6 +14,10 @@ import meridian.stream.ingress.Ingress;
 
 /** A role while it is open, and the replica as that role sees it. */
 final class Serving implements ReplicaContext, History, AutoCloseable {
+    private record Held(long sequence, long timeNanos, Runnable answer) {}
+
+    private final Queue<Function<Core, Runnable>> looks = new ArrayDeque<>();
+    private final Queue<Held> answers = new ArrayDeque<>();
     private final Node node;
     private final Network network;
     private final Ingress ingress;
@@ -18,6 +26,9 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     private final ArchiveClient archive;
     private final Role role;
     private long certified;
+    private long venueNanos;
+    private long sampledSequence;
+    private long sampledNanos;
     private boolean current = true;
 
     Serving(Node node, Network network, Ingress ingress, Follower follower, RecentOutput recent, RoleFactory roles) {
@@ -27,14 +38,33 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         this.follower = follower;
         this.recent = recent;
         certified = follower.certifier().certified();
+        venueNanos = follower.core().timeNanos();
         archive = roles.channels().isEmpty() ? null : new ArchiveClient(node, network);
         role = roles.open(this);
     }
 
     int poll(long nowNanos, boolean isCurrent) {
         long newlyCertified = follower.certifier().certified();
-        int work = recent.release(newlyCertified, role);
+        Core core = follower.core();
+        int work = looks.size();
+        while (!looks.isEmpty()) {
+            answers.add(
+                    new Held(core.sequence(), core.timeNanos(), looks.remove().apply(core)));
+        }
+        while (!answers.isEmpty() && answers.element().sequence() <= newlyCertified) {
+            Held held = answers.remove();
+            work += 1 + recent.release(held.sequence(), role);
+            certified = held.sequence();
+            venueNanos = Math.max(venueNanos, held.timeNanos());
+            held.answer().run();
+        }
+        work += recent.release(newlyCertified, role);
         certified = newlyCertified;
+        if (certified >= sampledSequence) {
+            venueNanos = Math.max(venueNanos, certified == core.sequence() ? core.timeNanos() : sampledNanos);
+            sampledSequence = core.sequence();
+            sampledNanos = core.timeNanos();
+        }
         current = isCurrent;
         work += archive == null ? 0 : archive.poll(nowNanos);
         return work + role.poll(nowNanos);
@@ -72,6 +102,20 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     @Override
     public Core core() {
         return follower.core();
+    }
+
+    @Override
+    public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        looks.add(core -> {
+            T seen = look.apply(core);
+            return () -> answer.accept(seen);
+        });
+        network.wakeUp();
+    }
+
+    @Override
+    public long venueNanos() {
+        return venueNanos;
     }
 
     @Override

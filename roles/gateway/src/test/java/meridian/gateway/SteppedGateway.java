@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.core.Core;
 import meridian.gateway.clients.FrontDesk;
 import meridian.gateway.clients.Reception;
@@ -54,6 +56,7 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     private final Core core = new Core(this::onOutput);
     private final Map<Integer, List<DirectBuffer>> responses = new HashMap<>();
     private final List<Runnable> waitingReplays = new ArrayList<>();
+    private final List<Runnable> questions = new ArrayList<>();
     private Role role;
     private long steps;
 
@@ -94,6 +97,7 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     void closeRole() {
         role.close();
         role = null;
+        questions.clear();
     }
 
     void kill() {
@@ -117,6 +121,9 @@ final class SteppedGateway implements Node, ReplicaContext, History {
             waitingReplays.forEach(Runnable::run);
             waitingReplays.clear();
         }
+        List<Runnable> asked = List.copyOf(questions);
+        questions.clear();
+        asked.forEach(Runnable::run);
         if (role != null) {
             role.poll(nowNanos);
         }
@@ -197,6 +204,16 @@ final class SteppedGateway implements Node, ReplicaContext, History {
     @Override
     public Core core() {
         return core;
+    }
+
+    @Override
+    public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        questions.add(() -> answer.accept(look.apply(core)));
+    }
+
+    @Override
+    public long venueNanos() {
+        return core.timeNanos();
     }
 
     @Override

@@ -3,8 +3,12 @@ package meridian.harness.feeds;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.core.Core;
 import meridian.harness.feeds.ScriptedVenue.Output;
 import meridian.platform.ClusterConfig;
@@ -23,6 +27,8 @@ import org.agrona.DirectBuffer;
 
 /** Runs a role as a replica would. Certification is a step behind the core, and history answers a step late. */
 final class ScriptedReplica implements ReplicaContext, History {
+    private record Held(long sequence, Runnable answer) {}
+
     final AdminRegistry admin;
     boolean certifying = true;
     boolean current = true;
@@ -35,6 +41,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     private final NodeConfig config;
     private final RoleFactory factory;
     private final List<Runnable> nextStep = new ArrayList<>();
+    private final Queue<Held> answers = new ArrayDeque<>();
     private Role role;
     private long certified;
     private long attested;
@@ -62,6 +69,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     void fence() {
         role.close();
         role = null;
+        answers.clear();
         nextStep.clear();
     }
 
@@ -73,17 +81,26 @@ final class ScriptedReplica implements ReplicaContext, History {
         nextStep.clear();
         due.forEach(Runnable::run);
         if (certifying) {
-            certified = attested;
+            while (!answers.isEmpty() && answers.element().sequence() <= attested) {
+                Held held = answers.remove();
+                releaseThrough(held.sequence());
+                held.answer().run();
+            }
+            releaseThrough(attested);
             attested = venue.core.sequence();
         }
-        while (released < venue.outputs.size() && venue.outputs.get(released).sequence() <= certified) {
+        role.poll(nowNanos);
+    }
+
+    private void releaseThrough(long sequence) {
+        while (released < venue.outputs.size() && venue.outputs.get(released).sequence() <= sequence) {
             Output output = venue.outputs.get(released++);
             if (factory.channels().contains(output.channel())) {
                 DirectBuffer message = output.message();
                 role.onOutput(output.channel(), output.key(), output.number(), message, 0, message.capacity());
             }
         }
-        role.poll(nowNanos);
+        certified = sequence;
     }
 
     @Override
@@ -140,6 +157,19 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public Core core() {
         return venue.core;
+    }
+
+    @Override
+    public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        nextStep.add(() -> {
+            T seen = look.apply(venue.core);
+            answers.add(new Held(venue.core.sequence(), () -> answer.accept(seen)));
+        });
+    }
+
+    @Override
+    public long venueNanos() {
+        return venue.core.timeNanos();
     }
 
     @Override
