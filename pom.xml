@@ -20,6 +20,7 @@
     <module>cluster/platform</module>
     <module>cluster/stream</module>
     <module>cluster/sequencer</module>
+    <module>cluster/delivery</module>
     <module>cluster/replica</module>
     <module>roles/gateway</module>
     <module>roles/risk</module>

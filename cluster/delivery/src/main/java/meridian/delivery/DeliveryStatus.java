@@ -1,0 +1,53 @@
+package meridian.delivery;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.platform.Admin;
+
+/** What a front end's admin port says of its links to replicas. A node has one, for all of its pairs. */
+public final class DeliveryStatus {
+    private final Admin admin;
+    private final List<ReplicaPair> pairs = new CopyOnWriteArrayList<>();
+    private final AtomicLong differences = new AtomicLong();
+    private final AtomicLong gaps = new AtomicLong();
+
+    public DeliveryStatus(Admin admin) {
+        this.admin = admin;
+        admin.counter("copies_differed", "Certified messages whose two copies were not the same", differences::get);
+        admin.counter("output_gaps", "Times that neither replica could continue a thread's output", gaps::get);
+        admin.gauge(
+                "replicas_serving",
+                "The fewest replicas that serve any one of its threads",
+                () -> pairs.stream()
+                        .mapToInt(pair -> pair.served().size())
+                        .min()
+                        .orElse(0));
+        admin.fact(
+                "served_by",
+                () -> pairs.stream()
+                        .flatMap(pair -> pair.served().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    void add(ReplicaPair pair) {
+        pairs.add(pair);
+    }
+
+    /** Only the first is an event, since one difference is likely to bring thousands. */
+    void onDifference(long sequence, String replica) {
+        if (differences.getAndIncrement() == 0) {
+            admin.event("copies_differ", sequence, replica + " sent other bytes than the first copy had");
+        }
+    }
+
+    void onGap(long after, long through) {
+        gaps.incrementAndGet();
+        admin.event("output_gap", through, "no replica brought the output after " + after);
+    }
+
+    void onDamage(String replica) {
+        admin.event("damaged_frame", 0, "what came from " + replica + " failed its checksum");
+    }
+}

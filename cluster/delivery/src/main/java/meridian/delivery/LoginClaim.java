@@ -1,0 +1,24 @@
+package meridian.delivery;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Who a client says that it is. Only replicas can check that, so a front end holds no credentials. */
+public record LoginClaim(int sessionId, String password) {
+    public static LoginClaim decode(DirectBuffer body) {
+        return new LoginClaim(
+                body.getInt(0), body.getStringWithoutLengthAscii(Integer.BYTES, body.capacity() - Integer.BYTES));
+    }
+
+    public DirectBuffer encode() {
+        UnsafeBuffer body = new UnsafeBuffer(new byte[Integer.BYTES + password.length()]);
+        body.putInt(0, sessionId);
+        body.putStringWithoutLengthAscii(Integer.BYTES, password);
+        return body;
+    }
+
+    @Override
+    public String toString() {
+        return "session " + sessionId;
+    }
+}

@@ -1,0 +1,58 @@
+package meridian.delivery;
+
+import meridian.protocol.sbe.SessionKind;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * What a replica makes of a {@link LoginClaim}. The session's particulars are filled in only if it is admitted.
+ *
+ * @param current whether the replica was close behind the sequence; if not, a refusal may be out of date
+ * @param holder the {@code gatewayId} of the session's order-entry login, or 0 if it is logged out
+ */
+public record LoginVerdict(
+        Access access, boolean current, SessionKind kind, int accountId, int epoch, int holder, long lastResponse) {
+    public static final int BYTES = 24;
+
+    private static final int CURRENT = 1;
+    private static final int KIND = 2;
+    private static final int ACCOUNT = 4;
+    private static final int EPOCH = 8;
+    private static final int HOLDER = 12;
+    private static final int LAST_RESPONSE = 16;
+
+    public enum Access {
+        ADMITTED,
+        WRONG_PASSWORD,
+        DISABLED
+    }
+
+    public static LoginVerdict refusal(Access access, boolean current) {
+        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0);
+    }
+
+    public boolean admits() {
+        return access == Access.ADMITTED;
+    }
+
+    public static LoginVerdict decode(DirectBuffer bytes, int offset) {
+        return new LoginVerdict(
+                Access.values()[bytes.getByte(offset)],
+                bytes.getByte(offset + CURRENT) != 0,
+                SessionKind.get(bytes.getShort(offset + KIND)),
+                bytes.getInt(offset + ACCOUNT),
+                bytes.getInt(offset + EPOCH),
+                bytes.getInt(offset + HOLDER),
+                bytes.getLong(offset + LAST_RESPONSE));
+    }
+
+    public void encode(MutableDirectBuffer bytes, int offset) {
+        bytes.putByte(offset, (byte) access.ordinal());
+        bytes.putByte(offset + CURRENT, (byte) (current ? 1 : 0));
+        bytes.putShort(offset + KIND, kind.value());
+        bytes.putInt(offset + ACCOUNT, accountId);
+        bytes.putInt(offset + EPOCH, epoch);
+        bytes.putInt(offset + HOLDER, holder);
+        bytes.putLong(offset + LAST_RESPONSE, lastResponse);
+    }
+}

@@ -1,0 +1,119 @@
+package meridian.delivery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import meridian.delivery.Frame.Kind;
+import meridian.platform.Miniature;
+import meridian.platform.net.Link;
+import meridian.protocol.Envelope;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** A replica's link to one thread of a front end. Its batches of output join up, and each ends where a record does. */
+final class Outlet {
+    private static final int LARGE_BATCH_BYTES = Miniature.size(256 << 10, 256);
+
+    /** A front end that is this far behind loses its link, so the replica never waits and its memory is bounded. */
+    private static final int MAX_QUEUED_BYTES = Miniature.size(32 << 20, 256 << 10);
+
+    private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+    private static final int QUESTIONS_PER_CYCLE = 64;
+
+    private final Outlets outlets;
+    private final Link link;
+    private final int audience;
+    private final Frame batch = new Frame();
+    private final Frame reply = new Frame();
+    private final Long2ObjectHashMap<Question> unanswered = new Long2ObjectHashMap<>();
+    private final Queue<Question> waiting = new ArrayDeque<>();
+
+    private long sentThrough;
+    private long newestSequence;
+    private long sentNanos;
+
+    Outlet(Outlets outlets, Link link, int audience) {
+        this.outlets = outlets;
+        this.link = link;
+        this.audience = audience;
+        sentThrough = outlets.certified();
+        sendBatch(sentThrough);
+    }
+
+    /** Whose output the front end has asked for, in the terms of the role. */
+    int audience() {
+        return audience;
+    }
+
+    /** Every replica must give the same audience the same messages. */
+    void send(int key, long number, DirectBuffer message, int offset, int length) {
+        long sequence = Envelope.sequence(message, offset);
+        if (batch.length() >= LARGE_BATCH_BYTES && sequence > newestSequence) {
+            sendBatch(sequence - 1);
+        }
+        newestSequence = sequence;
+        batch.appendMessage(key, number, message, offset, length);
+    }
+
+    void onFrame(Frame frame) {
+        switch (frame.kind()) {
+            case PING -> reply.send(link, Kind.PONG, 0, 0, 0);
+            case QUESTION -> {
+                Question question = new Question(this, frame);
+                unanswered.put(question.id(), question);
+                waiting.add(question);
+            }
+            case WITHDRAW -> unanswered.remove(frame.first());
+            default -> close();
+        }
+    }
+
+    int poll(long nowNanos) {
+        int work = 0;
+        while (work < QUESTIONS_PER_CYCLE && !waiting.isEmpty()) {
+            Question question = waiting.element();
+            if (question.isWanted() && question.leastSequence() > outlets.certified()) {
+                break;
+            }
+            if (waiting.remove().isWanted()) {
+                outlets.handle(question);
+            }
+            work++;
+        }
+        boolean progressIsDue = outlets.certified() > sentThrough && nowNanos - sentNanos >= PROGRESS_INTERVAL_NANOS;
+        if (batch.bodyLength() > 0 || progressIsDue) {
+            sentNanos = nowNanos;
+            sendBatch(outlets.certified());
+        }
+        link.flush();
+        if (link.queuedBytes() > MAX_QUEUED_BYTES) {
+            close();
+        }
+        return work;
+    }
+
+    boolean awaits(Question question) {
+        return link.isOpen() && unanswered.get(question.id()) == question;
+    }
+
+    /** The output so far goes first, so a front end has had everything that an answer reflects. */
+    void answer(Question question, DirectBuffer answer, int offset, int length) {
+        if (awaits(question)) {
+            unanswered.remove(question.id());
+            if (outlets.certified() > sentThrough) {
+                sendBatch(outlets.certified());
+            }
+            reply.append(answer, offset, length).send(link, Kind.ANSWER, question.id(), 0, 0);
+        }
+    }
+
+    void close() {
+        link.close();
+    }
+
+    private void sendBatch(long through) {
+        batch.send(link, Kind.OUTPUT, sentThrough, through, outlets.venueNanos());
+        sentThrough = through;
+    }
+}

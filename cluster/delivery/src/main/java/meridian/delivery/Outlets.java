@@ -1,0 +1,122 @@
+package meridian.delivery;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The port on which one of a replica's roles serves front ends. */
+public final class Outlets implements LinkHandler, AutoCloseable {
+    private final LongSupplier certified;
+    private final LongSupplier venueNanos;
+    private final Consumer<Question> questions;
+    private final List<Outlet> all = new ArrayList<>();
+    private final Int2ObjectHashMap<List<Outlet>> byAudience = new Int2ObjectHashMap<>();
+    private final Frame received = new Frame();
+    private final AutoCloseable listener;
+
+    private boolean closed;
+
+    /** @param certified the role has had all output up to this number, and none beyond */
+    public Outlets(
+            Network network,
+            InetSocketAddress address,
+            LongSupplier certified,
+            LongSupplier venueNanos,
+            Consumer<Question> questions) {
+        this.certified = certified;
+        this.venueNanos = venueNanos;
+        this.questions = questions;
+        listener = network.listen(address, Wire.PEER, this);
+    }
+
+    public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
+        send(all, key, number, message, offset, length);
+    }
+
+    public void sendTo(int audience, int key, long number, DirectBuffer message, int offset, int length) {
+        List<Outlet> outlets = byAudience.get(audience);
+        if (outlets != null) {
+            send(outlets, key, number, message, offset, length);
+        }
+    }
+
+    private static void send(List<Outlet> to, int key, long number, DirectBuffer message, int offset, int length) {
+        for (int index = 0; index < to.size(); index++) {
+            to.get(index).send(key, number, message, offset, length);
+        }
+    }
+
+    /** For after each cycle's output: takes up questions, and makes one write to each front end. */
+    public int poll(long nowNanos) {
+        int work = 0;
+        for (int index = 0; index < all.size(); index++) {
+            work += all.get(index).poll(nowNanos);
+        }
+        return work;
+    }
+
+    public int size() {
+        return all.size();
+    }
+
+    @Override
+    public void onOpen(Link link) {}
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        if (closed || !received.read(frame, offset, length)) {
+            link.close();
+        } else if (link.attachment() instanceof Outlet outlet) {
+            outlet.onFrame(received);
+        } else if (received.kind() == Frame.Kind.HELLO) {
+            Outlet outlet = new Outlet(this, link, (int) received.first());
+            link.attach(outlet);
+            all.add(outlet);
+            byAudience
+                    .computeIfAbsent(outlet.audience(), any -> new ArrayList<>())
+                    .add(outlet);
+        } else {
+            link.close();
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.attachment() instanceof Outlet outlet) {
+            all.remove(outlet);
+            List<Outlet> alike = byAudience.get(outlet.audience());
+            alike.remove(outlet);
+            if (alike.isEmpty()) {
+                byAudience.remove(outlet.audience());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        CloseHelper.close(listener);
+        all.forEach(Outlet::close);
+    }
+
+    long certified() {
+        return certified.getAsLong();
+    }
+
+    long venueNanos() {
+        return venueNanos.getAsLong();
+    }
+
+    void handle(Question question) {
+        questions.accept(question);
+    }
+}

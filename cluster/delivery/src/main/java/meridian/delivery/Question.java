@@ -1,0 +1,58 @@
+package meridian.delivery;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A front end's question, as a replica has it. It must be answered, now or later, for as long as it is wanted. */
+public final class Question {
+    /** The body is a {@link Replay}. */
+    public static final int REPLAY = 0;
+
+    /** The body is a {@link LoginClaim}, and the answer a {@link LoginVerdict}. */
+    public static final int LOGIN = 1;
+
+    /** A role numbers its own topics from here. */
+    public static final int FIRST_OWN_TOPIC = 16;
+
+    private final Outlet outlet;
+    private final long id;
+    private final long leastSequence;
+    private final int topic;
+    private final UnsafeBuffer body;
+
+    Question(Outlet outlet, Frame frame) {
+        this.outlet = outlet;
+        id = frame.first();
+        leastSequence = frame.second();
+        topic = (int) frame.third();
+        body = new UnsafeBuffer(new byte[frame.bodyLength()]);
+        body.putBytes(0, frame.bytes(), Frame.BODY, frame.bodyLength());
+    }
+
+    public int topic() {
+        return topic;
+    }
+
+    /** It fills the buffer, and may be kept. */
+    public DirectBuffer body() {
+        return body;
+    }
+
+    /** False once the other replica has answered, or the front end has given up or gone. */
+    public boolean isWanted() {
+        return outlet.awaits(this);
+    }
+
+    /** Not to be called in the middle of a record's output. The answer must be certified, and under 16 MiB. */
+    public void answer(DirectBuffer answer, int offset, int length) {
+        outlet.answer(this, answer, offset, length);
+    }
+
+    long id() {
+        return id;
+    }
+
+    long leastSequence() {
+        return leastSequence;
+    }
+}

@@ -1,0 +1,77 @@
+package meridian.delivery;
+
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A question for up to {@code limit} consecutive messages of one stream. Fewer may come than exist. */
+public record Replay(int key, long from, int limit) {
+    private static final int LIMIT = 4;
+    private static final int FROM = 8;
+    private static final int BYTES = 16;
+
+    /** Hears the messages, and then exactly one end. */
+    public interface Reader extends MessageHandler {
+        /** If no message came, they cannot be had just now; ask again shortly. */
+        void onEnd();
+
+        /** The first message asked for is no longer retained anywhere. */
+        void onGone(long oldestRetained);
+
+        /** Once this is false the reader may hear no more. */
+        default boolean isWanted() {
+            return true;
+        }
+    }
+
+    /** The answer, as a replica gathers it. */
+    public static final class Result implements MessageHandler {
+        private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+        private int length = Long.BYTES;
+
+        @Override
+        public void onMessage(int key, long number, DirectBuffer message, int offset, int messageLength) {
+            length = Messages.put(bytes, length, key, number, message, offset, messageLength);
+        }
+
+        /** @param oldestRetained 0 unless the first message asked for is gone */
+        public void answer(Question question, long oldestRetained) {
+            bytes.putLong(0, oldestRetained);
+            question.answer(bytes, 0, length);
+        }
+    }
+
+    public static Replay decode(DirectBuffer body) {
+        return new Replay(body.getInt(0), body.getLong(FROM), body.getInt(LIMIT));
+    }
+
+    DirectBuffer encode() {
+        UnsafeBuffer body = new UnsafeBuffer(new byte[BYTES]);
+        body.putInt(0, key);
+        body.putInt(LIMIT, limit);
+        body.putLong(FROM, from);
+        return body;
+    }
+
+    static Asker askerFor(Reader reader) {
+        return new Asker() {
+            @Override
+            public void onAnswer(DirectBuffer answer, int offset, int length) {
+                for (int at = offset + Long.BYTES; at < offset + length; at = Messages.next(answer, at)) {
+                    Messages.deliver(answer, at, reader);
+                }
+                long oldestRetained = answer.getLong(offset);
+                if (oldestRetained == 0) {
+                    reader.onEnd();
+                } else {
+                    reader.onGone(oldestRetained);
+                }
+            }
+
+            @Override
+            public boolean isWanted() {
+                return reader.isWanted();
+            }
+        };
+    }
+}

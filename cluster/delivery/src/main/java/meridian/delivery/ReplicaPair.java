@@ -1,0 +1,295 @@
+package meridian.delivery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Arrays;
+import java.util.List;
+import meridian.platform.Clock;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.Envelope;
+import org.agrona.DirectBuffer;
+
+/**
+ * One thread's supply of certified output, taken from two replicas at once. The first copy of each record's output is passed
+ * on, so nobody notices a replica that stalls, dies or is fenced, and another then takes its place. Each replica has certified
+ * its copy against its own chain. Callbacks come from the network's poll or from {@link #poll}.
+ */
+public final class ReplicaPair {
+    /** A replica is replaced when it has been this far behind the other, in venue time, for as long again. */
+    private static final long BEHIND_NANOS = MILLISECONDS.toNanos(250);
+
+    /** The leader ticks every 100 ms, and an election is over in less than this. */
+    private static final long STALLED_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long REDIAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+    public interface Listener extends MessageHandler {
+        /** Output follows from the record after this. On any call but the first, some has been missed. */
+        void onStart(long sequence);
+    }
+
+    private final Network network;
+    private final Clock clock;
+    private final NodeRole role;
+    private final List<NodeConfig> replicas;
+    private final int audience;
+    private final Listener listener;
+    private final DeliveryStatus status;
+    private final Source[] sources;
+    private final FirstCopies firstCopies = new FirstCopies();
+    private final OpenQuestions questions = new OpenQuestions();
+
+    private volatile List<String> served = List.of();
+    private int nextReplica;
+    private boolean started;
+    private long position;
+    private long venueNanos;
+    private long advancedNanos;
+    private long reviewedNanos;
+    private long replacedNanos;
+
+    /**
+     * @param role that of the replicas
+     * @param audience tells them whose output is wanted, if the role sends different front ends different output
+     */
+    public ReplicaPair(
+            Node node, Network network, NodeRole role, int audience, DeliveryStatus status, Listener listener) {
+        this.network = network;
+        this.role = role;
+        this.audience = audience;
+        this.listener = listener;
+        this.status = status;
+        clock = node.clock();
+        replicas = node.cluster().nodes(role);
+        if (replicas.isEmpty()) {
+            throw new IllegalArgumentException(node.config().name() + " needs a replica with the role " + role.label());
+        }
+        // Front ends and their threads start from different replicas, so that all have as much to send.
+        nextReplica = Math.floorMod(node.config().id() * 2 + audience, replicas.size());
+        reviewedNanos = replacedNanos = clock.nanoTime();
+        advancedNanos = reviewedNanos - STALLED_NANOS;
+        sources = new Source[Math.min(2, replicas.size())];
+        for (int place = 0; place < sources.length; place++) {
+            dial(place);
+        }
+        status.add(this);
+    }
+
+    /** For the end of each cycle, since it also sends that cycle's questions. */
+    public void poll(long nowNanos) {
+        if (nowNanos - reviewedNanos >= REVIEW_INTERVAL_NANOS) {
+            reviewedNanos = nowNanos;
+            acceptGap(nowNanos);
+            replaceSources(nowNanos);
+            publishServed();
+        }
+        questions.review(sources, nowNanos);
+        for (Source source : sources) {
+            source.poll(nowNanos);
+        }
+    }
+
+    /**
+     * The answer comes from a replica that has reached the present {@link #position}, and after all output that it reflects.
+     * Output from beyond it may come first too. A question is kept for as long as it is wanted, so callers must limit theirs.
+     *
+     * @param body fills its buffer, which must not change
+     */
+    public void ask(int topic, DirectBuffer body, Asker asker) {
+        questions.ask(foremost(), position, topic, body, asker, clock.nanoTime());
+    }
+
+    public void replay(Replay wanted, Replay.Reader reader) {
+        ask(Question.REPLAY, wanted.encode(), Replay.askerFor(reader));
+    }
+
+    public int openQuestions() {
+        return questions.size();
+    }
+
+    public boolean hasStarted() {
+        return started;
+    }
+
+    /** All output up to this record has been passed on. */
+    public long position() {
+        return position;
+    }
+
+    /** The venue time of about that record. */
+    public long venueNanos() {
+        return venueNanos;
+    }
+
+    /** How long ago the position last moved. Ticks move it on an idle venue too. */
+    public long stalledNanos(long nowNanos) {
+        return nowNanos - advancedNanos;
+    }
+
+    /** How long the better link takes there and back, its queues included. It is very long if there is none. */
+    public long roundTripNanos(long nowNanos) {
+        long best = Long.MAX_VALUE;
+        for (Source source : sources) {
+            best = source.isServing() ? Math.min(best, source.roundTripNanos(nowNanos)) : best;
+        }
+        return best;
+    }
+
+    public void close() {
+        for (Source source : sources) {
+            source.close();
+        }
+    }
+
+    boolean joinsUp(Frame frame) {
+        return frame.kind() != Frame.Kind.OUTPUT || !started || frame.first() <= position;
+    }
+
+    void take(Source source, Frame frame) {
+        if (frame.kind() == Frame.Kind.ANSWER) {
+            questions.onAnswer(source, frame);
+        } else if (frame.kind() == Frame.Kind.OUTPUT) {
+            takeOutput(source, frame);
+        } else {
+            source.close();
+        }
+    }
+
+    private void takeOutput(Source source, Frame batch) {
+        if (!started) {
+            startAfter(batch.first());
+        }
+        long before = position;
+        // First, so that a question which a message prompts goes to a replica that has reached that message.
+        if (batch.second() > position || venueNanos == 0) {
+            position = Math.max(position, batch.second());
+            venueNanos = Math.max(venueNanos, batch.third());
+            advancedNanos = position > before ? clock.nanoTime() : advancedNanos;
+        }
+        DirectBuffer messages = batch.bytes();
+        for (int at = Frame.BODY, next; at < batch.length(); at = next) {
+            next = Messages.next(messages, at);
+            long sequence = Envelope.sequence(messages, at + Messages.HEADER_BYTES);
+            if (sequence > before) {
+                source.copies.add(sequence, messages, at, next);
+                Messages.deliver(messages, at, listener);
+            } else if (!source.copies.matches(sequence, messages, at, next)) {
+                status.onDifference(sequence, source.replica.name());
+            }
+        }
+    }
+
+    void takeEarlyFrames() {
+        for (Source source : sources) {
+            source.takeEarlyFrames();
+        }
+    }
+
+    void onDamage(Source source) {
+        status.onDamage(source.replica.name());
+    }
+
+    List<String> served() {
+        return served;
+    }
+
+    private void startAfter(long sequence) {
+        started = true;
+        position = sequence;
+        firstCopies.restartAfter(sequence);
+        listener.onStart(sequence);
+    }
+
+    /** A new link starts wherever its replica is. Only the other link can bring what came before, so it is given time. */
+    private void acceptGap(long nowNanos) {
+        Source earliest = null;
+        boolean mayBeFilled = false;
+        for (Source source : sources) {
+            if (!source.isEarly()) {
+                mayBeFilled |= !source.isClosed();
+            } else if (earliest == null || source.startsAfter() < earliest.startsAfter()) {
+                earliest = source;
+            }
+        }
+        if (earliest != null && (!mayBeFilled || earliest.earlyNanos(nowNanos) > STALLED_NANOS)) {
+            status.onGap(position, earliest.startsAfter());
+            startAfter(earliest.startsAfter());
+            earliest.takeEarlyFrames();
+            takeEarlyFrames();
+        }
+    }
+
+    /** One link at a time is given up, and never the better, since losing both would leave a gap. */
+    private void replaceSources(long nowNanos) {
+        Source kept = mostUseful(nowNanos);
+        boolean stalled = Math.min(stalledNanos(nowNanos), nowNanos - replacedNanos) > STALLED_NANOS;
+        for (int place = 0; place < sources.length; place++) {
+            Source source = sources[place];
+            boolean behind = source.behindNanos(nowNanos, venueNanos - BEHIND_NANOS) > BEHIND_NANOS;
+            boolean silent = source.silentNanos(nowNanos) > 2 * STALLED_NANOS;
+            boolean worthReplacing = source == kept
+                    ? stalled && silent && sources.length == 1
+                    : behind || (stalled && !source.isEarly() && (silent || replicas.size() > sources.length));
+            if (source.isClosed() ? source.silentNanos(nowNanos) >= REDIAL_NANOS : worthReplacing) {
+                replacedNanos = source.isClosed() ? replacedNanos : nowNanos;
+                source.close();
+                dial(place);
+            }
+        }
+    }
+
+    /** A link that has gone quiet may be dead, however far it had got. */
+    private Source mostUseful(long nowNanos) {
+        Source foremost = foremost();
+        for (Source source : sources) {
+            if (source.isServing()
+                    && !source.isEarly()
+                    && foremost.silentNanos(nowNanos) - source.silentNanos(nowNanos) > STALLED_NANOS) {
+                return source;
+            }
+        }
+        return foremost;
+    }
+
+    private Source foremost() {
+        Source first = sources[0];
+        Source last = sources[sources.length - 1];
+        return reach(last) > reach(first) ? last : first;
+    }
+
+    private static long reach(Source source) {
+        return !source.isServing() ? -2 : source.isEarly() ? -1 : source.through();
+    }
+
+    private void dial(int place) {
+        Source other = sources[sources.length - 1 - place];
+        NodeConfig replica;
+        do {
+            replica = replicas.get(nextReplica++);
+            nextReplica %= replicas.size();
+        } while (sources.length > 1 && other != null && other.replica == replica);
+        Source source = new Source(this, replica, audience, firstCopies.new Cursor(), clock);
+        source.use(network.connect(replica.serviceAddress(role), Wire.PEER, source));
+        sources[place] = source;
+    }
+
+    private void publishServed() {
+        int serving = 0;
+        boolean known = true;
+        for (Source source : sources) {
+            serving += source.isServing() ? 1 : 0;
+            known &= !source.isServing() || served.contains(source.replica.name());
+        }
+        if (!known || serving != served.size()) {
+            served = Arrays.stream(sources)
+                    .filter(Source::isServing)
+                    .map(source -> source.replica.name())
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package meridian.delivery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import meridian.delivery.Frame.Kind;
+import meridian.platform.Clock;
+import meridian.platform.NodeConfig;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import org.agrona.DirectBuffer;
+
+/** A front end's link to one replica, from the attempt to connect until it is given up. */
+final class Source implements LinkHandler {
+    private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+    final NodeConfig replica;
+    final FirstCopies.Cursor copies;
+
+    private final ReplicaPair pair;
+    private final Clock clock;
+    private final int audience;
+    private final Frame outgoing = new Frame();
+    private final Frame incoming = new Frame();
+
+    /** What has come from beyond the pair's position, and waits for the other replica to bring what lies between. */
+    private final Queue<Frame> early = new ArrayDeque<>();
+
+    private Link link;
+    private boolean serving;
+    private boolean closed;
+    private long through;
+    private long venueNanos;
+    private long heardNanos;
+    private long abreastNanos;
+    private long earlySinceNanos;
+    private long pingedNanos;
+    private boolean awaitsPong;
+    private long roundTripNanos;
+
+    Source(ReplicaPair pair, NodeConfig replica, int audience, FirstCopies.Cursor copies, Clock clock) {
+        this.pair = pair;
+        this.replica = replica;
+        this.audience = audience;
+        this.copies = copies;
+        this.clock = clock;
+        heardNanos = abreastNanos = pingedNanos = clock.nanoTime();
+    }
+
+    void use(Link connecting) {
+        link = connecting;
+    }
+
+    @Override
+    public void onOpen(Link opened) {
+        outgoing.send(link, Kind.HELLO, audience, 0, 0);
+        link.flush();
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer bytes, int offset, int length) {
+        if (!incoming.read(bytes, offset, length)) {
+            pair.onDamage(this);
+            close();
+            return;
+        }
+        heardNanos = clock.nanoTime();
+        serving = true;
+        if (incoming.kind() == Kind.PONG) {
+            awaitsPong = false;
+            roundTripNanos = heardNanos - pingedNanos;
+            return;
+        }
+        if (incoming.kind() == Kind.OUTPUT) {
+            through = incoming.second();
+            venueNanos = incoming.third();
+        }
+        if (early.isEmpty() && pair.joinsUp(incoming)) {
+            pair.take(this, incoming);
+            pair.takeEarlyFrames();
+        } else {
+            earlySinceNanos = early.isEmpty() ? heardNanos : earlySinceNanos;
+            early.add(incoming.copy());
+        }
+    }
+
+    @Override
+    public void onClose(Link ended, String reason) {
+        close();
+    }
+
+    void takeEarlyFrames() {
+        while (!early.isEmpty() && pair.joinsUp(early.element())) {
+            pair.take(this, early.remove());
+        }
+    }
+
+    boolean isEarly() {
+        return !early.isEmpty();
+    }
+
+    long earlyNanos(long nowNanos) {
+        return nowNanos - earlySinceNanos;
+    }
+
+    /** The number after which its output starts, while it {@link #isEarly}. */
+    long startsAfter() {
+        return early.element().first();
+    }
+
+    void ask(long id, long leastSequence, int topic, DirectBuffer body) {
+        outgoing.append(body, 0, body.capacity()).send(link, Kind.QUESTION, id, leastSequence, topic);
+    }
+
+    void withdraw(long id) {
+        outgoing.send(link, Kind.WITHDRAW, id, 0, 0);
+    }
+
+    void poll(long nowNanos) {
+        if (isServing() && !awaitsPong && nowNanos - pingedNanos >= PING_INTERVAL_NANOS) {
+            awaitsPong = true;
+            pingedNanos = nowNanos;
+            outgoing.send(link, Kind.PING, 0, 0, 0);
+        }
+        link.flush();
+    }
+
+    /** How long it has been since this replica had reached the given venue time. */
+    long behindNanos(long nowNanos, long expectedVenueNanos) {
+        if (venueNanos >= expectedVenueNanos) {
+            abreastNanos = nowNanos;
+        }
+        return nowNanos - abreastNanos;
+    }
+
+    long roundTripNanos(long nowNanos) {
+        return Math.max(roundTripNanos, awaitsPong ? nowNanos - pingedNanos : 0);
+    }
+
+    long silentNanos(long nowNanos) {
+        return nowNanos - heardNanos;
+    }
+
+    long through() {
+        return through;
+    }
+
+    boolean isServing() {
+        return serving && !closed;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+        early.clear();
+        link.close();
+    }
+}

@@ -1,0 +1,236 @@
+package meridian.delivery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Duty;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Network;
+import meridian.protocol.Envelope;
+import meridian.simulator.Fabric;
+import meridian.simulator.Host;
+import meridian.simulator.Scheduler;
+import meridian.simulator.SimulatedNode;
+import meridian.simulator.SimulatedProcess;
+import meridian.simulator.Trace;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The sequence here has one record each millisecond, and each record has one message. */
+class ReplicaPairTest {
+    private static final int AUDIENCE = 7;
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final Fabric fabric = new Fabric(scheduler, (wire, server, fromServer, frame) -> damage(fromServer, frame));
+    private final ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
+            .nodes(NodeRole.GATEWAY, 3)
+            .nodes(NodeRole.ORDERS, 1)
+            .basePort(1_000)
+            .build();
+    private final List<FakeReplica> replicas = new ArrayList<>();
+    private final List<Long> received = new ArrayList<>();
+    private final List<Long> starts = new ArrayList<>();
+
+    private SimulatedNode frontEnd;
+    private ReplicaPair pair;
+    private long longestWaitMillis;
+    private boolean damageNextFrame;
+
+    @BeforeEach
+    void start() {
+        cluster.nodes(NodeRole.GATEWAY).forEach(config -> replicas.add(new FakeReplica(node(config))));
+        frontEnd = node(cluster.nodes(NodeRole.ORDERS).get(0));
+        Network network = frontEnd.newNetwork();
+        pair = new ReplicaPair(
+                frontEnd, network, NodeRole.GATEWAY, AUDIENCE, new DeliveryStatus(frontEnd.admin()), new Recorder());
+        frontEnd.run("pair", network, nowNanos -> {
+            pair.poll(nowNanos);
+            return 0;
+        });
+        runMillis(200);
+    }
+
+    @Test
+    void replicasThatDieOneAfterAnotherAreNotNoticed() {
+        serving(0).node.process().kill();
+        runMillis(200);
+        assertThat(pair.served()).hasSize(2);
+        serving(1).node.process().kill();
+        runMillis(200);
+
+        assertNothingWasNoticed();
+    }
+
+    @Test
+    void aPausedReplicaIsReplaced() {
+        FakeReplica paused = serving(0);
+        paused.node.process().pause();
+        runMillis(1_000);
+
+        assertThat(pair.served()).hasSize(2).doesNotContain(paused.node.config().name());
+        assertNothingWasNoticed();
+    }
+
+    @Test
+    void aNewLinkThatStartsAheadWaitsForTheOldOne() {
+        serving(0).lagMillis = 200;
+        runMillis(300);
+        serving(1).node.process().kill();
+        runMillis(1_000);
+
+        assertThat(starts).hasSize(1);
+        assertComplete();
+    }
+
+    @Test
+    void aGapIsReportedWhenBothReplicasAreLost() {
+        List.of(serving(0), serving(1))
+                .forEach(replica -> replica.node.process().pause());
+        long before = pair.position();
+        runMillis(2_000);
+
+        assertThat(starts).hasSize(2);
+        assertThat(starts.get(1)).isGreaterThan(before);
+        assertThat(received).doesNotContain(starts.get(1)).contains(starts.get(1) + 1);
+    }
+
+    @Test
+    void copiesThatDifferRaiseAnAlarm() {
+        serving(0).lagMillis = 5;
+        serving(0).wrongAt = pair.position() + 50;
+        runMillis(100);
+
+        assertThat(frontEnd.admin().number("copies_differed")).isEqualTo(1);
+    }
+
+    @Test
+    void aDamagedFrameIsNotPassedOn() {
+        damageNextFrame = true;
+        runMillis(200);
+
+        assertThat(damageNextFrame).isFalse();
+        assertNothingWasNoticed();
+    }
+
+    @Test
+    void aQuestionIsAnsweredOnceWhicheverReplicaStalls() {
+        for (int place = 0; place < 2; place++) {
+            List<Long> answers = new ArrayList<>();
+            Runnable resume = serving(place).node.process().pause();
+            long askedAt = pair.position();
+            pair.ask(Question.FIRST_OWN_TOPIC, new UnsafeBuffer(new byte[1]), (answer, offset, length) -> {
+                assertThat(answer.getLong(offset)).isBetween(askedAt, pair.position());
+                answers.add(answer.getLong(offset));
+            });
+            runMillis(40);
+            assertThat(answers).hasSize(1);
+            resume.run();
+            runMillis(100);
+            assertThat(answers).hasSize(1);
+        }
+    }
+
+    private void assertNothingWasNoticed() {
+        assertThat(starts).hasSize(1);
+        assertThat(longestWaitMillis).isLessThan(10);
+        assertThat(frontEnd.admin().number("copies_differed")).isZero();
+        assertComplete();
+    }
+
+    private void assertComplete() {
+        assertThat(pair.position()).isGreaterThan(nowMillis() - 10);
+        assertThat(received)
+                .isEqualTo(LongStream.rangeClosed(starts.get(0) + 1, pair.position())
+                        .boxed()
+                        .toList());
+    }
+
+    private byte[] damage(boolean fromServer, byte[] frame) {
+        if (damageNextFrame && fromServer && frame.length > Frame.BODY) {
+            damageNextFrame = false;
+            frame[frame.length - 1] ^= 1;
+        }
+        return frame;
+    }
+
+    private FakeReplica serving(int place) {
+        return replicas.get(cluster.node(pair.served().get(place)).orElseThrow().id() - 1);
+    }
+
+    private SimulatedNode node(NodeConfig config) {
+        var process = new SimulatedProcess(scheduler, fabric, new Host(config.host()), 0, failure -> {
+            throw new AssertionError(failure);
+        });
+        return new SimulatedNode(cluster, config, process, new Trace(scheduler), 1);
+    }
+
+    private void runMillis(long millis) {
+        scheduler.runFor(MILLISECONDS.toNanos(millis));
+    }
+
+    private long nowMillis() {
+        return scheduler.nanoTime() / 1_000_000;
+    }
+
+    private final class Recorder implements ReplicaPair.Listener {
+        @Override
+        public void onStart(long sequence) {
+            starts.add(sequence);
+        }
+
+        @Override
+        public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+            assertThat(message.getByte(offset + length - 1)).isZero();
+            received.add(number);
+            longestWaitMillis = Math.max(longestWaitMillis, nowMillis() - number);
+        }
+    }
+
+    private final class FakeReplica implements Duty {
+        final SimulatedNode node;
+        long lagMillis;
+        long wrongAt;
+
+        private final Outlets outlets;
+        private long certified;
+
+        FakeReplica(SimulatedNode node) {
+            this.node = node;
+            Network network = node.newNetwork();
+            outlets = new Outlets(
+                    network,
+                    node.config().serviceAddress(NodeRole.GATEWAY),
+                    () -> certified,
+                    () -> MILLISECONDS.toNanos(certified),
+                    this::answer);
+            node.run("role", network, this);
+        }
+
+        @Override
+        public int doWork(long nowNanos) {
+            while (certified < nowMillis() - lagMillis) {
+                UnsafeBuffer message = new UnsafeBuffer(new byte[Envelope.MIN_RESPONSE_BYTES]);
+                message.putLong(Envelope.HEADER_BYTES, ++certified);
+                message.putByte(message.capacity() - 1, (byte) (certified == wrongAt ? 1 : 0));
+                outlets.sendTo(AUDIENCE, 1, certified, message, 0, message.capacity());
+                outlets.sendTo(AUDIENCE + 1, 2, certified, message, 0, message.capacity());
+            }
+            return outlets.poll(nowNanos);
+        }
+
+        private void answer(Question question) {
+            UnsafeBuffer answer = new UnsafeBuffer(new byte[Long.BYTES]);
+            answer.putLong(0, certified);
+            question.answer(answer, 0, Long.BYTES);
+        }
+    }
+}

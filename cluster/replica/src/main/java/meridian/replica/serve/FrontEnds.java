@@ -1,0 +1,112 @@
+package meridian.replica.serve;
+
+import java.util.function.Consumer;
+import meridian.core.view.SessionView;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.LoginVerdict.Access;
+import meridian.delivery.Outlets;
+import meridian.delivery.Question;
+import meridian.delivery.Replay;
+import meridian.platform.NodeRole;
+import meridian.protocol.Channel;
+import meridian.protocol.Credential;
+import meridian.replica.History;
+import meridian.replica.ReplicaContext;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A role's port for front ends, with the answers that every role gives alike: replays, and checks of logins. */
+public final class FrontEnds {
+    private record Found(SessionView session, long lastResponse) {}
+
+    private final ReplicaContext replica;
+    private final Channel channel;
+    private final Consumer<Question> ownTopics;
+    private final Outlets outlets;
+    private final UnsafeBuffer verdictBytes = new UnsafeBuffer(new byte[LoginVerdict.BYTES]);
+
+    /** @param channel the one that replays are read from; null for a role without output */
+    public FrontEnds(ReplicaContext replica, NodeRole role, Channel channel, Consumer<Question> ownTopics) {
+        this.replica = replica;
+        this.channel = channel;
+        this.ownTopics = ownTopics;
+        outlets = new Outlets(
+                replica.network(),
+                replica.node().config().serviceAddress(role),
+                replica::certified,
+                replica::venueNanos,
+                this::onQuestion);
+    }
+
+    /** For the role to send its output to, to poll after each cycle's, and to close. */
+    public Outlets outlets() {
+        return outlets;
+    }
+
+    /** The password is hashed on the role's thread, so a stranger's guess costs the core one lookup. */
+    public void check(LoginClaim claim, Consumer<LoginVerdict> then) {
+        replica.ask(
+                core -> {
+                    SessionView session = core.session(claim.sessionId());
+                    return new Found(session, session == null ? 0 : core.lastNumber(Channel.RESPONSE, session.id()));
+                },
+                found -> then.accept(judge(claim, found)));
+    }
+
+    private LoginVerdict judge(LoginClaim claim, Found found) {
+        SessionView session = found.session();
+        if (session == null || !Credential.matches(session.credential(), claim.password())) {
+            return LoginVerdict.refusal(Access.WRONG_PASSWORD, replica.current());
+        }
+        if (session.disabled()) {
+            return LoginVerdict.refusal(Access.DISABLED, replica.current());
+        }
+        return new LoginVerdict(
+                Access.ADMITTED,
+                replica.current(),
+                session.kind(),
+                session.accountId(),
+                session.epoch(),
+                session.loggedIn() ? session.gatewayId() : 0,
+                found.lastResponse());
+    }
+
+    private void onQuestion(Question question) {
+        switch (question.topic()) {
+            case Question.REPLAY -> replay(question);
+            case Question.LOGIN ->
+                check(LoginClaim.decode(question.body()), verdict -> {
+                    verdict.encode(verdictBytes, 0);
+                    question.answer(verdictBytes, 0, LoginVerdict.BYTES);
+                });
+            default -> ownTopics.accept(question);
+        }
+    }
+
+    private void replay(Question question) {
+        Replay wanted = Replay.decode(question.body());
+        Replay.Result result = new Replay.Result();
+        replica.history().read(channel, wanted.key(), wanted.from(), wanted.limit(), new History.Reader() {
+            @Override
+            public void onOutput(Channel of, int key, long number, DirectBuffer message, int offset, int length) {
+                result.onMessage(key, number, message, offset, length);
+            }
+
+            @Override
+            public boolean isWanted() {
+                return question.isWanted();
+            }
+
+            @Override
+            public void onEnd() {
+                result.answer(question, 0);
+            }
+
+            @Override
+            public void onGone(long oldestRetained) {
+                result.answer(question, oldestRetained);
+            }
+        });
+    }
+}
