@@ -55,6 +55,14 @@ def reject_a_filled_order(evidence):
     return doctor(evidence, "gateway", lambda timed: timed is accepted, lambda _: [Timed(accepted.nanos, rejected)])
 
 
+def shed_a(kind):
+    def forge(evidence):
+        index, request = next((index, each) for index, each in enumerate(evidence.requests) if type(each.message) is kind)
+        shed = request._replace(message=wire.Shed(request.message.clientOrderId))
+        return replace(evidence, requests=splice(evidence.requests, index, [shed]))
+    return forge
+
+
 def cut_two_disks_short(evidence):
     short = {name: evidence.disks[name][:evidence.drained - 1] for name in list(evidence.disks)[:2]}
     return replace(evidence, disks=evidence.disks | short)
@@ -70,6 +78,8 @@ FORGERIES = (
     (promises.silent_without_a_majority, "answered alone", answer_without_a_majority),
     (promises.sequenced_exactly_once, "lost", lambda real: replace(real, requests=real.requests[:-1])),
     (promises.sequenced_exactly_once, "sequenced twice", lambda real: replace(real, requests=real.requests[:1] + real.requests)),
+    (promises.sequenced_exactly_once, "wrongly shed", shed_a(wire.CancelOrder)),
+    (promises.the_rejected_never_execute, "shedding ignored", shed_a(wire.NewOrder)),
     (promises.one_outcome_each, "login not final",
      lambda real: doctor(real, "gateway", a(wire.LoggedIn), with_fields(nextClientOrderId=2))),
     (promises.hashes_agree, "hashes differ",

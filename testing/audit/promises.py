@@ -48,7 +48,10 @@ def sequenced_exactly_once(evidence):
             yield "out of order", f"request {key} follows {newest[session]}"
         places[key], newest[session] = sequence, request.clientOrderId
         meant = evidence.intents.get(key)
-        if not meant or type(request) is not type(meant.message) or type(request) in wire.TRADING and request != meant.message:
+        if meant and type(request) is wire.Shed:
+            if type(meant.message) not in (wire.NewOrder, wire.ReplaceOrder):
+                yield "wrongly shed", f"{meant.message} of session {session} is shed at {sequence}"
+        elif not meant or type(request) is not type(meant.message) or type(request) in wire.TRADING and request != meant.message:
             yield "never sent", f"{request} of session {session} is at {sequence}"
     for key, (_, outcome) in evidence.outcomes.items():
         if places.get(key) != outcome.sequence:
@@ -193,8 +196,11 @@ def the_rejected_never_execute(evidence):
             outcome = evidence.outcomes.get((session, response.orderRef))
             if not outcome or type(outcome.message) is not wire.OrderAccepted:
                 yield "executed unaccepted", f"session {session}: {response} after {outcome}"
+    shed = {(session, request.clientOrderId) for _, _, session, request in evidence.requests if type(request) is wire.Shed}
     for key, (_, outcome) in evidence.outcomes.items():
-        deadline = getattr(evidence.intents[key].message, "deadline", 0)
+        deadline = 0 if key in shed else getattr(evidence.intents[key].message, "deadline", 0)
+        if (key in shed) != is_rejected(outcome, "Overloaded"):
+            yield "shedding ignored", f"request {key}, {'' if key in shed else 'not '}shed: {outcome}"
         if (0 < deadline < outcome.time) != is_rejected(outcome, "DeadlinePassed"):
             yield "deadline ignored", f"request {key} with deadline {deadline}: {outcome}"
 

@@ -20,7 +20,7 @@ REJECT = enumeration("""UnknownRequest Malformed NotPermitted FeatureNotActive I
     OutsidePriceBand TooManyOpenOrders InsufficientFunds InsufficientMargin PositionLimit WouldNotReduce StaleIndex
     WouldTake WouldNotFill UnknownOrder InvalidDisplayQuantity TooManyIcebergs UnknownAsset UnknownAccount
     UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules OpenInterestLimit SuspectIndex DuplicateReference
-    DuplicateSymbol SessionDisabled LoginEnded VenueFull VenueShortfall CancelUnfinished""")
+    DuplicateSymbol SessionDisabled LoginEnded VenueFull VenueShortfall CancelUnfinished Overloaded""")
 CANCEL = enumeration("""Requested MassCancel Disconnected Unfilled SelfTrade MatchLimit ReduceOnly AccountBlocked
     Liquidation Deleveraging Delisted RulesChanged MarkMoved SessionDisabled""")
 ENUMERATIONS = {
@@ -50,6 +50,7 @@ NewOrder = message(1, "NewOrder", """clientOrderId deadline instrumentId:h side:
     selfTradeRule:B reduceOnly:B price quantity displayQuantity""")
 CancelOrder = message(2, "CancelOrder", "clientOrderId orderRef")
 ReplaceOrder = message(3, "ReplaceOrder", "clientOrderId deadline orderRef price quantity")
+Shed = message(5, "Shed", "clientOrderId")
 ListAsset = message(20, "ListAsset", "clientOrderId assetId:h decimals:B symbol:16s")
 ListInstrument = message(21, "ListInstrument", """clientOrderId instrumentId:h kind:B symbol:16s baseAssetId:h
     quoteAssetId:h priceDecimals:B quantityDecimals:B tickSize lotSize maxPrice maxQuantity minNotional maxNotional

@@ -120,6 +120,7 @@
       <validValue name="VenueFull">39</validValue>
       <validValue name="VenueShortfall">40</validValue>
       <validValue name="CancelUnfinished">41</validValue>
+      <validValue name="Overloaded">42</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -164,6 +165,11 @@
   <sbe:message name="MassCancel" id="4">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int16"/>
+  </sbe:message>
+
+  <!-- What a front end sequences in place of a new order or a replace that it could not admit in time. -->
+  <sbe:message name="Shed" id="5">
+    <field name="clientOrderId" id="1" type="int64"/>
   </sbe:message>
 
   <!-- Requests from operators and price feeds. -->

@@ -20,6 +20,7 @@ import meridian.core.wire.Input;
 import meridian.core.wire.OrderRequest;
 import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Responses;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -109,6 +110,9 @@ final class Requests {
     private RejectReason admit(long clientOrderId) {
         if (session.isDisabled() || session.isLocked()) {
             return session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.LoginEnded;
+        }
+        if (Envelope.isShed(input.templateId(), input.length()) && input.isWellFramed()) {
+            return RejectReason.Overloaded; // Not the trader's fault, so it is free.
         }
         barred = whyBarred();
         boolean cancel = input.templateId() == CancelOrderDecoder.TEMPLATE_ID

@@ -84,6 +84,19 @@ class AdmissionTest {
     }
 
     @Test
+    void aShedOrderUsesUpItsIdAndNeitherNeedsNorCostsAllowance() {
+        Trader limited = exchange.session(
+                alice.account(), SPOT, session -> session.ordersPerSecond(10).burst(1));
+
+        send.shed(limited.session());
+        limited.isRefused(RejectReason.Overloaded);
+        limited.sells(10).at(110);
+        limited.hears("accepted #2: Sell 10 at 110");
+        send.shed(limited.session());
+        limited.isRefused(RejectReason.Overloaded);
+    }
+
+    @Test
     void loggingInAgainCancelsWhatADisconnectWould() {
         Trader careful = exchange.session(alice.account(), SPOT, session -> session.cancelOnDisconnect(Flag.Yes));
         send.login(careful.session());

@@ -7,6 +7,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ShedEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -20,6 +21,11 @@ public final class Envelope {
     public static final int MIN_RESPONSE_BYTES = HEADER_BYTES + DoneDecoder.BLOCK_LENGTH;
 
     private static final int DEADLINE_OFFSET = HEADER_BYTES + NewOrderDecoder.deadlineEncodingOffset();
+    private static final int SHED_BYTES = HEADER_BYTES + ShedEncoder.BLOCK_LENGTH;
+    private static final long SHED_HEADER = ShedEncoder.BLOCK_LENGTH
+            | (long) ShedEncoder.TEMPLATE_ID << 16
+            | (long) ShedEncoder.SCHEMA_ID << 32
+            | (long) ShedEncoder.SCHEMA_VERSION << 48;
 
     private Envelope() {}
 
@@ -57,6 +63,23 @@ public final class Envelope {
         int templateId = templateId(request, offset);
         return (templateId == NewOrderDecoder.TEMPLATE_ID || templateId == ReplaceOrderDecoder.TEMPLATE_ID)
                 && length >= DEADLINE_OFFSET + Long.BYTES;
+    }
+
+    /** Whether a front end may sequence a {@code Shed} in place of this request. A cancel is never shed. */
+    public static boolean isSheddable(DirectBuffer request, int offset, int length) {
+        return takesDeadline(request, offset, length);
+    }
+
+    /** Writes what has the sequence reject this ID as {@code Overloaded}, and returns its length. */
+    public static int writeShed(MutableDirectBuffer buffer, int offset, long clientOrderId) {
+        buffer.putLong(offset, SHED_HEADER, LITTLE_ENDIAN);
+        buffer.putLong(offset + REQUEST_ID_OFFSET, clientOrderId, LITTLE_ENDIAN);
+        return SHED_BYTES;
+    }
+
+    /** The core charges nothing for such a request, so a front end must count one that a client sends as waste. */
+    public static boolean isShed(int templateId, int length) {
+        return templateId == ShedEncoder.TEMPLATE_ID && length == SHED_BYTES;
     }
 
     public static void setDeadline(MutableDirectBuffer request, int offset, long venueNanos) {

@@ -12,9 +12,13 @@ import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.ReplaceOrderEncoder;
+import meridian.protocol.sbe.ShedEncoder;
 import meridian.reference.model.Exchange;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
@@ -70,7 +74,7 @@ final class Oracle implements RecordHandler {
         }
     }
 
-    /** The numbering is the real one, so it is judged too: each request once, unaltered, in the order made. */
+    /** The numbering is the real one, so it is judged too: each request once, unaltered or shed, in the order made. */
     @Override
     public void onRecord(
             long sequence,
@@ -84,18 +88,27 @@ final class Oracle implements RecordHandler {
         demand(timeNanos >= core.timeNanos(), () -> "time goes back at " + sequence);
         if (kind == RecordKind.REQUEST) {
             byte[] request = Messages.copy(payload, offset, length);
+            byte[] made = unsequenced.getOrDefault(writerId, new ArrayDeque<>()).poll();
             demand(
-                    Arrays.equals(
-                            request,
-                            unsequenced
-                                    .getOrDefault(writerId, new ArrayDeque<>())
-                                    .poll()),
+                    Arrays.equals(request, made) || isShedOrder(request, made),
                     () -> "record " + sequence + " is not session " + writerId + "'s next request: "
                             + Messages.text(request));
         }
         model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         chains.addLong(core.chain());
+    }
+
+    /** A front end may shed a new order or a replace, and nothing else. */
+    static boolean isShedOrder(byte[] sequenced, byte[] made) {
+        if (made == null) {
+            return false;
+        }
+        UnsafeBuffer order = new UnsafeBuffer(made);
+        int template = Envelope.templateId(order, 0);
+        UnsafeBuffer shed = Messages.of(new ShedEncoder(), it -> it.clientOrderId(Envelope.requestId(order, 0)));
+        return (template == NewOrderEncoder.TEMPLATE_ID || template == ReplaceOrderEncoder.TEMPLATE_ID)
+                && Arrays.equals(sequenced, shed.byteArray());
     }
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {

@@ -116,7 +116,9 @@ final class LiveSession {
         }
         intake.request(id, epoch, request, offset, length);
         int padding = Waste.unitsOfPadding(length, connection.runsTheVenue());
-        if (padding != 0) {
+        if (Envelope.isShed(Envelope.templateId(request, offset), length)) {
+            countWaste(1);
+        } else if (padding != 0) {
             countWaste(padding);
         }
         if (timedId == 0) {

@@ -98,7 +98,9 @@ final class Floor {
                     .wrap(outcome, offset + Envelope.HEADER_BYTES, RejectedDecoder.BLOCK_LENGTH, 0)
                     .reasonRaw();
             rejections[reason]++;
-            shed = reason == RejectReason.DeadlinePassed.value() || reason == RejectReason.RateLimit.value();
+            shed = reason == RejectReason.Overloaded.value()
+                    || reason == RejectReason.DeadlinePassed.value()
+                    || reason == RejectReason.RateLimit.value();
         }
         boolean timed = startNanos + dueNanos >= readingSinceNanos;
         stopwatch.onOutcome(dueNanos, lastOutcomeNanos - startNanos, timed, shed);

@@ -23,6 +23,7 @@ import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
@@ -41,6 +42,7 @@ public final class Messages {
             CancelOrderDecoder::new,
             ReplaceOrderDecoder::new,
             MassCancelDecoder::new,
+            ShedDecoder::new,
             LoggedInDecoder::new,
             LoggedOutDecoder::new,
             RejectedDecoder::new,

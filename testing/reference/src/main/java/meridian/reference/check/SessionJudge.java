@@ -85,7 +85,27 @@ final class SessionJudge implements Judge {
                     requests.size(),
                     name,
                     request);
-        } else if (trial.matches(requests, id, stamp.digestOfRequest(request), Kind.REQUEST_ALTERED, name, request)) {
+        } else {
+            holdAgainstSequence(id, request);
+        }
+        if (id >= 1 && id < Integer.MAX_VALUE && !sent.get((int) id)) {
+            sent.set((int) id);
+            trial.sent.increment();
+            int template = Messages.template(request);
+            boolean cancel = template == CancelOrderDecoder.TEMPLATE_ID || template == MassCancelDecoder.TEMPLATE_ID;
+            pending.put(id, new Pending(timeNanos, invalid, cancel));
+        }
+    }
+
+    /** A front end may fill in a deadline, or shed a request that can have one, and change nothing else. */
+    private void holdAgainstSequence(long id, DirectBuffer request) {
+        int digest = stamp.digestOfRequest(request);
+        int sequenced = Stamp.detail(requests.get(id));
+        if (sequenced != digest && sequenced == stamp.digestOfShed(id)) {
+            if (!Messages.hasDeadline(request)) {
+                trial.violations.add(Kind.REQUEST_ALTERED, "only orders may be shed, and %s sent %s", name, request);
+            }
+        } else if (trial.matches(requests, id, digest, Kind.REQUEST_ALTERED, name, request)) {
             long deadline = Messages.deadline(request);
             if (deadline != 0 && deadline != deadlines.get(id)) {
                 trial.violations.add(
@@ -95,13 +115,6 @@ final class SessionJudge implements Judge {
                         name,
                         request);
             }
-        }
-        if (id >= 1 && id < Integer.MAX_VALUE && !sent.get((int) id)) {
-            sent.set((int) id);
-            trial.sent.increment();
-            int template = Messages.template(request);
-            boolean cancel = template == CancelOrderDecoder.TEMPLATE_ID || template == MassCancelDecoder.TEMPLATE_ID;
-            pending.put(id, new Pending(timeNanos, invalid, cancel));
         }
     }
 
@@ -144,7 +157,9 @@ final class SessionJudge implements Judge {
     }
 
     private void onRejected(Pending request, RejectReason reason, long timeNanos) {
-        boolean overload = reason == RejectReason.DeadlinePassed || reason == RejectReason.RateLimit;
+        boolean overload = reason == RejectReason.Overloaded
+                || reason == RejectReason.DeadlinePassed
+                || reason == RejectReason.RateLimit;
         (overload && !request.invalid ? trial.shed : trial.rejected).increment();
         if (reason == RejectReason.RateLimit) {
             rateLimitedNanos = timeNanos;

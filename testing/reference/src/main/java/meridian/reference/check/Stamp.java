@@ -3,6 +3,8 @@ package meridian.reference.check;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.ShedEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -17,6 +19,8 @@ final class Stamp {
 
     private final byte[] bytes = new byte[4096];
     private final UnsafeBuffer copy = new UnsafeBuffer(bytes);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final ShedEncoder shed = new ShedEncoder();
 
     static long of(long sequence, int detail) {
         return sequence << DETAIL_BITS | detail;
@@ -67,6 +71,12 @@ final class Stamp {
             copy.putLong(Messages.DEADLINE, 0);
         }
         return digestOfCopy(request.capacity());
+    }
+
+    /** Of what the sequence has under this ID if a front end shed the request. */
+    int digestOfShed(long clientOrderId) {
+        shed.wrapAndApplyHeader(copy, 0, header).clientOrderId(clientOrderId);
+        return digestOfCopy(header.encodedLength() + shed.encodedLength());
     }
 
     /** FIX 4.4 carries time in whole milliseconds. */

@@ -19,6 +19,7 @@ import org.agrona.DirectBuffer;
 public final class SequenceGenerator implements OutputHandler {
     private static final int USUAL_SPOIL_ODDS = 120;
     private static final int MAX_MARKETS = 7;
+    private static final int ACTIONS_PER_SHED_ORDER = 200;
     private static final int MAX_OWNERS = 40;
 
     private final Dice dice;
@@ -30,6 +31,8 @@ public final class SequenceGenerator implements OutputHandler {
     private final Nodes nodes;
     /** Each action appears as often as its weight. */
     private final List<Runnable> actions = new ArrayList<>();
+
+    private int actionsTaken;
 
     /** @param hostile whether to include extreme values, damaged bytes and writers that have no right to write */
     public SequenceGenerator(long seed, boolean hostile, RecordHandler handler) {
@@ -88,6 +91,9 @@ public final class SequenceGenerator implements OutputHandler {
                             ? dice.scaleUpTo(Tape.MILLISECOND)
                             : oddNanos == 0 ? 0 : Tape.MILLISECOND - oddNanos);
             dice.pick(actions).run();
+            if (++actionsTaken % ACTIONS_PER_SHED_ORDER == 0) {
+                traders.shed(actionsTaken / ACTIONS_PER_SHED_ORDER);
+            }
             if (world.lockedSessionId != 0 && dice.oneIn(10)) {
                 traders.logIn(world.lockedSessionId);
                 world.lockedSessionId = 0;

@@ -10,6 +10,7 @@ import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.reference.generate.World.Market;
@@ -95,6 +96,12 @@ final class Traders {
         if (tape.request(trader.sessionId(), replace)) {
             trader.quotes().add(new Quote(old.ref(), market, price, quantity));
         }
+    }
+
+    /** Traders take it in turns. Only a hostile sequence has damaged ones. */
+    void shed(int turn) {
+        int sessionId = world.traders.get(turn % world.traders.size()).sessionId();
+        tape.request(sessionId, tape.start(new ShedEncoder()));
     }
 
     void massCancel() {

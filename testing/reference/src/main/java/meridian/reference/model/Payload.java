@@ -26,11 +26,14 @@ final class Payload {
         }
     }
 
-    int template() {
-        boolean framed = bytes.capacity() >= HEADER
+    boolean isFramed() {
+        return bytes.capacity() >= HEADER
                 && header.schemaId() == MessageHeaderDecoder.SCHEMA_ID
                 && header.blockLength() == bytes.capacity() - HEADER;
-        require(framed, RejectReason.Malformed);
+    }
+
+    int template() {
+        require(isFramed(), RejectReason.Malformed);
         return header.templateId();
     }
 

@@ -10,6 +10,7 @@ import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.ShedDecoder;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** The checks of section 3 that every request passes first, and what it costs. */
@@ -19,6 +20,7 @@ final class Requests {
     static final Set<SessionKind> PRICE_SOURCES = EnumSet.of(SessionKind.Operator, SessionKind.PriceFeed);
 
     private static final int BYTES_PER_UNIT = 64;
+    private static final int SHED_BYTES = 16;
 
     private final Venue venue;
     private final Outputs outputs;
@@ -53,6 +55,9 @@ final class Requests {
     void perform(Session session, Payload payload, int length) {
         require(!session.disabled, RejectReason.SessionDisabled);
         require(!session.locked, RejectReason.LoginEnded);
+        require(
+                length != SHED_BYTES || !payload.isFramed() || payload.template() != ShedDecoder.TEMPLATE_ID,
+                RejectReason.Overloaded);
 
         // Checks 3 to 7 change nothing, so they can run early, to tell whether this is a useful cancel.
         Kind<?> kind = null;

@@ -6,18 +6,23 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.reference.check.Run.Seen;
 import meridian.reference.check.Violations.Kind;
 import meridian.reference.record.EventKind;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class SessionChecksTest extends PlantedBugs {
@@ -159,6 +164,25 @@ class SessionChecksTest extends PlantedBugs {
     }
 
     @Test
+    void aFrontEndMayShedAnOrderOrAReplaceButNotACancel() throws IOException {
+        Seen shed = run.last(event -> event.template() == RejectedDecoder.TEMPLATE_ID
+                && Messages.read(new RejectedDecoder(), event.message).reason() == RejectReason.Overloaded
+                && isAsAFrontEndWritesIt(requestOf(event).message));
+        Seen request = requestOf(shed);
+
+        pretendItWas(request, NewOrderDecoder.TEMPLATE_ID);
+        expectNothingWrong();
+        pretendItWas(request, ReplaceOrderDecoder.TEMPLATE_ID);
+        expectNothingWrong();
+        pretendItWas(request, CancelOrderDecoder.TEMPLATE_ID);
+        expect(Kind.REQUEST_ALTERED, "only orders may be shed");
+        pretendItWas(request, MassCancelDecoder.TEMPLATE_ID);
+        expect(Kind.REQUEST_ALTERED, "only orders may be shed");
+        run.events.remove(request);
+        expect(Kind.REQUEST_INVENTED, "nobody sent");
+    }
+
+    @Test
     void anInvalidOrderThatIsAccepted() throws IOException {
         requestOf(run.some(RejectedDecoder.TEMPLATE_ID)).kind = EventKind.INVALID_REQUEST_SENT;
         expectNothingWrong();
@@ -265,6 +289,20 @@ class SessionChecksTest extends PlantedBugs {
 
         run.recordedAfter = 900;
         expect(Kind.REQUEST_INVENTED, "nobody sent");
+    }
+
+    /** The generator damages some requests. */
+    private static boolean isAsAFrontEndWritesIt(DirectBuffer shed) {
+        UnsafeBuffer written = new UnsafeBuffer(new byte[shed.capacity()]);
+        Envelope.writeShed(written, 0, Messages.clientOrderId(shed));
+        return written.compareTo(shed) == 0;
+    }
+
+    private void pretendItWas(Seen request, int template) {
+        long id = Messages.clientOrderId(request.message);
+        UnsafeBuffer other = run.last(event -> event != request && event.template() == template).message;
+        request.message = new UnsafeBuffer(other.byteArray().clone());
+        request.message.putLong(Envelope.REQUEST_ID_OFFSET, id);
     }
 
     private Seen requestOf(Seen outcome) {
