@@ -8,8 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import meridian.platform.NodeRole;
 
 /** Starts JVMs like this one, with the same option files that the launcher uses. */
 public final class Jvm {
@@ -29,16 +27,8 @@ public final class Jvm {
         return builder;
     }
 
-    /** The heap and collector of a node, followed by whatever {@code MERIDIAN_JVM_FLAGS} adds. */
-    public static List<String> nodeFlags(NodeRole role) {
-        List<String> flags = new ArrayList<>(options("node"));
-        flags.addAll(options(role == NodeRole.SEQUENCER ? "sequencer" : "replica"));
-        String extra = System.getenv().getOrDefault("MERIDIAN_JVM_FLAGS", "");
-        Stream.of(extra.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(flags::add);
-        return flags;
-    }
-
-    private static List<String> options(String name) {
+    /** Those of one file in {@code jvm/}. */
+    public static List<String> options(String name) {
         try (InputStream file = Jvm.class.getResourceAsStream("/jvm/" + name + ".options")) {
             return new String(file.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()

@@ -93,19 +93,11 @@ public final class LocalCluster implements AutoCloseable {
             processes.put(
                     node.name(),
                     new LocalProcess(
-                            directory,
-                            node.name(),
-                            List.of("node", node.name(), "--cluster", file),
-                            Jvm.nodeFlags(node.role())));
+                            directory, node.name(), List.of("node", node.name(), "--cluster", file), JvmKind.of(node)));
         }
         for (String command : List.of(INDEX_FEED, SIMULATE)) {
             processes.put(
-                    command,
-                    new LocalProcess(
-                            directory,
-                            command,
-                            List.of(command, "--cluster", file),
-                            List.of("-XX:+UseSerialGC", "-Xmx128m")));
+                    command, new LocalProcess(directory, command, List.of(command, "--cluster", file), JvmKind.TOOL));
         }
         Runtime.getRuntime().addShutdownHook(orphanGuard);
     }
@@ -204,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new OperatorException("not ready after " + timeout.toSeconds() + " s:" + reasonsNotReady(nodes));
             }
-            Await.pause(Duration.ofMillis(100));
+            Await.pause(Duration.ofMillis(50));
         }
     }
 

@@ -25,12 +25,12 @@ public final class LocalProcess {
     private final Path recordFile;
     private final Path log;
     private final List<String> identifyingArguments;
-    private final List<String> usualFlags;
+    private final JvmKind kind;
     private volatile LastStart lastStart;
     private volatile Process child;
 
-    LocalProcess(Path clusterDirectory, String name, List<String> identifyingArguments, List<String> usualFlags) {
-        this.usualFlags = usualFlags;
+    LocalProcess(Path clusterDirectory, String name, List<String> identifyingArguments, JvmKind kind) {
+        this.kind = kind;
         this.name = name;
         this.recordFile = clusterDirectory.resolve("run").resolve(name + ".json");
         this.log = clusterDirectory.resolve("logs").resolve(name + ".log");
@@ -79,7 +79,7 @@ public final class LocalProcess {
         if (!launch.detached()) {
             arguments.add(Main.SUPERVISED_OPTION);
         }
-        List<String> flags = new ArrayList<>(usualFlags);
+        List<String> flags = new ArrayList<>(kind.flags());
         flags.addAll(launch.jvmFlags());
         ProcessBuilder builder = Jvm.process(launch.distribution(), flags, Main.class, arguments)
                 .redirectErrorStream(true)

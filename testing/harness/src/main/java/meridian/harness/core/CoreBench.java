@@ -16,7 +16,7 @@ import meridian.harness.workload.Workload;
 import meridian.operator.OperatorException;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
-import meridian.platform.NodeRole;
+import meridian.operator.local.JvmKind;
 import org.agrona.IoUtil;
 
 /** Records a workload's traffic, and times the core on it with each number of threads in turn, each time in a new JVM. */
@@ -87,7 +87,7 @@ public final class CoreBench {
     private Timing.Result time(Path tape, int threads, Traffic.Summary traffic)
             throws IOException, InterruptedException {
         File resultFile = tape.resolveSibling("result.json").toFile();
-        List<String> flags = new ArrayList<>(Jvm.nodeFlags(NodeRole.MATCHING));
+        List<String> flags = new ArrayList<>(JvmKind.REPLICA.flags());
         flags.addAll(heapFlags);
         List<String> arguments = List.of(tape.toString(), Integer.toString(threads), resultFile.toString());
         Process process = Jvm.process(Distribution.current(), flags, Timing.class, arguments)

@@ -12,6 +12,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
@@ -98,7 +99,7 @@ public final class UpCommand extends ClusterCommand {
 
     private static void keepRunning(LocalProcess simulator) {
         if (!simulator.isAlive()) {
-            simulator.start(new Launch(Distribution.current(), List.of(), false, true), List.of());
+            simulator.start(new Launch(Distribution.current(), Jvm.options("up"), false, true), List.of());
         }
     }
 
@@ -115,7 +116,7 @@ public final class UpCommand extends ClusterCommand {
     }
 
     private LocalCluster create() {
-        Launch launch = new Launch(Distribution.named(distribution), List.of(), faultInjection, true);
+        Launch launch = new Launch(Distribution.named(distribution), Jvm.options("up"), faultInjection, true);
         LocalCluster cluster = LocalCluster.create(layout(), node -> launch);
         try {
             out().printf("Starting %d nodes in %s%n", cluster.config().nodes().size(), cluster.directory());

@@ -1,0 +1,37 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import meridian.operator.local.JvmKind;
+import meridian.platform.NodeConfig;
+import meridian.platform.config.ClusterFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The launcher reads the cluster file by itself, before there is a JVM to ask. */
+class LauncherTest {
+    private static final Path ROOT = Path.of("../..").toAbsolutePath();
+
+    @Test
+    void everyNodeOfTheExampleGetsTheOptionsOfItsKind(@TempDir Path release) throws IOException {
+        Path launcher = Files.copy(ROOT.resolve("meridian"), release.resolve("meridian"));
+        Path java = Files.createDirectory(release.resolve("bin")).resolve("java");
+        assertThat(Files.writeString(java, "#!/bin/sh\necho \"$@\"\n").toFile().setExecutable(true))
+                .isTrue();
+        Path file = ROOT.resolve("deploy/cluster.toml");
+
+        for (NodeConfig node : ClusterFile.read(file).nodes()) {
+            var command =
+                    new ProcessBuilder("bash", launcher.toString(), "node", "--cluster", file.toString(), node.name());
+            command.environment().put("MERIDIAN_JAVA_HOME", release.toString());
+            String arguments = new String(command.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+            assertThat(arguments).contains("/jvm/" + JvmKind.of(node).name().toLowerCase(Locale.ROOT) + ".options");
+        }
+    }
+}
