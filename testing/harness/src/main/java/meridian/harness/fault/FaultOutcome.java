@@ -22,6 +22,11 @@ public record FaultOutcome(
     /** How long the effects of a node's loss are put down to it, if it never comes back. */
     private static final long AFTERMATH_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** When its nodes were restarted, resumed or reconnected, and could begin to catch up. */
+    public long undoneNanos() {
+        return overNanos - Duration.ofMillis(caughtUpMillis).toNanos();
+    }
+
     static FaultOutcome didNotLand(Fault fault, long dueNanos) {
         return new FaultOutcome(fault, List.of(), false, dueNanos, RunClock.now(), 0, 0);
     }

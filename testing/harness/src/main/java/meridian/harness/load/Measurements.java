@@ -17,11 +17,13 @@ import org.HdrHistogram.Histogram;
  *
  * @param histograms of microseconds, compressed; one for each process that has it
  * @param worstWaitsMicros the longest wait that ended in each {@link #WAIT_SLOT_NANOS} from the first phase's start
+ * @param lastOutcomesMicros for the requests that were due in each such slot, when the last of them had its outcome
  */
 public record Measurements(
         Map<String, Long> counts,
         Map<String, List<byte[]>> histograms,
         List<Long> worstWaitsMicros,
+        List<Long> lastOutcomesMicros,
         List<Delay> delays) {
     public static final long WAIT_SLOT_NANOS = 100_000_000;
 
@@ -40,7 +42,7 @@ public record Measurements(
     private static final int SIGNIFICANT_DIGITS = 2;
 
     public Measurements() {
-        this(new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
+        this(new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 
     public static Histogram newHistogram() {
@@ -115,6 +117,14 @@ public record Measurements(
                 .orElse(0L);
     }
 
+    /** How long after this time every request that was due by then, or in the rest of its slot, had had its outcome. */
+    public long clearedAfterMicros(long nanos) {
+        return lastOutcomesMicros.stream()
+                .limit(Math.max(0, nanos / WAIT_SLOT_NANOS + 1))
+                .mapToLong(micros -> micros - nanos / 1_000)
+                .reduce(0, Math::max);
+    }
+
     /** Traders' connections that ended between two such times, other than by their own choice. */
     public long connectionsLost(long fromNanos, long toNanos) {
         return LongStream.rangeClosed(
@@ -138,11 +148,16 @@ public record Measurements(
         delays.addAll(other.delays);
         other.histograms.forEach((name, parts) ->
                 histograms.computeIfAbsent(name, absent -> new ArrayList<>()).addAll(parts));
-        for (int slot = 0; slot < other.worstWaitsMicros.size(); slot++) {
-            if (slot == worstWaitsMicros.size()) {
-                worstWaitsMicros.add(0L);
+        raise(worstWaitsMicros, other.worstWaitsMicros);
+        raise(lastOutcomesMicros, other.lastOutcomesMicros);
+    }
+
+    private static void raise(List<Long> slots, List<Long> others) {
+        for (int slot = 0; slot < others.size(); slot++) {
+            if (slot == slots.size()) {
+                slots.add(0L);
             }
-            worstWaitsMicros.set(slot, Math.max(worstWaitsMicros.get(slot), other.worstWaitsMicros.get(slot)));
+            slots.set(slot, Math.max(slots.get(slot), others.get(slot)));
         }
     }
 }

@@ -15,6 +15,7 @@ final class Stopwatch {
     private final Histogram sendLateness = Measurements.newHistogram();
     private final Histogram[] quietHalves;
     private final long[] worstWaitsNanos;
+    private final long[] lastOutcomesNanos;
     private final long[] answered;
     private final long[] shed;
 
@@ -28,6 +29,7 @@ final class Stopwatch {
                         .toArray(Histogram[]::new));
         worstWaitsNanos =
                 new long[(int) ((timeline.endNanos() + DRAIN_ALLOWANCE_NANOS) / Measurements.WAIT_SLOT_NANOS)];
+        lastOutcomesNanos = new long[(int) (timeline.endNanos() / Measurements.WAIT_SLOT_NANOS) + 1];
         quietHalves = Stream.generate(Measurements::newHistogram)
                 .limit(timeline.phaseCount())
                 .toArray(Histogram[]::new);
@@ -55,6 +57,8 @@ final class Stopwatch {
             Measurements.record(latencies[phase][second], nowNanos - dueNanos);
             int slot = (int) Math.min(nowNanos / Measurements.WAIT_SLOT_NANOS, worstWaitsNanos.length - 1);
             worstWaitsNanos[slot] = Math.max(worstWaitsNanos[slot], nowNanos - dueNanos);
+            int dueSlot = (int) (dueNanos / Measurements.WAIT_SLOT_NANOS);
+            lastOutcomesNanos[dueSlot] = Math.max(lastOutcomesNanos[dueSlot], nowNanos);
         }
     }
 
@@ -75,5 +79,7 @@ final class Stopwatch {
         measurements.add(Measurements.SEND_LATENESS, sendLateness);
         Arrays.stream(worstWaitsNanos)
                 .forEach(nanos -> measurements.worstWaitsMicros().add(nanos / 1_000));
+        Arrays.stream(lastOutcomesNanos)
+                .forEach(nanos -> measurements.lastOutcomesMicros().add(nanos / 1_000));
     }
 }

@@ -117,6 +117,7 @@ public final class Figures {
                 rounded(beganNanos / 1e9),
                 rounded(overNanos / 1e9),
                 (measurements.worstWaitMicros(beganNanos, overNanos + AFTERMATH_NANOS) + 999) / 1_000,
+                (measurements.clearedAfterMicros(outcome.undoneNanos() - startNanos) + 999) / 1_000,
                 outcome.caughtUpMillis(),
                 outcome.messagesBehind(),
                 measurements.connectionsLost(beganNanos, overNanos + AFTERMATH_NANOS));

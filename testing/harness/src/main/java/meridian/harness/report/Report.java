@@ -65,6 +65,7 @@ public record Report(
             double beganS,
             double overS,
             long worstWaitMs,
+            long clearedMs,
             long caughtUpMs,
             long messagesBehind,
             long disconnected) {}

@@ -57,9 +57,10 @@ public final class Summary {
             out.format("Fault         %s %s at %.1f s: ", fault.action(), fault.target(), fault.beganS());
             out.format(
                     fault.landed()
-                            ? "worst wait %,d ms; %,d messages behind, caught up in %,d ms; %,d disconnected%n"
+                            ? "worst wait %,d ms; backlog answered in %,d ms; %,d messages behind, caught up in %,d ms; %,d disconnected%n"
                             : "DID NOT LAND%n",
                     fault.worstWaitMs(),
+                    fault.clearedMs(),
                     fault.messagesBehind(),
                     fault.caughtUpMs(),
                     fault.disconnected());

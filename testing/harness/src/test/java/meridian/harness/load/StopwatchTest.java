@@ -31,6 +31,16 @@ class StopwatchTest {
     }
 
     @Test
+    void aBacklogIsClearedWhenItsLastRequestIsAnsweredHoweverLongLaterOnesWait() {
+        stopwatch.onOutcome(1_100 * MILLI, 2_300 * MILLI, true, true);
+        stopwatch.onOutcome(1_990 * MILLI, 2_700 * MILLI, true, false);
+        stopwatch.onOutcome(2_150 * MILLI, 2_950 * MILLI, true, false);
+
+        assertThat(measurements().clearedAfterMicros(2_000 * MILLI)).isEqualTo(700_000);
+        assertThat(measurements().clearedAfterMicros(500 * MILLI)).isZero();
+    }
+
+    @Test
     void warmUpAndSlowReadersAreLeftOutOfLatency() {
         stopwatch.onOutcome(500 * MILLI, 1_400 * MILLI, true, true);
         stopwatch.onOutcome(1_100 * MILLI, 2_900 * MILLI, false, false);
