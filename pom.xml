@@ -26,6 +26,7 @@
     <module>roles/risk</module>
     <module>roles/marketdata</module>
     <module>roles/dropcopy</module>
+    <module>frontend/orders</module>
     <module>clients/java</module>
     <module>apps/operator</module>
     <module>testing/simulator</module>

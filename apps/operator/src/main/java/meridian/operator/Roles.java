@@ -1,7 +1,9 @@
 package meridian.operator;
 
 import java.io.IOException;
+import meridian.delivery.DeliveryStatus;
 import meridian.dropcopy.DropCopy;
+import meridian.frontend.orders.OrderFrontEnd;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
 import meridian.operator.warmup.SequencerWarmUp;
@@ -20,6 +22,10 @@ public final class Roles {
 
     /** @param newCluster true only for a founding sequencer's very first start */
     public static void start(LiveNode node, boolean newCluster) throws IOException {
+        if (node.config().isFrontEnd()) {
+            startFrontEnd(node);
+            return;
+        }
         NodeRole role = node.config().role();
         // The other roles can serve without a disk.
         if (!role.isReplica() || role == NodeRole.SNAPSHOTTER) {
@@ -32,6 +38,13 @@ public final class Roles {
             }
             case RELAY -> Relay.start(node);
             default -> Replica.start(node, factory(role), WarmUp.start(node, factory(role)));
+        }
+    }
+
+    public static void startFrontEnd(LiveNode node) {
+        DeliveryStatus delivery = new DeliveryStatus(node.admin());
+        if (node.config().has(NodeRole.ORDERS)) {
+            OrderFrontEnd.start(node, delivery);
         }
     }
 

@@ -29,7 +29,11 @@ public enum Setting {
     // Gateway
     GATEWAY_CONNECTIONS(
             18_000, 1, 10_000_000, "More clients go to other gateways; keep it 2,000 a desk under the open-file limit"),
-    GATEWAY_DESKS(1, 1, 8, "Threads for clients' sockets in each gateway; allow one for 30,000 requests a second"),
+    GATEWAY_DESKS(
+            0,
+            0,
+            16,
+            "Threads for traders' sockets in each front end, one for 30,000 requests a second; 0 fits the machine"),
     GATEWAY_TIMEOUT_MS(3_000, 2_000, 600_000, "A silent gateway's sessions are ended after this long");
 
     private final long defaultValue;

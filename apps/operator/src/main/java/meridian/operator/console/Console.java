@@ -30,6 +30,7 @@ public final class Console {
             NodeRole.RELAY,
             NodeRole.MATCHING,
             NodeRole.GATEWAY,
+            NodeRole.ORDERS,
             NodeRole.SEQUENCER);
 
     private Console() {}

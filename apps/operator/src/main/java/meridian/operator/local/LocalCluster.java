@@ -50,7 +50,7 @@ public final class LocalCluster implements AutoCloseable {
     public static ClusterLayout standardLayout(Path directory) {
         ClusterLayout layout = new ClusterLayout(directory);
         for (NodeRole role : NodeRole.values()) {
-            if (!role.isFrontEnd()) {
+            if (!role.isFrontEnd() || role == NodeRole.ORDERS) {
                 layout.nodes(role, role == NodeRole.SEQUENCER || role == NodeRole.MATCHING ? 3 : 2);
             }
         }

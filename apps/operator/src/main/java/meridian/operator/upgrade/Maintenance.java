@@ -22,13 +22,13 @@ public record Maintenance(Cluster cluster, Duration patience) {
     /** Waits until the others can do without the node, then moves its leadership or its sessions to them. */
     public void drain(NodeConfig node) {
         Await.until("the cluster to do without " + node.name(), patience, () -> safety().whyNeeded(node));
-        if (!node.has(NodeRole.SEQUENCER) && !node.has(NodeRole.GATEWAY)) {
+        if (!node.has(NodeRole.SEQUENCER) && !node.has(NodeRole.ORDERS)) {
             return;
         }
         NodeStatus status = cluster.status(node);
         if (status.leads()) {
             cluster.action(node, "transfer", Map.of());
-        } else if (node.has(NodeRole.GATEWAY) && (status.ready() || status.number("sessions") > 0)) {
+        } else if (node.has(NodeRole.ORDERS) && (status.ready() || status.number("sessions") > 0)) {
             long seconds = 1 + status.number("sessions") / SESSIONS_MOVED_PER_SECOND;
             cluster.action(node, "drain", Map.of("seconds", seconds));
         }

@@ -40,6 +40,7 @@ public final class RollingUpgrade {
             NodeRole.SNAPSHOTTER,
             NodeRole.MATCHING,
             NodeRole.GATEWAY,
+            NodeRole.ORDERS,
             NodeRole.RELAY,
             NodeRole.SEQUENCER);
 

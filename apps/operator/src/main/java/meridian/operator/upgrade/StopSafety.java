@@ -27,7 +27,7 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .filter(status -> status.node().equals(node))
                 .findFirst()
                 .orElseThrow();
-        long sessions = node.has(NodeRole.GATEWAY) ? own.number("sessions") : 0;
+        long sessions = node.has(NodeRole.ORDERS) ? own.number("sessions") : 0;
         return whyNeeded(node)
                 .or(() -> Await.unless(!own.leads(), "it is the leader; drain it first"))
                 .or(() -> Await.unless(sessions == 0, "it has " + sessions + " sessions; drain it first"));
@@ -84,11 +84,12 @@ public record StopSafety(List<NodeStatus> statuses) {
                 "only " + left + " of " + members.size() + " " + kind + " would be ready" + troubles(members, lost));
     }
 
-    /** A role that runs only once has no stand-in to wait for. Orders do not depend on it, unless it is the gateway. */
+    /** A role that runs only once has no stand-in to wait for. Orders do not depend on it, unless it is on their way. */
     private Optional<String> whyARoleEnds(Predicate<NodeStatus> lost) {
         for (NodeRole role : NodeRole.values()) {
             List<NodeStatus> nodes = ofRole(role);
-            boolean expendable = nodes.isEmpty() || nodes.size() == 1 && role != NodeRole.GATEWAY;
+            boolean expendable =
+                    nodes.isEmpty() || nodes.size() == 1 && role != NodeRole.GATEWAY && role != NodeRole.ORDERS;
             if (!expendable
                     && nodes.stream().anyMatch(lost)
                     && nodes.stream().noneMatch(lost.negate().and(NodeStatus::ready))) {

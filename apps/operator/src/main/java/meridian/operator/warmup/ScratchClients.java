@@ -40,7 +40,7 @@ final class ScratchClients implements Duty {
     ScratchClients(NodeConfig server, Network network, Clock clock, String password) {
         List<InetSocketAddress> address = List.of(server.serviceAddress());
         switch (server.role()) {
-            case GATEWAY -> {
+            case ORDERS -> {
                 for (int id = ScratchMarket.FIRST_TRADER; sessions.size() < SESSIONS; id++) {
                     sessions.add(new Session(network, clock, new SessionConfig(address, id, password), new Counter()));
                     traders.add(new ScratchTrader(id));

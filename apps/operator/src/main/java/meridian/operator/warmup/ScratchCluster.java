@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import meridian.operator.Roles;
 import meridian.operator.local.Directories;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -30,6 +31,7 @@ public final class ScratchCluster implements AutoCloseable {
     private final List<LiveNode> nodes = new ArrayList<>();
     private final LiveNode upstream;
     private final LiveNode replica;
+    private final LiveNode facingClients;
     private final ScratchVenue venue;
 
     /** The venue has nothing but its first operator. */
@@ -39,6 +41,10 @@ public final class ScratchCluster implements AutoCloseable {
             upstream = embed(cluster, "scratch-venue");
             replica = embed(cluster, "scratch-replica");
             Replica.start(replica, roles);
+            facingClients = cluster.frontEnds().isEmpty() ? replica : embed(cluster, "scratch-front-end");
+            if (facingClients != replica) {
+                Roles.startFrontEnd(facingClients);
+            }
             Network network = upstream.newNetwork();
             venue = new ScratchVenue(upstream, network, market);
             upstream.run("venue", network, venue);
@@ -55,7 +61,7 @@ public final class ScratchCluster implements AutoCloseable {
     }
 
     public InetSocketAddress serviceAddress() {
-        return replica.config().serviceAddress();
+        return facingClients.config().serviceAddress();
     }
 
     public String operatorPassword() {
@@ -68,7 +74,8 @@ public final class ScratchCluster implements AutoCloseable {
                 throw new IllegalStateException(node.haltReason().join());
             }
         }
-        return replica.admin().reasonsNotReady().isEmpty();
+        return replica.admin().reasonsNotReady().isEmpty()
+                && facingClients.admin().reasonsNotReady().isEmpty();
     }
 
     /** Opens the {@link ScratchMarket}, and sets its traders going. */
@@ -78,7 +85,8 @@ public final class ScratchCluster implements AutoCloseable {
 
     ScratchClients startClients() {
         Network network = upstream.newNetwork();
-        ScratchClients clients = new ScratchClients(replica.config(), network, upstream.clock(), market.password());
+        ScratchClients clients =
+                new ScratchClients(facingClients.config(), network, upstream.clock(), market.password());
         upstream.run("clients", network, clients);
         return clients;
     }
@@ -101,11 +109,18 @@ public final class ScratchCluster implements AutoCloseable {
         NodeRole rehearsed = role == NodeRole.SNAPSHOTTER ? NodeRole.MATCHING : role;
         int id = role == NodeRole.MATCHING ? ScratchMarket.WITNESSES[0] : OTHER_REPLICA_ID;
         int venuePort = port - NodeConfig.PORTS;
-        List<NodeConfig> nodes = List.of(
+        List<NodeConfig> nodes = new ArrayList<>(List.of(
                 new NodeConfig(id, "scratch-replica", rehearsed, host, port, directory.resolve("replica")),
                 new NodeConfig(VENUE_ID, "scratch-venue", NodeRole.SEQUENCER, host, venuePort, directory),
-                new NodeConfig(VENUE_ID + 1, "scratch-relay", NodeRole.RELAY, host, venuePort, directory));
+                new NodeConfig(VENUE_ID + 1, "scratch-relay", NodeRole.RELAY, host, venuePort, directory)));
+        if (role == NodeRole.GATEWAY) {
+            nodes.add(new NodeConfig(
+                    VENUE_ID + 2, "scratch-front-end", NodeRole.ORDERS, host, venuePort - NodeConfig.PORTS, directory));
+        }
         return new ClusterConfig(
-                "scratch", "", nodes, Map.of(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.min()));
+                "scratch",
+                "",
+                nodes,
+                Map.of(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.min(), Setting.GATEWAY_DESKS, 1L));
     }
 }

@@ -94,6 +94,7 @@ record Sizing(Workload workload, int cores) {
         int matching = Math.max(WITNESSES + (int) spares, workload.replicas() - gateways - OTHER_REPLICAS);
         ClusterLayout layout = LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, gateways)
+                .nodes(NodeRole.ORDERS, gateways)
                 .nodes(NodeRole.MATCHING, matching)
                 .set(Setting.MARKETDATA_CONNECTIONS, marketDataConnections())
                 .set(Setting.RETAIN_MESSAGES, retainedMessages())

@@ -97,7 +97,7 @@ public final class StatusCommand extends ClusterCommand {
         if (status.witnesses()) {
             notes.add("witness");
         }
-        if (status.node().has(NodeRole.GATEWAY)) {
+        if (status.node().has(NodeRole.ORDERS)) {
             notes.add(
                     status.number("sessions") + " sessions at " + status.node().clientHost() + ":"
                             + status.node().serviceAddress().getPort());

@@ -1,0 +1,36 @@
+package meridian.delivery.orders;
+
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A gateway replica's answer to a login claim.
+ *
+ * @param waste the units of {@link Waste} that the session's connections have left unpaid, its newest login's included
+ * @param recentLogins how many of its logins time has not yet made up for
+ */
+public record Standing(LoginVerdict verdict, int waste, int recentLogins) {
+    public static final int TOPIC = Question.FIRST_OWN_TOPIC;
+
+    private static final int WASTE = LoginVerdict.BYTES;
+    private static final int RECENT_LOGINS = WASTE + Integer.BYTES;
+
+    public static Standing decode(DirectBuffer bytes, int offset) {
+        return new Standing(
+                LoginVerdict.decode(bytes, offset), bytes.getInt(offset + WASTE), bytes.getInt(offset + RECENT_LOGINS));
+    }
+
+    public void answer(Question question) {
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[RECENT_LOGINS + Integer.BYTES]);
+        verdict.encode(bytes, 0);
+        bytes.putInt(WASTE, waste);
+        bytes.putInt(RECENT_LOGINS, recentLogins);
+        question.answer(bytes, 0, bytes.capacity());
+    }
+
+    public boolean logsInOften() {
+        return recentLogins > Waste.QUICK_LOGINS;
+    }
+}

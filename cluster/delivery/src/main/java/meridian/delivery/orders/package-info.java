@@ -1,0 +1,2 @@
+/** What gateway replicas and the front ends for order entry agree on. */
+package meridian.delivery.orders;

@@ -1,0 +1,112 @@
+package meridian.frontend.orders;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One session's requests that have been read and not yet sent to the sequence, oldest first, each with the time it was read. */
+final class Backlog {
+    private static final int PAGE_BYTES = 2_048;
+    private static final int LENGTH = 8;
+    private static final int REQUEST = 10;
+
+    /** A second of the busiest session's traffic is about a quarter of this. */
+    private static final int MOST_PAGES = 2_048;
+
+    /** A desk's memory for backlogs. It is made as it is first needed and then kept, so overload makes no garbage. */
+    static final class Pages {
+        /** Beyond this, each session may fill only the page that it is on. */
+        private static final int SHARED = 32_768;
+
+        private Page spare;
+        private int inUse;
+
+        private Page take() {
+            Page page = spare == null ? new Page() : spare;
+            spare = page.next;
+            page.next = null;
+            page.start = page.end = 0;
+            inUse++;
+            return page;
+        }
+
+        private void giveBack(Page page) {
+            page.next = spare;
+            spare = page;
+            inUse--;
+        }
+    }
+
+    private static final class Page {
+        final UnsafeBuffer bytes = new UnsafeBuffer(new byte[PAGE_BYTES]);
+        Page next;
+        int start;
+        int end;
+    }
+
+    private final Pages pages;
+
+    private Page first;
+    private Page last;
+    private int pageCount;
+    private int size;
+
+    Backlog(Pages pages) {
+        this.pages = pages;
+    }
+
+    void add(long readNanos, DirectBuffer request, int offset, int length) {
+        if (first == null) {
+            first = last = pages.take();
+            pageCount++;
+        } else if (last.end + REQUEST + length > PAGE_BYTES) {
+            last = last.next = pages.take();
+            pageCount++;
+        }
+        last.bytes.putLong(last.end, readNanos);
+        last.bytes.putShort(last.end + LENGTH, (short) length);
+        last.bytes.putBytes(last.end + REQUEST, request, offset, length);
+        last.end += REQUEST + length;
+        size++;
+    }
+
+    int size() {
+        return size;
+    }
+
+    boolean isFull() {
+        return pageCount >= (pages.inUse < Pages.SHARED ? MOST_PAGES : 2);
+    }
+
+    DirectBuffer oldest() {
+        return first.bytes;
+    }
+
+    int oldestOffset() {
+        return first.start + REQUEST;
+    }
+
+    int oldestLength() {
+        return first.bytes.getShort(first.start + LENGTH);
+    }
+
+    long oldestReadNanos() {
+        return first.bytes.getLong(first.start);
+    }
+
+    void removeOldest() {
+        size--;
+        first.start += REQUEST + oldestLength();
+        if (first.start == first.end) {
+            Page used = first;
+            first = used.next;
+            pages.giveBack(used);
+            pageCount--;
+        }
+    }
+
+    void clear() {
+        while (size > 0) {
+            removeOldest();
+        }
+    }
+}

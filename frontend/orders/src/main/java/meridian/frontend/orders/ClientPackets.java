@@ -1,0 +1,92 @@
+package meridian.frontend.orders;
+
+import meridian.delivery.orders.Waste;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+
+/** Where clients' bytes arrive. Any that make no sense close their own connection, and nothing else. */
+final class ClientPackets implements LinkHandler {
+    private final Connections connections;
+    private final Sessions sessions;
+
+    private boolean listening = true;
+
+    ClientPackets(Connections connections, Sessions sessions) {
+        this.connections = connections;
+        this.sessions = sessions;
+    }
+
+    /** A link that was accepted before its listener closed may still be reported afterwards. */
+    void refuseNewLinks() {
+        listening = false;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        if (listening) {
+            link.attach(connections.add(link));
+        } else {
+            link.close();
+        }
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer packet, int offset, int length) {
+        Connection connection = (Connection) link.attachment();
+        connection.onHeard();
+        try {
+            switch (length == 0 ? 0 : packet.getByte(offset)) {
+                case Soup.UNSEQUENCED_DATA -> onRequest(connection, packet, offset + 1, length - 1);
+                case Soup.CLIENT_HEARTBEAT, Soup.DEBUG -> onChatter(connection, length);
+                case Soup.LOGIN_REQUEST -> onLogin(connection, LoginRequest.decode(packet, offset, length));
+                case Soup.LOGOUT_REQUEST -> connection.close();
+                default -> throw new MalformedPacketException("a client's packet has type L, U, R, O or +");
+            }
+        } catch (MalformedPacketException e) {
+            connection.close(Code.PROTOCOL_ERROR, 0, e.getMessage());
+        }
+    }
+
+    private void onRequest(Connection connection, DirectBuffer request, int offset, int length)
+            throws MalformedPacketException {
+        if (!connection.accepted()) {
+            throw new MalformedPacketException("requests must wait for Login Accepted");
+        }
+        if (length < Envelope.MIN_REQUEST_BYTES || length > Envelope.MAX_REQUEST_BYTES) {
+            throw new MalformedPacketException("a request has " + Envelope.MIN_REQUEST_BYTES + " to "
+                    + Envelope.MAX_REQUEST_BYTES + " bytes, not " + length);
+        }
+        connection.session().onRequest(request, offset, length);
+    }
+
+    private void onChatter(Connection connection, int length) throws MalformedPacketException {
+        if (connection.accepted()) {
+            connection.session().flow().countWaste(1 + Waste.unitsOfPadding(length, false));
+        } else if (!connection.toleratesChatter()) {
+            throw new MalformedPacketException("too many packets came before Login Accepted");
+        } else if (!connection.loginRequested()) {
+            connection.answerScout();
+        }
+    }
+
+    private void onLogin(Connection connection, LoginRequest request) throws MalformedPacketException {
+        if (connection.loginRequested()) {
+            throw new MalformedPacketException("a connection logs in once");
+        }
+        connection.onLoginRequested();
+        sessions.logins().begin(new LoginAttempt(connection, request, connections.nowNanos()));
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.attachment() instanceof Connection connection) {
+            connection.close();
+        }
+    }
+}

@@ -1,0 +1,235 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.platform.net.Link;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+
+/** One client's socket: what is written to it, its heartbeats and timeouts, and how it ends. */
+final class Connection {
+    /** Beyond this, responses are left in the replica's history instead of being queued. */
+    private static final int FULL_BYTES = 128 << 10;
+
+    private static final int MAX_EARLY_PACKETS = 1_000;
+    private static final long LOGIN_LIMIT_NANOS = SECONDS.toNanos(5);
+    private static final long FULL_LIMIT_NANOS = SECONDS.toNanos(3);
+    private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
+    private static final DirectBuffer NOT_AUTHORIZED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
+    private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
+
+    private final Link link;
+    private final Connections connections;
+    private final long openedNanos;
+
+    private boolean loginRequested;
+    private boolean runsTheVenue;
+    private boolean accepted;
+    private boolean closed;
+    private boolean unflushed;
+    /** False if the socket is known to have taken everything. It spares nearly every visit a look at the link. */
+    private boolean mayHoldBytes;
+
+    private boolean paused;
+    private boolean toldUnavailable;
+    /** What a client that has asked, before logging in, was last told of this front end. */
+    private Code toldScout;
+
+    private int earlyPackets;
+    private LiveSession session;
+    private long heardNanos;
+    private long sentNanos;
+    private long owedNothingNanos;
+    private long roomNanos;
+
+    Connection(Link link, Connections connections) {
+        this.link = link;
+        this.connections = connections;
+        openedNanos = connections.nowNanos();
+        heardNanos = sentNanos = owedNothingNanos = roomNanos = openedNanos;
+    }
+
+    Link link() {
+        return link;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean loginRequested() {
+        return loginRequested;
+    }
+
+    boolean accepted() {
+        return accepted;
+    }
+
+    /** Null until its login has been sequenced. */
+    LiveSession session() {
+        return session;
+    }
+
+    void onHeard() {
+        heardNanos = connections.nowNanos();
+    }
+
+    /** Counts a heartbeat or debug packet from a client that has not been accepted. */
+    boolean toleratesChatter() {
+        return ++earlyPackets <= MAX_EARLY_PACKETS;
+    }
+
+    /** A heartbeat before any Login Request asks whether this front end would be a good one to move to. */
+    void answerScout() {
+        Code answer = connections.hasRoomForMore() ? Code.AVAILABLE : Code.UNAVAILABLE;
+        if (answer != toldScout) {
+            toldScout = answer;
+            tell(answer, 0, answer == Code.AVAILABLE ? "this front end is prompt" : "this front end is waiting too");
+        }
+    }
+
+    void onLoginRequested() {
+        loginRequested = true;
+    }
+
+    void onAdmitted(SessionKind kind) {
+        runsTheVenue = kind == SessionKind.Operator || kind == SessionKind.PriceFeed;
+    }
+
+    /** Such a session never waits for a turn: without prices perpetuals stop, and overload is when an operator is needed. */
+    boolean runsTheVenue() {
+        return runsTheVenue;
+    }
+
+    void onLoginSequenced(LiveSession started) {
+        session = started;
+    }
+
+    void accept(DirectBuffer loginAccepted) {
+        accepted = true;
+        send(loginAccepted, loginAccepted.capacity());
+    }
+
+    void send(DirectBuffer packet, int length) {
+        link.send(packet, 0, length);
+        mayHoldBytes = true;
+        sentNanos = connections.nowNanos();
+        if (!unflushed) {
+            unflushed = true;
+            connections.flushSoon(this);
+        }
+    }
+
+    void flush() {
+        unflushed = false;
+        link.flush();
+        mayHoldBytes = link.queuedBytes() > 0;
+    }
+
+    void tell(Code code, long number, String text) {
+        DirectBuffer packet = new Notice(code, number, text).encode();
+        send(packet, packet.capacity());
+    }
+
+    boolean full() {
+        return holdsAtLeast(FULL_BYTES);
+    }
+
+    boolean hasRoom() {
+        return !holdsAtLeast(FULL_BYTES / 2);
+    }
+
+    /** Only what the socket has refused counts, or one long cycle would make a busy client look like a slow one. */
+    private boolean holdsAtLeast(int bytes) {
+        if (!mayHoldBytes || link.queuedBytes() < bytes) {
+            return false;
+        }
+        link.flush();
+        return link.queuedBytes() >= bytes;
+    }
+
+    boolean paused() {
+        return paused;
+    }
+
+    void pause(boolean pause) {
+        paused = pause;
+        heardNanos = connections.nowNanos();
+        link.pauseReading(pause);
+    }
+
+    /** Starts bringing what a {@link #visit} reads into the cache, and returns nothing of use. */
+    long touch() {
+        return sentNanos + (session == null ? 0 : session.touch());
+    }
+
+    /** Everything that depends on time alone. Called about twenty times a second. */
+    void visit(long nowNanos, boolean venueUnavailable) {
+        if (hasRoom()) {
+            roomNanos = nowNanos;
+        }
+        if (nowNanos - roomNanos > FULL_LIMIT_NANOS) {
+            close(Code.SLOW_READER, 0, "responses are not being read; resume from the first that is missing");
+        } else if (!loginRequested && nowNanos - openedNanos > LOGIN_LIMIT_NANOS) {
+            close(Code.TIMED_OUT, 0, "no Login Request arrived");
+        } else if (accepted && !paused && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
+            close(Code.TIMED_OUT, 0, "not even a heartbeat has arrived for 15 s");
+        } else if (loginRequested) {
+            reportAvailability(venueUnavailable);
+            if (session != null) {
+                session.visit(nowNanos);
+            }
+            heartbeat(nowNanos);
+        } else if (toldScout != null) {
+            answerScout();
+        }
+    }
+
+    private void reportAvailability(boolean unavailable) {
+        if (unavailable && !toldUnavailable) {
+            tell(Code.UNAVAILABLE, 0, "the venue cannot give outcomes; requests are pending, not rejected");
+        } else if (!unavailable && toldUnavailable) {
+            tell(Code.AVAILABLE, 0, "the venue is giving outcomes again");
+        }
+        toldUnavailable = unavailable;
+    }
+
+    private void heartbeat(long nowNanos) {
+        if (accepted && !paused && session.isSettled()) {
+            owedNothingNanos = nowNanos;
+        }
+        long quietNanos = nowNanos - sentNanos;
+        if (quietNanos >= Soup.HEARTBEAT_NANOS
+                || Math.min(quietNanos, nowNanos - owedNothingNanos) >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
+            send(HEARTBEAT, HEARTBEAT.capacity());
+        }
+    }
+
+    /** Says why, in a notice and, if a login is unanswered, in the form that stock clients understand. */
+    void close(Code code, long number, String text) {
+        if (closed) {
+            return;
+        }
+        tell(code, number, text);
+        if (loginRequested && !accepted) {
+            DirectBuffer rejection = code == Code.NOT_AUTHORIZED ? NOT_AUTHORIZED : NOT_AVAILABLE;
+            send(rejection, rejection.capacity());
+        }
+        connections.countClosing(code);
+        close();
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            link.close();
+            if (session != null) {
+                session.end();
+            }
+        }
+    }
+}

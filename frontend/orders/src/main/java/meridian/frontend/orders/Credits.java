@@ -1,0 +1,75 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * How many requests a desk may have in flight, which is from when they go to the sequence until their outcomes are back. That
+ * bounds every queue on the way, where nobody has priority. The limit follows the round trip: it grows while there is room, and
+ * shrinks when the round trip passes its target. All desks wait in one queue and add the same constant, so they settle on equal
+ * limits without hearing of each other. See {@code journal/161}.
+ */
+final class Credits {
+    private static final long TARGET_NANOS = MILLISECONDS.toNanos(40);
+    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+    private static final int FEWEST = 1_024;
+    private static final int MOST = 16_384;
+    private static final int INCREMENT = 256;
+
+    private int limit = FEWEST;
+    private int inFlight;
+    private long returned;
+    private boolean ranOut;
+
+    /** A round trip is over when as many have been returned as had been taken at its start. */
+    private long returnedAtEnd;
+
+    private long startedNanos;
+    private long roundTripNanos;
+    private long reviewedNanos;
+
+    Credits(long nowNanos) {
+        startedNanos = reviewedNanos = nowNanos;
+    }
+
+    boolean areLeft() {
+        ranOut |= inFlight >= limit;
+        return inFlight < limit;
+    }
+
+    /** A turn that has begun may overdraw. */
+    void take() {
+        inFlight++;
+    }
+
+    void giveBack(int count) {
+        inFlight -= count;
+        returned += count;
+    }
+
+    void poll(long nowNanos) {
+        if (returned < returnedAtEnd) {
+            return;
+        }
+        roundTripNanos = nowNanos - startedNanos;
+        startedNanos = nowNanos;
+        returnedAtEnd = returned + inFlight;
+        if (nowNanos - reviewedNanos >= REVIEW_INTERVAL_NANOS) {
+            reviewedNanos = nowNanos;
+            // An outage says nothing about the venue's speed, and it is one round trip, so it can do no more than halve
+            // the limit.
+            double factor = Math.max(0.5, Math.min(1.5, (double) TARGET_NANOS / Math.max(1, roundTripNanos)));
+            double wanted = ranOut ? limit * factor + INCREMENT : limit * Math.min(0.95, factor);
+            limit = (int) Math.max(FEWEST, Math.min(MOST, wanted));
+            ranOut = false;
+        }
+    }
+
+    /** The last one, or the present one so far if that is longer. */
+    long roundTripNanos(long nowNanos) {
+        return Math.max(roundTripNanos, nowNanos - startedNanos);
+    }
+
+    int limit() {
+        return limit;
+    }
+}

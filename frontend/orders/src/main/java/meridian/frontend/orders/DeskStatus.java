@@ -1,0 +1,73 @@
+package meridian.frontend.orders;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import meridian.platform.Admin;
+import meridian.protocol.soup.Notice.Code;
+
+/** A desk's figures, published for the admin port's threads. */
+final class DeskStatus {
+    private final AtomicLongArray closings = new AtomicLongArray(Code.values().length);
+
+    private volatile int sessions;
+    private volatile int connections;
+    private volatile int inFlight;
+    private volatile int held;
+    private volatile int credits;
+    private volatile long shed;
+    private volatile long requests;
+    private volatile String notReady = "not listening yet";
+
+    /** Reports all of a front end's desks as one. */
+    static void report(Admin admin, List<DeskStatus> desks) {
+        admin.gauge("sessions", "Sessions logged in here", sum(desks, desk -> desk.sessions));
+        admin.gauge("connections", "Client connections, logged in or not", sum(desks, desk -> desk.connections));
+        admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
+        admin.gauge("sessions_held", "Sessions whose requests wait for a turn", sum(desks, desk -> desk.held));
+        admin.gauge("credits", "How many requests may be in flight", sum(desks, desk -> desk.credits));
+        admin.counter(
+                "orders_shed",
+                "Orders that waited too long for a turn, and were rejected",
+                sum(desks, desk -> desk.shed));
+        admin.counter("requests", "Requests offered to the sequence", sum(desks, desk -> desk.requests));
+        for (Code code : Code.values()) {
+            if (code.closes()) {
+                String label = code.name().toLowerCase(Locale.ROOT);
+                admin.counter(
+                        "closed_" + label,
+                        "Connections closed with the notice " + label,
+                        sum(desks, desk -> desk.closings.get(code.ordinal())));
+            }
+        }
+        admin.readiness(
+                "clients",
+                () -> desks.stream()
+                        .map(desk -> desk.notReady)
+                        .filter(Objects::nonNull)
+                        .findFirst());
+    }
+
+    static <T> LongSupplier sum(List<T> desks, ToLongFunction<T> figure) {
+        return () -> desks.stream().mapToLong(figure).sum();
+    }
+
+    void countClosing(Code code) {
+        closings.incrementAndGet(code.ordinal());
+    }
+
+    /** @param whyNotReady null if it is */
+    void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
+        credits = intake.credits().limit();
+        shed = intake.shedOrders();
+        sessions = sessionCount;
+        connections = connectionCount;
+        inFlight = intake.inFlight();
+        held = intake.turns().waiting();
+        requests = intake.requests();
+        notReady = whyNotReady;
+    }
+}

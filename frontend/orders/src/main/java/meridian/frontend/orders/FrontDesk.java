@@ -1,0 +1,220 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import meridian.delivery.ReplicaPair;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import meridian.stream.ingress.Ingress;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+
+/** A duty that has clients' sockets: requests go from here into the sequence, and responses back out. */
+final class FrontDesk implements Duty, ReplicaPair.Listener {
+    /** A client that wrote to us just as such a stall began is about to run out of patience. */
+    private static final long STALL_NANOS = OrderEntry.PATIENCE_NANOS - MILLISECONDS.toNanos(100);
+    /** Some transports free a port only in the poll after its listener is closed. */
+    private static final long RELISTEN_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final long SETTLING_NANOS = MILLISECONDS.toNanos(500);
+    private static final long SHEDDING_NANOS = SECONDS.toNanos(1);
+    private static final Notice STOPPING =
+            new Notice(Code.DRAINING, 0, "this front end is being stopped; go to another");
+    private static final Notice SLOW_LINK = new Notice(Code.CUT_OFF, 0, "this front end's link is slow; go to another");
+
+    private final Reception reception;
+    private final Node node;
+    private final Network network;
+    private final DeskStatus status;
+    private final Connections connections;
+    private final Intake intake;
+    private final ReplicaPair replicas;
+    private final Sessions sessions;
+    private final Health health;
+    private final long maxConnections;
+    private final Consumer<Connection> visitor = this::visit;
+
+    private volatile Drain drain;
+
+    private AutoCloseable listener;
+    private ClientPackets packets;
+    private boolean cutOff;
+    /** Only while its link is slow. It is gradual, since losing some clients may be enough. */
+    private Drain shedding;
+
+    private long steppedNanos;
+    private long unlistenedNanos;
+
+    FrontDesk(
+            Reception reception, int address, Network network, Ingress ingress, DeskStatus status, OutcomeTimer timer) {
+        this.reception = reception;
+        this.status = status;
+        node = reception.node();
+        this.network = network;
+        long nowNanos = node.clock().nanoTime();
+
+        maxConnections = reception.connectionsPerDesk();
+        connections = new Connections(status, maxConnections, this::hasRoomForMore, nowNanos);
+        intake = new Intake(node, ingress, timer);
+        replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
+        sessions = new Sessions(replicas, intake, new Logins(node, address, replicas, intake, this::justWoke));
+        health = new Health(replicas, intake, nowNanos);
+        steppedNanos = nowNanos;
+        unlistenedNanos = nowNanos - RELISTEN_NANOS;
+    }
+
+    /** Nobody can be told what was missed, so everybody logs in again and resumes. */
+    @Override
+    public void onStart(long sequence) {
+        sendEverybodyAway("this front end has missed some output; log in again");
+        sessions.logins().sequenced().endThoseMissed(replicas);
+    }
+
+    @Override
+    public void onMessage(int sessionId, long number, DirectBuffer message, int offset, int length) {
+        sessions.onMessage(sessionId, number, message, offset, length);
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        boolean stalled = nowNanos - connections.nowNanos() > STALL_NANOS;
+        connections.startCycle(nowNanos);
+        if (stalled) {
+            refuseStaleLogins();
+        }
+        intake.poll(nowNanos); // First, so that requests just read do not wait for this cycle's writes.
+        sessions.poll(nowNanos);
+        int work = sessions.logins().poll(nowNanos, health);
+        if (nowNanos - steppedNanos >= Connections.STEP_NANOS) {
+            steppedNanos = nowNanos;
+            step(nowNanos);
+        }
+        replicas.poll(nowNanos);
+        connections.flush();
+        return work;
+    }
+
+    @Override
+    public long idleNanos() {
+        return Math.max(0, Math.min(Connections.STEP_NANOS, intake.nanosUntilSend(connections.nowNanos())));
+    }
+
+    @Override
+    public void close() {
+        intake.close();
+        replicas.close();
+    }
+
+    private void step(long nowNanos) {
+        intake.setVenueNanos(replicas.venueNanos() + replicas.stalledNanos(nowNanos));
+        health.review(nowNanos);
+        actOnHealth(nowNanos);
+        Drain draining = drain;
+        if (!replicas.hasStarted() || cutOff || shedding != null || draining != null || isFull()) {
+            stopListening();
+        } else if (listener == null && nowNanos - unlistenedNanos >= RELISTEN_NANOS) {
+            packets = new ClientPackets(connections, sessions);
+            listener = reception.listen(network, node.config().serviceAddress(NodeRole.ORDERS), Wire.SOUP, packets);
+        }
+        connections.step(visitor);
+        intake.timer().publishEachSecond(nowNanos);
+        status.publish(sessions.size(), connections.size(), intake, whyNotReady());
+        if (draining != null && connections.size() == 0 && intake.allCommitted()) {
+            draining.finished().complete(null);
+        }
+    }
+
+    /** Without files to spare, a front end could reach neither a new leader nor its operators. Strangers make way, and so do not count. */
+    private boolean isFull() {
+        return sessions.size() >= maxConnections;
+    }
+
+    private void actOnHealth(long nowNanos) {
+        if (health.cutOff() && !cutOff) {
+            node.admin().event("cut_off", 0, "clients are being sent to other front ends");
+            sendEverybodyAway("this front end is cut off; go to another");
+        }
+        cutOff = health.cutOff();
+        if (!health.hasSlowLink()) {
+            shedding = null;
+        } else if (shedding == null) {
+            node.admin().event("slow_link", 0, "clients are being sent to other front ends");
+            shedding = new Drain(SLOW_LINK, nowNanos, SHEDDING_NANOS, 0);
+        }
+    }
+
+    private void visit(Connection connection) {
+        connection.visit(connections.nowNanos(), health.venueUnavailable());
+        Drain draining = shedding != null ? shedding : drain;
+        if (draining != null) {
+            draining.visit(connection, connections.nowNanos());
+        }
+    }
+
+    private boolean justWoke() {
+        return node.clock().nanoTime() - connections.nowNanos() > STALL_NANOS;
+    }
+
+    private boolean hasRoomForMore() {
+        return !justWoke() && health.isPrompt();
+    }
+
+    /**
+     * Logins that waited through a freeze may have been given up, and would evict the same clients' newer ones elsewhere.
+     * Closing the listener also resets those that are still in the kernel's backlog.
+     */
+    private void refuseStaleLogins() {
+        stopListening();
+        connections.forEach(connection -> {
+            if (connection.session() == null) {
+                connection.close(Code.TRY_AGAIN, 0, "this front end was held up");
+            }
+        });
+    }
+
+    private void sendEverybodyAway(String reason) {
+        stopListening();
+        connections.forEach(connection -> connection.close(Code.CUT_OFF, 0, reason));
+    }
+
+    private void stopListening() {
+        if (listener != null) {
+            packets.refuseNewLinks();
+            CloseHelper.close(listener);
+            listener = null;
+            unlistenedNanos = connections.nowNanos();
+        }
+    }
+
+    private String whyNotReady() {
+        if (drain != null) {
+            return "draining";
+        }
+        if (cutOff || shedding != null) {
+            return "cut off, or its link is slow";
+        }
+        return (listener != null || isFull()) && health.works() ? null : "waiting for the sequence";
+    }
+
+    /** For any thread. The result completes when every client has gone. */
+    synchronized CompletableFuture<Void> drain(long spreadNanos) {
+        if (drain == null) {
+            drain = new Drain(STOPPING, node.clock().nanoTime(), spreadNanos, SETTLING_NANOS);
+        }
+        return drain.finished();
+    }
+
+    /** For any thread. */
+    synchronized void stopDraining() {
+        drain = null;
+    }
+}

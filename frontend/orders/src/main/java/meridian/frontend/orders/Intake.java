@@ -1,0 +1,218 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.platform.Node;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoginEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.soup.OrderEntry;
+import meridian.stream.ingress.Ingress;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The desk's way into the sequence. */
+final class Intake {
+    /** A write for every request would cost the leader more than the requests do. */
+    private static final long SEND_INTERVAL_NANOS = MICROSECONDS.toNanos(300);
+
+    private static final long UPKEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+    private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
+    private static final long ALIVE_INTERVAL_NANOS = SECONDS.toNanos(1);
+    private static final long ALIVE_SPREAD_NANOS = MILLISECONDS.toNanos(100);
+    private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
+
+    /** A front end runs no rules, so it stands in the way of none. */
+    private static final short ALL_RULES = 255;
+
+    private final Node node;
+    private final Ingress ingress;
+    private final OutcomeTimer timer;
+    private final Credits credits;
+    private final Turns turns;
+    private final Backlog.Pages pages = new Backlog.Pages();
+    private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final LoginEncoder login = new LoginEncoder();
+
+    private long nowNanos;
+    private long venueOffsetNanos;
+    private long requests;
+    private long shed;
+    private int inFlight;
+    private boolean answered;
+    private boolean unsent;
+    private long sentNanos;
+    private long polledNanos;
+    private long movedNanos;
+    private long nextAliveNanos;
+    private long reportedNanos;
+
+    Intake(Node node, Ingress ingress, OutcomeTimer timer) {
+        this.node = node;
+        this.timer = timer;
+        this.ingress = ingress;
+        nowNanos = sentNanos =
+                polledNanos = movedNanos = nextAliveNanos = node.clock().nanoTime();
+        reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
+        credits = new Credits(nowNanos);
+        turns = new Turns(credits, nowNanos);
+    }
+
+    OutcomeTimer timer() {
+        return timer;
+    }
+
+    Credits credits() {
+        return credits;
+    }
+
+    Turns turns() {
+        return turns;
+    }
+
+    Backlog newBacklog() {
+        return new Backlog(pages);
+    }
+
+    /** As of the start of this cycle. */
+    long nowNanos() {
+        return nowNanos;
+    }
+
+    /** An estimate, which runs on through an outage. */
+    long venueNanos() {
+        return nowNanos + venueOffsetNanos;
+    }
+
+    void setVenueNanos(long estimate) {
+        venueOffsetNanos = estimate - nowNanos;
+    }
+
+    /** Returns the request itself, or a copy at offset 0 that has been given a deadline. */
+    DirectBuffer withDeadline(DirectBuffer request, int offset, int length) {
+        if (!Envelope.lacksDeadline(request, offset, length)) {
+            return request;
+        }
+        scratch.putBytes(0, request, offset, length);
+        Envelope.setDeadline(scratch, 0, venueNanos() + OrderEntry.ORDER_LIFETIME_NANOS);
+        return scratch;
+    }
+
+    void request(int sessionId, int epoch, DirectBuffer request, int offset, int length) {
+        ingress.request(sessionId, epoch, Envelope.requestId(request, offset), request, offset, length);
+        unsent = true;
+        requests++;
+        inFlight++;
+    }
+
+    /** Has the sequence reject an order unseen. */
+    void shed(int sessionId, int epoch, long clientOrderId) {
+        request(sessionId, epoch, scratch, 0, Envelope.writeShed(scratch, 0, clientOrderId));
+        shed++;
+    }
+
+    void onOutcome() {
+        answered = true;
+    }
+
+    /** These requests have had their outcomes, or their connection has ended. */
+    void onAnswered(int count, boolean tookCredits) {
+        inFlight -= count;
+        credits.giveBack(tookCredits ? count : 0);
+    }
+
+    void login(int sessionId, int replacedEpoch, int deskAddress, long token) {
+        login.wrapAndApplyHeader(scratch, 0, header)
+                .gatewayId((short) deskAddress)
+                .gatewayIncarnation(node.incarnation())
+                .token(token);
+        ingress.login(sessionId, replacedEpoch, scratch, 0, Envelope.HEADER_BYTES + login.encodedLength());
+        unsent = true;
+    }
+
+    void logout(int sessionId, int epoch) {
+        ingress.logout(sessionId, epoch);
+        unsent = true;
+    }
+
+    /** So that an operator can tell whom to disable. It is rare, or the log would be another way to fill a disk. */
+    void reportWaste(int sessionId) {
+        if (nowNanos - reportedNanos >= REPORT_INTERVAL_NANOS) {
+            reportedNanos = nowNanos;
+            node.admin()
+                    .event(
+                            "throttled",
+                            0,
+                            "session " + sessionId + " is read slowly: it sends much that achieves nothing");
+        }
+    }
+
+    void poll(long cycleNanos) {
+        nowNanos = cycleNanos;
+        credits.poll(nowNanos);
+        turns.give(nowNanos);
+        stayAlive();
+        if (answered || inFlight == 0 || allCommitted()) {
+            answered = false;
+            movedNanos = nowNanos;
+        }
+        if (unsent ? nanosUntilSend(nowNanos) <= 0 : nowNanos - polledNanos >= UPKEEP_INTERVAL_NANOS) {
+            sentNanos = unsent ? nowNanos : sentNanos;
+            polledNanos = nowNanos;
+            unsent = false;
+            ingress.poll(nowNanos);
+        }
+    }
+
+    /** A silent front end's sessions are ended. The first announcement goes ahead of this desk's first login. */
+    private void stayAlive() {
+        if (nowNanos - nextAliveNanos >= 0 && hearsLeader()) {
+            // Out of step with any twin, so that neither's announcements can keep hiding behind the other's.
+            nextAliveNanos = nowNanos + ALIVE_INTERVAL_NANOS - node.incarnation() % ALIVE_SPREAD_NANOS;
+            new NodeAliveEncoder()
+                    .wrapAndApplyHeader(scratch, 0, header)
+                    .incarnation(node.incarnation())
+                    .oldestRules((short) 1)
+                    .newestRules(ALL_RULES);
+            ingress.service(scratch, 0, Envelope.HEADER_BYTES + NodeAliveEncoder.BLOCK_LENGTH);
+            unsent = true;
+        }
+    }
+
+    long nanosUntilSend(long fromNanos) {
+        return unsent ? sentNanos + SEND_INTERVAL_NANOS - fromNanos : Long.MAX_VALUE;
+    }
+
+    boolean hearsLeader() {
+        return ingress.available();
+    }
+
+    /** Whether what goes in is being sequenced, however long its outcome then takes. */
+    boolean flowing(long atNanos) {
+        return atNanos - movedNanos < STUCK_NANOS && hearsLeader();
+    }
+
+    boolean allCommitted() {
+        return ingress.pendingBytes() == 0;
+    }
+
+    long requests() {
+        return requests;
+    }
+
+    long shedOrders() {
+        return shed;
+    }
+
+    int inFlight() {
+        return inFlight;
+    }
+
+    void close() {
+        ingress.close();
+    }
+}

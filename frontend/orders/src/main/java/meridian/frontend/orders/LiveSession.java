@@ -1,0 +1,138 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.delivery.orders.Waste;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedOutDecoder;
+import meridian.protocol.soup.Notice.Code;
+import org.agrona.DirectBuffer;
+
+/** One epoch of a session, from its sequenced login to the end of its connection. */
+final class LiveSession {
+    private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
+
+    private final Sessions sessions;
+    private final Intake intake;
+    private final Connection connection;
+    private final ResponseCursor cursor;
+    private final RequestFlow flow;
+    private final int id;
+    private final int epoch;
+
+    private long nextClientOrderId;
+
+    /** One request at a time is timed, which needs no queue. 0 if none is. */
+    private long timedId;
+
+    private long timedSinceNanos;
+    private long toldTimeNanos;
+
+    LiveSession(
+            Sessions sessions,
+            Connection connection,
+            ResponseCursor cursor,
+            int id,
+            int epoch,
+            long nextClientOrderId) {
+        this.sessions = sessions;
+        this.intake = sessions.intake();
+        this.connection = connection;
+        this.cursor = cursor;
+        this.id = id;
+        this.epoch = epoch;
+        this.nextClientOrderId = nextClientOrderId;
+        flow = new RequestFlow(intake, connection, id, epoch);
+        toldTimeNanos = sessions.nowNanos();
+    }
+
+    Connection connection() {
+        return connection;
+    }
+
+    ResponseCursor cursor() {
+        return cursor;
+    }
+
+    RequestFlow flow() {
+        return flow;
+    }
+
+    int epoch() {
+        return epoch;
+    }
+
+    /** Whether the client is owed nothing. */
+    boolean isSettled() {
+        return flow.unanswered() == 0 && !cursor.isBehind();
+    }
+
+    /** Anything with the right ID gets its outcome from the sequence: only the sequence rejects. */
+    void onRequest(DirectBuffer request, int offset, int length) {
+        long clientOrderId = Envelope.requestId(request, offset);
+        if (clientOrderId != nextClientOrderId) {
+            refuse(clientOrderId);
+            return;
+        }
+        nextClientOrderId++;
+        if (timedId == 0) {
+            timedId = clientOrderId;
+            timedSinceNanos = intake.timer().start();
+        }
+        flow.onRequest(request, offset, length);
+        int waste = Waste.unitsOfPadding(length, connection.runsTheVenue())
+                + (Envelope.isShed(Envelope.templateId(request, offset), length) ? 1 : 0);
+        if (waste != 0) {
+            flow.countWaste(waste);
+        }
+    }
+
+    private void refuse(long clientOrderId) {
+        if (clientOrderId < 1 || clientOrderId > nextClientOrderId) {
+            connection.tell(Code.SKIPPED_ID, nextClientOrderId, "the next client order ID is " + nextClientOrderId);
+        } else if (clientOrderId >= nextClientOrderId - flow.unanswered()) {
+            connection.tell(Code.ALREADY_PENDING, clientOrderId, "a copy was dropped; the outcome is to come");
+        } else {
+            connection.tell(Code.ALREADY_SEQUENCED, clientOrderId, "a copy was dropped; the outcome has a number");
+        }
+        flow.countWaste(1);
+    }
+
+    void onResponse(long number, DirectBuffer message, int offset, int length) {
+        cursor.onLive(number, message, offset, length);
+        int templateId = Envelope.templateId(message, offset);
+        long outcomeId = Envelope.outcomeId(message, offset);
+        if (outcomeId != 0) {
+            if (outcomeId == timedId) {
+                timedId = 0;
+                intake.timer().stop(timedSinceNanos);
+            }
+            if (Waste.isRefusal(templateId, message, offset)) {
+                flow.countWaste(1);
+            }
+            flow.onOutcome();
+        } else if (templateId == LoggedOutDecoder.TEMPLATE_ID) {
+            cursor.endAt(number);
+            sessions.onLoggedOut(this);
+        }
+    }
+
+    long touch() {
+        return timedId + flow.unanswered() + (cursor.isBehind() ? 1 : 0);
+    }
+
+    void visit(long nowNanos) {
+        flow.visit(nowNanos);
+        cursor.catchUp();
+        if (nowNanos - toldTimeNanos >= TIME_NOTICE_NANOS && intake.flowing(nowNanos) && connection.hasRoom()) {
+            toldTimeNanos = nowNanos;
+            connection.tell(Code.TIME, intake.venueNanos(), "venue time");
+        }
+    }
+
+    void end() {
+        intake.logout(id, epoch);
+        flow.end();
+        sessions.remove(id);
+    }
+}

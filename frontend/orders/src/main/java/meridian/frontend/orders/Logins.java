@@ -1,0 +1,238 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Replay;
+import meridian.delivery.ReplicaPair;
+import meridian.delivery.orders.Standing;
+import meridian.platform.Clock;
+import meridian.platform.Node;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
+
+/** Takes a Login Request through the password check, and into the sequence. */
+final class Logins {
+    /** A wrong password, and whatever follows it from that host for that session, waits this long for its verdict. */
+    private static final long PENALTY_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final int PENALIZED_PER_HOST = 512;
+    private static final int MOST_CHECKS = 256;
+
+    /** An older login may have been given up without our hearing of it, and would evict its successor. */
+    private static final long STALE_NANOS = SECONDS.toNanos(2);
+
+    private static final long RECHECK_NANOS = MILLISECONDS.toNanos(5);
+    private static final long SEARCH_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A session that logs in often gets one login in each such period. Only who has its password can bring that about. */
+    private static final long RATION_NANOS = MILLISECONDS.toNanos(50);
+
+    private record Delayed(LoginAttempt attempt, long untilNanos) {}
+
+    private final Clock clock;
+    private final ReplicaPair replicas;
+    private final SequencedLogins sequenced;
+    private final BooleanSupplier justWoke;
+    private final LoginThrottle throttle = new LoginThrottle();
+    private final Queue<LoginAttempt> waiting = new ArrayDeque<>();
+    private final Queue<Delayed> early = new ArrayDeque<>();
+    private final Queue<Delayed> penalized = new ArrayDeque<>();
+    private final Queue<Search> searches = new ArrayDeque<>();
+    private final Map<String, Integer> penalizedByHost = new HashMap<>();
+    private final IntHashSet rationed = new IntHashSet();
+
+    private int checks;
+    private long rationedNanos;
+
+    /** @param justWoke whether this thread has been away for so long that clients may have given up on it */
+    Logins(Node node, int deskAddress, ReplicaPair replicas, Intake intake, BooleanSupplier justWoke) {
+        clock = node.clock();
+        this.replicas = replicas;
+        this.justWoke = justWoke;
+        sequenced = new SequencedLogins(
+                intake,
+                node.incarnation(),
+                deskAddress,
+                attempt -> retry(attempt, "another login to this session came first"));
+        rationedNanos = clock.nanoTime();
+    }
+
+    SequencedLogins sequenced() {
+        return sequenced;
+    }
+
+    void begin(LoginAttempt attempt) {
+        String session = attempt.request().session();
+        if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME)) {
+            attempt.connection().close(Code.PROTOCOL_ERROR, 0, "the only session is " + OrderEntry.SESSION_NAME);
+        } else if (throttle.mayTry(attempt.client(), attempt.sessionId(), attempt.receivedNanos())) {
+            waiting.add(attempt);
+        } else {
+            penalize(attempt, attempt.receivedNanos());
+        }
+    }
+
+    /** While the venue is not working, logins wait here and not in the way into the sequence, which has no bound. */
+    int poll(long nowNanos, Health health) {
+        if (nowNanos - rationedNanos >= RATION_NANOS) {
+            rationedNanos = nowNanos;
+            rationed.clear();
+        }
+        while (!early.isEmpty() && nowNanos - early.element().untilNanos() >= 0) {
+            waiting.add(early.remove().attempt());
+        }
+        while (!searches.isEmpty() && nowNanos - searches.element().startNanos > SEARCH_NANOS) {
+            searches.remove().onEnd();
+        }
+        int work = 0;
+        for (; !waiting.isEmpty() && (isStale(waiting.element()) || (health.works() && checks < MOST_CHECKS)); work++) {
+            check(waiting.remove(), false);
+        }
+        for (; !penalized.isEmpty() && nowNanos - penalized.element().untilNanos() >= 0; work++) {
+            LoginAttempt attempt = penalized.remove().attempt();
+            penalizedByHost.compute(attempt.client().getHostString(), (host, count) -> count == 1 ? null : count - 1);
+            if (health.works()) {
+                check(attempt, true);
+            } else {
+                attempt.tryAgain("the venue is unavailable");
+            }
+        }
+        return work;
+    }
+
+    private void check(LoginAttempt attempt, boolean isFinal) {
+        if (isStale(attempt)) {
+            attempt.tryAgain("the venue is unavailable");
+        } else if (!attempt.connection().isClosed()) {
+            checks++;
+            attempt.askStanding(replicas, () -> true, standing -> {
+                checks--;
+                if (standing.verdict().admits()) {
+                    onAdmitted(attempt, standing);
+                } else {
+                    onRefused(attempt, standing.verdict(), isFinal);
+                }
+            });
+        }
+    }
+
+    /** It is checked again after its penalty, since that replica may not have seen the session opened or enabled. */
+    private void onRefused(LoginAttempt attempt, LoginVerdict verdict, boolean isFinal) {
+        throttle.onFailure(attempt.client(), attempt.sessionId(), clock.nanoTime());
+        if (!isFinal) {
+            penalize(attempt, clock.nanoTime());
+        } else if (!verdict.current()) {
+            // A client takes a refusal as final, so it must not come from a core that is older than the penalty.
+            attempt.tryAgain("the venue is behind");
+        } else if (verdict.access() == LoginVerdict.Access.DISABLED) {
+            attempt.connection().close(Code.NOT_AUTHORIZED, 0, "the session is disabled");
+        } else {
+            attempt.connection().close(Code.NOT_AUTHORIZED, 0, "the session ID or the password is wrong");
+        }
+    }
+
+    /** A login that is bound to fail must not end a connection that works, so where there is one, its first response is looked for. */
+    private void onAdmitted(LoginAttempt attempt, Standing standing) {
+        LoginVerdict verdict = standing.verdict();
+        long first = attempt.firstResponse();
+        if (standing.logsInOften() && !rationed.add(attempt.sessionId())) {
+            retry(attempt, "this session logs in too often");
+        } else if (verdict.holder() == 0 || first == 0 || first == verdict.lastResponse() + 1) {
+            offer(attempt, verdict);
+        } else if (first > verdict.lastResponse()) {
+            // Only a login's own LoggedIn can tell the future from a replica's lag, so this is never final.
+            retry(attempt, "response " + first + " does not exist here yet");
+        } else {
+            Search search = new Search(attempt, verdict);
+            searches.add(search);
+            replicas.replay(new Replay(attempt.sessionId(), first, 1), search);
+        }
+    }
+
+    private void offer(LoginAttempt attempt, LoginVerdict verdict) {
+        if (attempt.connection().isClosed() || justWoke.getAsBoolean() || isStale(attempt)) {
+            attempt.tryAgain("this front end was held up");
+            return;
+        }
+        attempt.connection().onAdmitted(verdict.kind());
+        if (!sequenced.offer(attempt, verdict.epoch())) {
+            retry(attempt, "another login to this session came first");
+        }
+    }
+
+    /** Finds out whether a response is gone. Unless history says so soon, the login goes ahead. */
+    private final class Search implements Replay.Reader {
+        private final long startNanos = clock.nanoTime();
+        private final LoginAttempt attempt;
+        private final LoginVerdict verdict;
+
+        private boolean over;
+
+        Search(LoginAttempt attempt, LoginVerdict verdict) {
+            this.attempt = attempt;
+            this.verdict = verdict;
+        }
+
+        @Override
+        public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {}
+
+        @Override
+        public boolean isWanted() {
+            return !over;
+        }
+
+        @Override
+        public void onEnd() {
+            if (!over) {
+                over = true;
+                offer(attempt, verdict);
+            }
+        }
+
+        @Override
+        public void onGone(long oldestRetained) {
+            if (!over) {
+                over = true;
+                attempt.connection()
+                        .close(
+                                Code.GONE,
+                                oldestRetained,
+                                "response " + attempt.firstResponse() + " is no longer retained");
+            }
+        }
+    }
+
+    /** The right password is delayed like a wrong one, or the delay itself would be the answer. It is never refused. */
+    private void penalize(LoginAttempt attempt, long nowNanos) {
+        String host = attempt.client().getHostString();
+        if (penalizedByHost.getOrDefault(host, 0) >= PENALIZED_PER_HOST) {
+            attempt.tryAgain("too many logins from this address have failed");
+        } else {
+            penalizedByHost.merge(host, 1, Integer::sum);
+            penalized.add(new Delayed(attempt, nowNanos + PENALTY_NANOS));
+        }
+    }
+
+    /** Once the client could have lost patience, the session's newest login may be its own next, which must stand. */
+    private void retry(LoginAttempt attempt, String reason) {
+        long nowNanos = clock.nanoTime();
+        if (nowNanos - attempt.receivedNanos() < OrderEntry.PATIENCE_NANOS / 2) {
+            early.add(new Delayed(attempt, nowNanos + RECHECK_NANOS));
+        } else {
+            attempt.tryAgain(reason);
+        }
+    }
+
+    private boolean isStale(LoginAttempt attempt) {
+        return clock.nanoTime() - attempt.receivedNanos() > STALE_NANOS;
+    }
+}

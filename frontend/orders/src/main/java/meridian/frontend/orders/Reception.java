@@ -1,0 +1,113 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import meridian.delivery.DeliveryStatus;
+import meridian.delivery.orders.DeskAddress;
+import meridian.platform.Miniature;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.stream.ingress.Ingress;
+
+/**
+ * The little that a front end's desks have in common: its port, and one face for its operators. In all
+ * else two desks are as separate as two front ends, and a session moves between them in the same way.
+ */
+final class Reception {
+    private static final long DRAIN_GRACE_NANOS = SECONDS.toNanos(20);
+    /** Sockets are about a third of a busy venue's work. */
+    private static final int PROCESSORS_PER_DESK = 3;
+
+    private static final int MOST_DESKS_BY_DEFAULT = 4;
+
+    private final Node node;
+    private final int deskCount;
+    private final List<FrontDesk> desks = new CopyOnWriteArrayList<>();
+    private final List<DeskStatus> statuses = new CopyOnWriteArrayList<>();
+    private final List<OutcomeTimer> timers = new CopyOnWriteArrayList<>();
+    private final DeliveryStatus delivery;
+
+    Reception(Node node, DeliveryStatus delivery) {
+        this.delivery = delivery;
+        this.node = node;
+        deskCount = deskCount(node);
+        for (int desk = 0; desk < deskCount; desk++) {
+            statuses.add(new DeskStatus());
+            timers.add(new OutcomeTimer(node.clock()));
+        }
+        DeskStatus.report(node.admin(), statuses);
+        OutcomeTimer.report(node.admin(), timers);
+        node.admin().action("drain", this::drain);
+    }
+
+    private static int deskCount(Node node) {
+        long set = node.cluster().get(Setting.GATEWAY_DESKS);
+        long sharing = node.cluster().nodes(NodeRole.ORDERS).stream()
+                .filter(other -> other.host().equals(node.config().host()))
+                .count();
+        double fitting =
+                (double) Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_DESK / Math.max(1, sharing);
+        // A simulation must not depend on the machine that it runs on.
+        return (int) (set > 0 ? set : Miniature.ON ? 1 : Math.min(MOST_DESKS_BY_DEFAULT, Math.ceil(fitting)));
+    }
+
+    DeliveryStatus delivery() {
+        return delivery;
+    }
+
+    int deskCount() {
+        return deskCount;
+    }
+
+    /** To be called once for each desk. */
+    FrontDesk openDesk(Network network, Ingress ingress) {
+        int number = desks.size();
+        desks.add(new FrontDesk(
+                this,
+                DeskAddress.of(node.config().id(), number),
+                network,
+                ingress,
+                statuses.get(number),
+                timers.get(number)));
+        return desks.get(number);
+    }
+
+    Node node() {
+        return node;
+    }
+
+    /** A lone desk keeps its port to itself, so that it also works where ports cannot be shared. */
+    AutoCloseable listen(Network network, InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return deskCount == 1
+                ? network.listen(address, wire, handler)
+                : network.listenWithOthers(address, wire, handler);
+    }
+
+    long connectionsPerDesk() {
+        return Math.max(1, node.cluster().get(Setting.GATEWAY_CONNECTIONS) / deskCount);
+    }
+
+    /** {@code drain?seconds=2} returns when every client has gone; {@code drain?on=false} lets them come back. */
+    private Object drain(Map<String, String> parameters) throws Exception {
+        if ("false".equals(parameters.get("on"))) {
+            desks.forEach(FrontDesk::stopDraining);
+            return Map.of("draining", false);
+        }
+        long spreadNanos = (long) (Double.parseDouble(parameters.getOrDefault("seconds", "1")) * SECONDS.toNanos(1));
+        node.admin().event("drain", 0, "clients are being sent to other front ends");
+        CompletableFuture.allOf(
+                        desks.stream().map(desk -> desk.drain(spreadNanos)).toArray(CompletableFuture<?>[]::new))
+                .get(spreadNanos + DRAIN_GRACE_NANOS, NANOSECONDS);
+        return Map.of("draining", true, "sessions", 0);
+    }
+}

@@ -1,0 +1,117 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.delivery.Replay;
+import meridian.protocol.soup.LoginAccepted;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import org.agrona.DirectBuffer;
+
+/**
+ * A connection's place among its session's responses. It sends the next number from whichever source offers it, live or
+ * replayed, and ignores all others. So resuming and reading slowly are one case, and neither can skip or repeat.
+ */
+final class ResponseCursor implements Replay.Reader {
+    private static final long REPLAY_LIMIT_NANOS = SECONDS.toNanos(1);
+
+    private final Sessions sessions;
+    private final Connection connection;
+    private final int sessionId;
+    private final int epoch;
+
+    private long next;
+    private long newest;
+    private long last = Long.MAX_VALUE;
+    private boolean open;
+
+    /** 0 unless a replay is on its way. */
+    private long replayFrom;
+
+    private long suppliedNanos;
+
+    ResponseCursor(Sessions sessions, Connection connection, int sessionId, int epoch, long first) {
+        this.sessions = sessions;
+        this.connection = connection;
+        this.sessionId = sessionId;
+        this.epoch = epoch;
+        next = first;
+        suppliedNanos = sessions.nowNanos();
+    }
+
+    /** Nothing is sent before this. */
+    void open() {
+        open = true;
+        catchUp();
+    }
+
+    boolean isBehind() {
+        return next <= newest;
+    }
+
+    void onLive(long number, DirectBuffer message, int offset, int length) {
+        newest = number;
+        offer(number, message, offset, length);
+    }
+
+    /** What follows a logout is not for this connection, whose password may no longer be the session's. */
+    void endAt(long number) {
+        last = number;
+    }
+
+    private void offer(long number, DirectBuffer message, int offset, int length) {
+        if (!open || number != next || number > last || connection.isClosed() || connection.full()) {
+            return;
+        }
+        // Only now is it certain that the first response can be had, and until now the login could still be refused.
+        if (!connection.accepted()) {
+            connection.accept(new LoginAccepted(OrderEntry.SESSION_NAME, next).encode());
+            connection.tell(Code.LOGGED_IN, epoch, "resend from the next client order ID in this epoch's LoggedIn");
+        }
+        sessions.sendResponse(connection, message, offset, length);
+        next++;
+    }
+
+    void catchUp() {
+        if (!open || !isBehind() || !connection.hasRoom()) {
+            suppliedNanos = sessions.nowNanos();
+        } else if (replayFrom == 0) {
+            replayFrom = next;
+            sessions.replays().request(sessionId, next, newest + 1 - next, this);
+        }
+    }
+
+    @Override
+    public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+        offer(number, message, offset, length);
+    }
+
+    @Override
+    public void onEnd() {
+        onReplayed(0);
+    }
+
+    @Override
+    public void onGone(long oldestRetained) {
+        onReplayed(oldestRetained);
+    }
+
+    @Override
+    public boolean isWanted() {
+        return !connection.isClosed();
+    }
+
+    /** A slow replay is waited for. Giving up on it would only add the client's next one to the same queue. */
+    private void onReplayed(long oldestRetained) {
+        long from = replayFrom;
+        replayFrom = 0;
+        if (next > from && !connection.isClosed()) {
+            suppliedNanos = sessions.nowNanos();
+            catchUp();
+        } else if (oldestRetained != 0) {
+            connection.close(Code.GONE, oldestRetained, "response " + from + " is no longer retained");
+        } else if (sessions.nowNanos() - suppliedNanos > REPLAY_LIMIT_NANOS) {
+            connection.close(Code.TRY_AGAIN, 0, "response " + from + " cannot be had here just now");
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package meridian.frontend.orders;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.delivery.MessageHandler;
+import meridian.delivery.ReplicaPair;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The sessions that are logged in at this desk, and where their responses go. */
+final class Sessions implements MessageHandler {
+    private final ReplicaPair replicas;
+    private final Intake intake;
+    private final Logins logins;
+    private final Replays replays;
+    private final Int2ObjectHashMap<LiveSession> live = new Int2ObjectHashMap<>(1_024, 0.4f);
+    private final List<LiveSession> loggedOut = new ArrayList<>();
+    private final ExpandableArrayBuffer packet = new ExpandableArrayBuffer();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final LoggedInDecoder loggedIn = new LoggedInDecoder();
+
+    Sessions(ReplicaPair replicas, Intake intake, Logins logins) {
+        this.replicas = replicas;
+        this.intake = intake;
+        this.logins = logins;
+        replays = new Replays(replicas, nowNanos());
+    }
+
+    Replays replays() {
+        return replays;
+    }
+
+    Intake intake() {
+        return intake;
+    }
+
+    Logins logins() {
+        return logins;
+    }
+
+    long nowNanos() {
+        return intake.nowNanos();
+    }
+
+    int size() {
+        return live.size();
+    }
+
+    void poll(long nowNanos) {
+        for (int i = 0; i < loggedOut.size(); i++) {
+            LiveSession session = loggedOut.get(i);
+            if (session.connection().accepted()) {
+                session.connection().close(Code.LOGGED_OUT, session.epoch(), "the venue has ended this login");
+            } else {
+                session.connection().close(Code.TRY_AGAIN, 0, "the venue has ended this login");
+            }
+        }
+        loggedOut.clear();
+        replays.poll(nowNanos);
+    }
+
+    @Override
+    public void onMessage(int sessionId, long number, DirectBuffer message, int offset, int length) {
+        LiveSession session = live.get(sessionId);
+        if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
+            loggedIn.wrapAndApplyHeader(message, offset, header);
+            if (session != null) {
+                session.connection().close(Code.REPLACED, loggedIn.epoch(), "a newer login has taken this session");
+            }
+            LoginAttempt winner = logins.sequenced().onLoggedIn(sessionId, loggedIn.epoch(), loggedIn.token());
+            if (winner != null) {
+                start(winner, number, message, offset, length);
+            }
+        } else if (session != null) {
+            session.onResponse(number, message, offset, length);
+        }
+    }
+
+    private void start(LoginAttempt attempt, long number, DirectBuffer message, int offset, int length) {
+        int id = attempt.sessionId();
+        Connection connection = attempt.connection();
+        long first = attempt.firstResponse() == 0 ? number : attempt.firstResponse();
+        ResponseCursor cursor = new ResponseCursor(this, connection, id, loggedIn.epoch(), first);
+        LiveSession session =
+                new LiveSession(this, connection, cursor, id, loggedIn.epoch(), loggedIn.nextClientOrderId());
+        live.put(id, session);
+        connection.onLoginSequenced(session);
+        if (connection.isClosed()) {
+            session.end();
+        } else {
+            cursor.onLive(number, message, offset, length);
+            checkAgain(attempt, session, number);
+        }
+    }
+
+    /**
+     * The first check was against a replica that may have lagged. This one is no older than the login's place in the sequence,
+     * so it reflects every change of password that was acknowledged before the client asked. Until then the client hears nothing.
+     */
+    private void checkAgain(LoginAttempt attempt, LiveSession session, long loggedInNumber) {
+        Connection connection = attempt.connection();
+        attempt.askStanding(replicas, () -> !connection.isClosed(), standing -> {
+            if (!standing.verdict().admits()) {
+                attempt.tryAgain("the password has been changed, or the session disabled");
+            } else if (attempt.firstResponse() > loggedInNumber) {
+                // Judged only now, because until its own login a desk cannot tell the future from its own lag.
+                connection.close(
+                        Code.IN_THE_FUTURE,
+                        loggedInNumber,
+                        "response " + attempt.firstResponse() + " does not exist yet");
+            } else if (!connection.isClosed()) {
+                session.flow().inherit(standing);
+                session.cursor().open();
+            }
+        });
+    }
+
+    void sendResponse(Connection connection, DirectBuffer message, int offset, int length) {
+        connection.send(packet, Soup.data(packet, Soup.SEQUENCED_DATA, message, offset, length));
+    }
+
+    /** It is closed at the end of the cycle, unless the same record goes on to say that it was replaced. */
+    void onLoggedOut(LiveSession session) {
+        loggedOut.add(session);
+    }
+
+    void remove(int sessionId) {
+        live.remove(sessionId);
+    }
+}

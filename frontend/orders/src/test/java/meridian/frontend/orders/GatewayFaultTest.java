@@ -1,0 +1,338 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static meridian.frontend.orders.BareClient.loggedIn;
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static meridian.frontend.orders.SteppedVenue.BOB;
+import static meridian.frontend.orders.SteppedVenue.CAUTIOUS;
+import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
+import static meridian.frontend.orders.SteppedVenue.LAST_OF_CROWD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import meridian.client.Response;
+import meridian.platform.Admin;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.soup.Notice.Code;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GatewayFaultTest {
+    private final SteppedVenue venue = new SteppedVenue();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "frozen", "cut from the sequencers", "cut from the stream", "fenced"})
+    void aClientWhoseGatewayFailsMovesAndEveryOrderExecutesOnceInTime(String fault) {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        SteppedGateway failing = alice.gateway();
+        trade(alice, 20);
+        switch (fault) {
+            case "killed" -> failing.kill();
+            case "frozen" -> failing.frozen = true;
+            case "cut from the sequencers" -> failing.cutFromSequencers = true;
+            case "cut from the stream" -> failing.cutFromStream = true;
+            default -> failing.closeRole();
+        }
+        trade(alice, 200);
+        failing.frozen = fault.equals("killed");
+        failing.cutFromSequencers = failing.cutFromStream = false;
+        trade(alice, 80);
+        venue.runMillis(10);
+
+        assertThat(alice.outcomes()).hasSize(300).hasOnlyElementsOfType(Response.OrderAccepted.class);
+        assertThat(venue.count(RecordKind.REQUEST, ALICE)).isEqualTo(300);
+        assertThat(alice.logins).isEqualTo(2);
+        assertThat(alice.longestWaitMillis).isLessThan(1_000);
+    }
+
+    @Test
+    void throughAnOutageClientsAreToldAndKeptAndNobodyIsTakenForDead() {
+        BareClient cautious = loggedIn(venue, 1, CAUTIOUS, 0);
+        cautious.orders(1, 1);
+        venue.runMillis(10);
+        venue.quorum = false;
+        cautious.request(Messages.cancel(2, 99));
+        venue.runMillis(10_000);
+        assertThat(cautious.longestSilenceNanos).isLessThan(MILLISECONDS.toNanos(320));
+
+        venue.quorum = true;
+        venue.runMillis(4_000);
+        assertThat(cautious.codes()).containsExactly(Code.LOGGED_IN, Code.UNAVAILABLE, Code.AVAILABLE);
+        assertThat(cautious.outcomes()).containsExactly(1L, 2L);
+        assertThat(venue.count(RecordKind.LOGOUT, CAUTIOUS)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aGatewayThatFallsBehindShedsItsClientsUnlessMostGatewaysDo(int lagging) {
+        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+        for (int tenth = 1; tenth <= 60; tenth++) {
+            for (int gateway = 1; gateway <= lagging; gateway++) {
+                venue.gateway(gateway).lagNanos = MILLISECONDS.toNanos(50L * tenth);
+            }
+            venue.runMillis(100);
+        }
+
+        assertThat(alice.codes().contains(Code.CUT_OFF)).isEqualTo(lagging == 1);
+    }
+
+    @Test
+    void theFirstGatewayToReturnTakesNoMoreClientsThanItHasFilesFor() {
+        SteppedVenue small = new SteppedVenue(5);
+        small.gateway(2).kill();
+        small.gateway(3).kill();
+        List<LibraryClient> crowd = IntStream.range(FIRST_OF_CROWD, FIRST_OF_CROWD + 8)
+                .mapToObj(id -> new LibraryClient(small, id))
+                .toList();
+        assertThat(small.gateway(1).gauge("sessions")).isEqualTo(5);
+
+        small.restart(2);
+        small.runMillis(1_000);
+
+        assertThat(crowd).allMatch(client -> client.logins == 1);
+    }
+
+    @Test
+    void aSlowReplayIsWaitedFor() {
+        loggedIn(venue, 1, ALICE, 0);
+        venue.gateway(2).replaysWait = true;
+        BareClient resuming = loggedIn(venue, 2, ALICE, 1);
+        venue.runMillis(5_000);
+        venue.gateway(2).replaysWait = false;
+        venue.runMillis(5);
+
+        assertThat(resuming.responses).hasSize(3);
+    }
+
+    @Test
+    void aLongBacklogIsWorkedOffInOrderAcrossAMove() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        IntStream.range(0, 20_000).forEach(order -> alice.order());
+        venue.runMillis(30);
+        assertThat(alice.session.unanswered()).isBetween(5_000, 19_000);
+        alice.gateway().kill();
+        venue.runMillis(1_000);
+
+        assertThat(alice.outcomes()).hasSize(20_000);
+        assertThat(venue.count(RecordKind.REQUEST, ALICE)).isEqualTo(20_000);
+    }
+
+    @Test
+    void aResendKeepsItsDeadline() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.quorum = false;
+        alice.order();
+        venue.runMillis(1_500);
+        alice.gateway().kill();
+        venue.runMillis(500);
+        venue.quorum = true;
+        venue.runMillis(500);
+
+        assertThat(((Response.Rejected) alice.outcomes().get(0)).reason()).isEqualTo(RejectReason.DeadlinePassed);
+    }
+
+    @Test
+    void aSilentGatewaysSessionsAreEndedAfterTheTimeout() {
+        BareClient cautious = withARestingOrder();
+        venue.gateway(1).frozen = true;
+        venue.runMillis(2_900);
+        assertThat(openOrders()).isEqualTo(1);
+        venue.runMillis(200);
+        assertThat(openOrders()).isZero();
+
+        venue.gateway(1).frozen = false;
+        venue.runMillis(10);
+        assertThat(((Response.OrderCancelled) cautious.responses.get(2)).reason())
+                .isEqualTo(CancelReason.Disconnected);
+        assertThat(cautious.lastNotice().code()).isEqualTo(Code.LOGGED_OUT);
+    }
+
+    @Test
+    void aRestartedGatewaysOldSessionsAreEndedAtOnceAndItsNewOnesStay() {
+        withARestingOrder();
+        venue.restart(1);
+        venue.runMillis(20);
+        BareClient bob = loggedIn(venue, 1, BOB, 0);
+        venue.runMillis(200);
+
+        assertThat(openOrders()).isZero();
+        assertThat(bob.accepted && !bob.closed).isTrue();
+    }
+
+    @Test
+    void aGatewayThatRunsTwiceKeepsBothCopiesSessionsUntilOneFallsSilent() {
+        venue.runMillis(400);
+        int twin = venue.startTwin(1);
+        venue.runMillis(100);
+        BareClient cautious = withARestingOrder();
+        BareClient bob = loggedIn(venue, twin, BOB, 0);
+        venue.runMillis(8_000);
+        assertThat(cautious.closed || bob.closed).isFalse();
+
+        venue.gateway(1).frozen = true;
+        venue.runMillis(3_100);
+        assertThat(openOrders()).isZero();
+        assertThat(bob.closed).isFalse();
+    }
+
+    @Test
+    void aDisconnectCancelsOrders() {
+        withARestingOrder().link.close();
+        venue.runMillis(5);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    @Test
+    void aRebuiltGatewayServesAgain() {
+        BareClient before = withARestingOrder();
+        venue.gateway(1).closeRole();
+        venue.runMillis(100);
+        assertThat(before.closed).isTrue();
+        venue.gateway(1).openRole();
+        venue.runMillis(100);
+
+        assertThat(loggedIn(venue, 1, CAUTIOUS, 1).responses).startsWith(before.responses.toArray(Response[]::new));
+    }
+
+    @Test
+    void drainingMovesClientsGraduallyAndDelaysNoOrder() throws Exception {
+        List<LibraryClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
+                .mapToObj(id -> new LibraryClient(venue, id))
+                .toList();
+        SteppedGateway leaving = venue.gateway(1);
+        FutureTask<Object> drain =
+                new FutureTask<>(() -> leaving.admin().actionAt("/admin/drain").perform(Map.of()));
+        Thread operator = new Thread(drain);
+        operator.start();
+        while (operator.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+        List<Long> remaining = new ArrayList<>();
+        for (int round = 0; round < 120; round++) {
+            crowd.forEach(LibraryClient::order);
+            venue.runMillis(10);
+            remaining.add(leaving.gauge("sessions"));
+        }
+        drain.get(10, SECONDS);
+
+        assertThat(remaining.stream().distinct()).hasSizeGreaterThan(5).endsWith(0L);
+        assertThat(crowd).allMatch(client -> client.outcomes().size() == 120 && client.longestWaitMillis < 100);
+    }
+
+    @Test
+    void aDrainThatIsCalledOffLeavesNobodyUnread() throws Exception {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        SteppedGateway gateway = alice.gateway();
+        Admin.Action drain = gateway.admin().actionAt("/admin/drain");
+        gateway.lagNanos = SECONDS.toNanos(1) / 5;
+        alice.order();
+        venue.runMillis(10);
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> drain.perform(Map.of("seconds", "0"))).isInstanceOf(InterruptedException.class);
+        venue.runMillis(100);
+        drain.perform(Map.of("on", "false"));
+        alice.order();
+        venue.runMillis(1_000);
+
+        assertThat(alice.outcomes()).hasSize(2);
+    }
+
+    @Test
+    void aClientNeverTakesAnotherClientsOutcomeForItsOwn() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        int other = alice.gateway() == venue.gateway(1) ? 2 : 1;
+        alice.gateway().frozen = true;
+        alice.order();
+        loggedIn(venue, other, ALICE, 0).request(Messages.cancel(1, 99));
+        venue.runMillis(1_000);
+
+        assertThat(alice.failure).contains("another client");
+        assertThat(alice.outcomes()).isEmpty();
+    }
+
+    @Test
+    void loginsThatAClientGaveUpOnAreNotTakenForARival() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.order();
+        venue.runMillis(10);
+        SteppedGateway awake = alice.gateway();
+        IntStream.rangeClosed(1, 3).mapToObj(venue::gateway).forEach(gateway -> gateway.frozen = gateway != awake);
+        for (int abandoned = 0; abandoned < 2; abandoned++) {
+            alice.session.changeGateway();
+            venue.runMillis(2_000);
+        }
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = false);
+        venue.runMillis(1_500);
+
+        for (int stray = 0; stray < 2; stray++) {
+            loggedIn(venue, 1, ALICE, 0);
+            venue.runMillis(200);
+        }
+        alice.order();
+        venue.runMillis(100);
+
+        assertThat(alice.failure).isNull();
+        assertThat(alice.outcomes()).hasSize(2);
+    }
+
+    @Test
+    void aGatewayThatFreezesSoonAfterAnOutageIsStillLeftInTime() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.order();
+        freezeAllGateways(5_000);
+        venue.runMillis(1_500);
+        alice.longestWaitMillis = 0;
+
+        alice.gateway().frozen = true;
+        alice.order();
+        venue.runMillis(4_000);
+
+        assertThat(alice.outcomes()).hasSize(2);
+        assertThat(alice.longestWaitMillis).isLessThan(1_500);
+    }
+
+    private void freezeAllGateways(long millis) {
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = true);
+        venue.runMillis(millis);
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = false);
+    }
+
+    @Test
+    void ofTwoClientsOnOneSessionTheNewerStays() {
+        LibraryClient older = new LibraryClient(venue, ALICE);
+        LibraryClient newer = new LibraryClient(venue, ALICE);
+        venue.runMillis(500);
+
+        assertThat(older.failure).contains("another client");
+        assertThat(newer.failure).isNull();
+    }
+
+    private void trade(LibraryClient client, int orders) {
+        for (int i = 0; i < orders; i++) {
+            venue.runMillis(10);
+            client.order();
+        }
+    }
+
+    private BareClient withARestingOrder() {
+        BareClient cautious = loggedIn(venue, 1, CAUTIOUS, 0);
+        cautious.orders(1, 1);
+        venue.runMillis(10);
+        assertThat(openOrders()).isEqualTo(1);
+        return cautious;
+    }
+
+    private int openOrders() {
+        return venue.gateway(2).core().account(1).openOrders();
+    }
+}

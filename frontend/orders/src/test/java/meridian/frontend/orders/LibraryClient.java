@@ -1,0 +1,97 @@
+package meridian.frontend.orders;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import meridian.client.Response;
+import meridian.client.Responses;
+import meridian.client.SessionConfig;
+import meridian.client.session.Session;
+import meridian.client.session.SessionListener;
+import meridian.platform.Clock;
+import meridian.simulator.SimulatedNetwork;
+import org.agrona.DirectBuffer;
+
+/** The client library's session, on a machine whose clocks have nothing to do with the venue's. */
+final class LibraryClient implements SessionListener, Clock {
+    final List<Response> responses = new ArrayList<>();
+    final Session session;
+    int logins;
+    String failure;
+    long longestWaitMillis;
+
+    private final SteppedVenue venue;
+    private final Map<Long, Long> sentNanos = new HashMap<>();
+    private InetSocketAddress gateway;
+
+    /** Lets time pass until it has logged in. */
+    LibraryClient(SteppedVenue venue, int sessionId) {
+        this(venue, sessionId, "10.0.1." + sessionId);
+        venue.runMillis(15);
+    }
+
+    /** One of very many, which log in together. */
+    static LibraryClient connecting(SteppedVenue venue, int sessionId) {
+        return new LibraryClient(venue, sessionId, "10.1." + sessionId / 256 + "." + sessionId % 256);
+    }
+
+    private LibraryClient(SteppedVenue venue, int sessionId, String host) {
+        this.venue = venue;
+        SimulatedNetwork network = venue.newNetwork(host);
+        session = new Session(
+                network, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
+        venue.stepAlso(nowNanos -> {
+            network.poll(0);
+            session.doWork(nanoTime());
+        });
+    }
+
+    SteppedGateway gateway() {
+        return venue.gateway(venue.addresses().indexOf(gateway) + 1);
+    }
+
+    void order() {
+        DirectBuffer order = Messages.order(0);
+        sentNanos.put(session.send(order, 0, order.capacity()), nanoTime());
+    }
+
+    List<Response> outcomes() {
+        return responses.stream()
+                .filter(response -> response.clientOrderId() != 0)
+                .toList();
+    }
+
+    @Override
+    public void onResponse(long number, DirectBuffer message, int offset, int length) {
+        Response response = Responses.decode(number, message, offset);
+        responses.add(response);
+        if (response.clientOrderId() != 0) {
+            long waitNanos = nanoTime() - sentNanos.remove(response.clientOrderId());
+            longestWaitMillis = Math.max(longestWaitMillis, TimeUnit.NANOSECONDS.toMillis(waitNanos));
+        }
+    }
+
+    @Override
+    public void onReady(InetSocketAddress address) {
+        gateway = address;
+        logins++;
+    }
+
+    @Override
+    public void onFailed(String reason) {
+        failure = reason;
+    }
+
+    @Override
+    public long nanoTime() {
+        return venue.nanoTime() - TimeUnit.DAYS.toNanos(3);
+    }
+
+    @Override
+    public long epochNanos() {
+        return venue.epochNanos() + TimeUnit.HOURS.toNanos(1);
+    }
+}

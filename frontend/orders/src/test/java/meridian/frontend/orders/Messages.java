@@ -1,0 +1,50 @@
+package meridian.frontend.orders;
+
+import java.util.function.Consumer;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+final class Messages {
+    static final short BOOK = 1;
+
+    private Messages() {}
+
+    static <T extends MessageEncoderFlyweight> UnsafeBuffer of(T encoder, Consumer<T> fields) {
+        UnsafeBuffer message = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + encoder.sbeBlockLength()]);
+        new MessageHeaderEncoder()
+                .wrap(message, 0)
+                .blockLength(encoder.sbeBlockLength())
+                .templateId(encoder.sbeTemplateId())
+                .schemaId(encoder.sbeSchemaId())
+                .version(encoder.sbeSchemaVersion());
+        encoder.wrap(message, Envelope.HEADER_BYTES);
+        fields.accept(encoder);
+        return message;
+    }
+
+    /** A bid that rests, with no deadline. */
+    static UnsafeBuffer order(long clientOrderId) {
+        return of(
+                new NewOrderEncoder(),
+                order -> order.clientOrderId(clientOrderId)
+                        .instrumentId(BOOK)
+                        .side(Side.Buy)
+                        .orderType(OrderType.Limit)
+                        .timeInForce(TimeInForce.GoodTillCancel)
+                        .price(100)
+                        .quantity(1));
+    }
+
+    static UnsafeBuffer cancel(long clientOrderId, long orderRef) {
+        return of(
+                new CancelOrderEncoder(),
+                cancel -> cancel.clientOrderId(clientOrderId).orderRef(orderRef));
+    }
+}

@@ -1,0 +1,213 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.protocol.Credential;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.BlockAccountEncoder;
+import meridian.protocol.sbe.ChangeCredentialEncoder;
+import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.DisableSessionEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.GenesisEncoder;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.ListAssetEncoder;
+import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.OpenSessionEncoder;
+import meridian.protocol.sbe.SessionKind;
+import meridian.simulator.Fabric;
+import meridian.simulator.Host;
+import meridian.simulator.SimulatedNetwork;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Three gateways, their clients and a clock, on the test's thread. Nothing happens except in {@link #runMillis}. */
+final class SteppedVenue implements Clock {
+    static final String PASSWORD = "open.sesam";
+    static final int ALICE = 2;
+    static final int BOB = 3;
+    /** Has cancel-on-disconnect. */
+    static final int CAUTIOUS = 4;
+    /** May send 100 orders a second. */
+    static final int LIMITED = 5;
+
+    static final int FIRST_OF_CROWD = 6;
+    static final int LAST_OF_CROWD = 45;
+
+    private static final long START_EPOCH_NANOS = 1_800_000_000_000_000_000L;
+
+    final PlainSequence sequence = new PlainSequence(this);
+    final ClusterConfig cluster;
+    boolean quorum = true;
+
+    private final Fabric fabric = new Fabric(this);
+    private final List<SteppedGateway> gateways = new ArrayList<>();
+    private final List<LongConsumer> clients = new ArrayList<>();
+    private long millis;
+    private long operatorRequests;
+    private int incarnations;
+
+    SteppedVenue() {
+        this(Setting.GATEWAY_CONNECTIONS.defaultValue());
+    }
+
+    SteppedVenue(long connectionsPerGateway) {
+        this(connectionsPerGateway, 1);
+    }
+
+    SteppedVenue(long connectionsPerGateway, int desks) {
+        cluster = new ClusterLayout(Path.of("unused"))
+                .nodes(NodeRole.GATEWAY, 3)
+                .set(Setting.GATEWAY_CONNECTIONS, connectionsPerGateway)
+                .set(Setting.GATEWAY_DESKS, desks)
+                .basePort(1_000)
+                .build();
+        openForTrading();
+        cluster.nodes().forEach(node -> gateways.add(new SteppedGateway(this, node, ++incarnations)));
+        runMillis(20);
+    }
+
+    SteppedGateway gateway(int number) {
+        return gateways.get(number - 1);
+    }
+
+    List<InetSocketAddress> addresses() {
+        return gateways.stream().map(SteppedGateway::address).toList();
+    }
+
+    void restart(int number) {
+        gateway(number).kill();
+        gateways.set(number - 1, new SteppedGateway(this, gateway(number).config(), ++incarnations));
+    }
+
+    /** Starts a second process under a gateway's name, on another machine, and returns the number that it goes by here. */
+    int startTwin(int number) {
+        NodeConfig first = gateway(number).config();
+        var moved =
+                new NodeConfig(first.id(), first.name(), first.roles(), "10.0.2.1", first.port(), first.directory());
+        gateways.add(new SteppedGateway(this, moved, ++incarnations));
+        return gateways.size();
+    }
+
+    SimulatedNetwork newNetwork(String host) {
+        return new SimulatedNetwork(fabric, new Host(host));
+    }
+
+    void setSocketBytes(int bytes) {
+        fabric.setSocketBytes(bytes);
+    }
+
+    void stepAlso(LongConsumer client) {
+        clients.add(client);
+    }
+
+    void runMillis(long duration) {
+        for (long end = millis + duration; millis < end; ) {
+            if (++millis % 100 == 0 && quorum) {
+                sequence.append(RecordKind.TICK, 0, new UnsafeBuffer(new byte[0]));
+            }
+            sequence.commitSome();
+            clients.forEach(client -> client.accept(nanoTime()));
+            gateways.forEach(gateway -> gateway.step(nanoTime()));
+        }
+    }
+
+    long count(RecordKind kind, int sessionId) {
+        return sequence.entries.stream()
+                .filter(entry -> entry.kind() == kind && entry.writerId() == sessionId)
+                .count();
+    }
+
+    @Override
+    public long nanoTime() {
+        return MILLISECONDS.toNanos(millis);
+    }
+
+    @Override
+    public long epochNanos() {
+        return START_EPOCH_NANOS + nanoTime();
+    }
+
+    void openSession(int id) {
+        openSession(id, SessionKind.Trader);
+    }
+
+    void openSession(int id, SessionKind kind) {
+        operate(Messages.of(
+                new OpenSessionEncoder(),
+                session -> session.sessionId(id)
+                        .kind(kind)
+                        .accountId(kind == SessionKind.Trader ? 1 : 0)
+                        .cancelOnDisconnect(id == CAUTIOUS ? Flag.Yes : Flag.No)
+                        .ordersPerSecond(id == LIMITED ? 100 : 0)
+                        .burst(10)
+                        .putCredential(Credential.of(PASSWORD), 0, Credential.LENGTH)));
+    }
+
+    void changePassword(int sessionId, String password) {
+        operate(Messages.of(
+                new ChangeCredentialEncoder(),
+                change -> change.sessionId(sessionId).putCredential(Credential.of(password), 0, Credential.LENGTH)));
+    }
+
+    void disableSession(int sessionId, boolean disabled) {
+        operate(Messages.of(
+                new DisableSessionEncoder(),
+                change -> change.sessionId(sessionId).disabled(disabled ? Flag.Yes : Flag.No)));
+    }
+
+    /** The one account, which all traders share. */
+    void blockAccount() {
+        operate(Messages.of(
+                new BlockAccountEncoder(), block -> block.accountId(1).blocked(Flag.Yes)));
+    }
+
+    private void openForTrading() {
+        sequence.append(RecordKind.SERVICE, 1, Messages.of(new GenesisEncoder(), genesis -> genesis.rules((short) 1)));
+        operate(Messages.of(
+                new ListAssetEncoder(), asset -> asset.assetId((short) 1).symbol("USD")));
+        operate(Messages.of(
+                new ListAssetEncoder(), asset -> asset.assetId((short) 2).symbol("GOLD")));
+        operate(Messages.of(
+                new ListInstrumentEncoder(),
+                listing -> listing.instrumentId(Messages.BOOK)
+                        .kind(InstrumentKind.Spot)
+                        .symbol("GOLD-USD")
+                        .baseAssetId((short) 2)
+                        .quoteAssetId((short) 1)
+                        .tickSize(1)
+                        .lotSize(1)
+                        .maxPrice(1_000)
+                        .maxQuantity(1_000)
+                        .maxNotional(1_000_000)
+                        .referencePrice(100)
+                        .bandBps((short) 1_000)
+                        .indexStepBps((short) 1_000)));
+        operate(Messages.of(
+                new OpenAccountEncoder(), account -> account.accountId(1).maxOpenOrders(1_000_000)));
+        operate(Messages.of(
+                new DepositEncoder(),
+                deposit ->
+                        deposit.accountId(1).assetId((short) 1).amount(1L << 40).reference(1)));
+        for (int id = ALICE; id <= LAST_OF_CROWD; id++) {
+            openSession(id);
+        }
+    }
+
+    private void operate(UnsafeBuffer request) {
+        request.putLong(Envelope.REQUEST_ID_OFFSET, ++operatorRequests);
+        sequence.append(RecordKind.REQUEST, 1, request);
+    }
+}

@@ -1,0 +1,125 @@
+package meridian.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import meridian.core.Core;
+import meridian.core.view.NodeView;
+import meridian.core.view.SessionView;
+import meridian.delivery.orders.DeskAddress;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.replica.ReplicaContext;
+
+/**
+ * Logs out the sessions of a front end that has fallen silent or restarted, so that cancel-on-disconnect still happens.
+ * Every gateway replica does so: a logout names its epoch, which makes copies and latecomers harmless. Each start of a
+ * front end is judged by its own silence, so one that runs twice does not have both copies' sessions ended over and over.
+ */
+final class AbandonedSessions {
+    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+    private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+    private static final int SESSIONS_PER_LOOK = 400;
+    /** The leader ticks every 100 ms, so a longer jump in venue time means that nobody could be heard for a while. */
+    private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(600);
+
+    private record Start(int nodeId, int incarnation) {}
+
+    /** What the core held at one moment: the newest announcement under each ID, and the sessions being swept. */
+    private record Look(
+            long venueNanos, int highestSessionId, Map<Start, Long> announced, List<SessionView> sessions) {}
+
+    private final ReplicaContext replica;
+    private final long timeoutNanos;
+
+    /** When each start whose sessions may stay last announced itself. */
+    private final Map<Start, Long> present = new HashMap<>();
+
+    private boolean looking;
+    private long lookedNanos;
+    private long venueNanos;
+    private long steadySinceVenueNanos;
+
+    /** The sweep runs downwards and is over at 0. */
+    private int nextSessionId;
+
+    /** A twin's announcement may hide another's, so the first sweep waits until each has had time to be heard. */
+    private boolean sweptOnce;
+
+    AbandonedSessions(ReplicaContext replica) {
+        this.replica = replica;
+        timeoutNanos = MILLISECONDS.toNanos(replica.node().cluster().get(Setting.GATEWAY_TIMEOUT_MS));
+        lookedNanos = replica.node().clock().nanoTime();
+    }
+
+    void poll(long nowNanos) {
+        boolean sweeps = nextSessionId > 0 && replica.current();
+        if (looking || nowNanos - lookedNanos < (sweeps ? SWEEP_INTERVAL_NANOS : REVIEW_INTERVAL_NANOS)) {
+            return;
+        }
+        looking = true;
+        lookedNanos = nowNanos;
+        int through = nextSessionId;
+        int after = sweeps ? Math.max(0, through - SESSIONS_PER_LOOK) : through;
+        nextSessionId = after;
+        List<NodeConfig> frontEnds = replica.node().cluster().nodes(NodeRole.ORDERS);
+        replica.ask(core -> look(core, frontEnds, after, through), this::review);
+    }
+
+    private static Look look(Core core, List<NodeConfig> frontEnds, int afterSessionId, int throughSessionId) {
+        List<SessionView> sessions = IntStream.rangeClosed(afterSessionId + 1, throughSessionId)
+                .mapToObj(core::session)
+                .filter(Objects::nonNull)
+                .filter(SessionView::loggedIn)
+                .toList();
+        Map<Start, Long> announced = new HashMap<>();
+        // A front end may be newer than this replica's cluster file.
+        IntStream.concat(
+                        frontEnds.stream().mapToInt(NodeConfig::id),
+                        sessions.stream().mapToInt(session -> startOf(session).nodeId()))
+                .distinct()
+                .forEach(nodeId -> {
+                    NodeView node = core.control().node(nodeId);
+                    if (node != null) {
+                        announced.put(new Start(nodeId, node.incarnation()), node.lastAliveNanos());
+                    }
+                });
+        return new Look(core.timeNanos(), core.highestSessionId(), announced, sessions);
+    }
+
+    private void review(Look look) {
+        looking = false;
+        if (look.venueNanos() - venueNanos > OUTAGE_NANOS) {
+            steadySinceVenueNanos = look.venueNanos();
+        }
+        venueNanos = look.venueNanos();
+        look.announced().forEach((start, aliveNanos) -> {
+            if (!isSilent(aliveNanos)) {
+                present.put(start, aliveNanos);
+            }
+        });
+        if (present.values().removeIf(this::isSilent) || (!sweptOnce && isSilent(0))) {
+            sweptOnce = true;
+            nextSessionId = look.highestSessionId();
+        }
+        for (SessionView session : look.sessions()) {
+            if (!present.containsKey(startOf(session))) {
+                replica.ingress().logout(session.id(), session.epoch());
+            }
+        }
+    }
+
+    /** Silence counts only while the sequence has been flowing: after an outage everybody has been silent. */
+    private boolean isSilent(long lastAliveNanos) {
+        return venueNanos - Math.max(lastAliveNanos, steadySinceVenueNanos) > timeoutNanos;
+    }
+
+    private static Start startOf(SessionView session) {
+        return new Start(DeskAddress.nodeId(session.gatewayId()), session.gatewayIncarnation());
+    }
+}

@@ -1,0 +1,110 @@
+package meridian.gateway;
+
+import java.util.Arrays;
+import meridian.core.Core;
+import meridian.core.view.SessionView;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.Question;
+import meridian.delivery.orders.DeskAddress;
+import meridian.platform.Miniature;
+import meridian.platform.NodeRole;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.replica.ReplicaContext;
+import meridian.replica.Role;
+import meridian.replica.serve.FrontEnds;
+import org.agrona.DirectBuffer;
+
+/**
+ * Sends each response to the desk that made its session's newest login. Every desk hears of every login, since that is how
+ * it learns that one of its own has lost a race or been replaced.
+ */
+final class ResponseRouter implements Role {
+    private static final int SESSIONS_PER_LOOK = Miniature.size(2_048, 8);
+
+    private final ReplicaContext replica;
+    private final WasteLedger waste = new WasteLedger();
+    private final AbandonedSessions abandoned;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final LoggedInDecoder loggedIn = new LoggedInDecoder();
+
+    /** Every response is looked up here, so it is small enough to stay in the cache. */
+    private short[] desksBySession = new short[0];
+
+    /** None until the desks of earlier logins have been read from the core. */
+    private FrontEnds frontEnds;
+
+    ResponseRouter(ReplicaContext replica) {
+        this.replica = replica;
+        abandoned = new AbandonedSessions(replica);
+        learnDesks(1);
+    }
+
+    @Override
+    public void onOutput(Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
+        int templateId = Envelope.templateId(message, offset);
+        waste.onResponse(sessionId, templateId, message, offset);
+        if (templateId == LoggedInDecoder.TEMPLATE_ID) {
+            long token = loggedIn.wrapAndApplyHeader(message, offset, header).token();
+            setDesk(sessionId, DeskAddress.inToken(token));
+            if (frontEnds != null) {
+                frontEnds.outlets().sendToAll(sessionId, number, message, offset, length);
+            }
+        } else if (frontEnds != null && sessionId < desksBySession.length) {
+            frontEnds.outlets().sendTo(desksBySession[sessionId], sessionId, number, message, offset, length);
+        }
+    }
+
+    @Override
+    public int poll(long nowNanos) {
+        abandoned.poll(nowNanos);
+        return frontEnds == null ? 0 : frontEnds.outlets().poll(nowNanos);
+    }
+
+    @Override
+    public void close() {
+        if (frontEnds != null) {
+            frontEnds.outlets().close();
+        }
+    }
+
+    /** Each answer comes at its place in the output, so it cannot undo a later login. */
+    private void learnDesks(int firstSessionId) {
+        replica.ask(core -> desksFrom(core, firstSessionId), desks -> {
+            for (int index = 0; index < desks.length; index++) {
+                setDesk(firstSessionId + index, desks[index]);
+            }
+            if (desks.length == SESSIONS_PER_LOOK) {
+                learnDesks(firstSessionId + SESSIONS_PER_LOOK);
+            } else {
+                frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answerStanding);
+            }
+        });
+    }
+
+    private static int[] desksFrom(Core core, int firstSessionId) {
+        int[] desks = new int[Math.min(SESSIONS_PER_LOOK, core.highestSessionId() + 1 - firstSessionId)];
+        Arrays.setAll(desks, index -> {
+            SessionView session = core.session(firstSessionId + index);
+            return session == null ? 0 : session.gatewayId();
+        });
+        return desks;
+    }
+
+    private void setDesk(int sessionId, int desk) {
+        if (sessionId >= desksBySession.length) {
+            desksBySession = Arrays.copyOf(desksBySession, 2 * Integer.highestOneBit(sessionId));
+        }
+        desksBySession[sessionId] = (short) desk;
+    }
+
+    private void answerStanding(Question question) {
+        LoginClaim claim = LoginClaim.decode(question.body());
+        frontEnds.check(
+                claim,
+                verdict -> waste.standing(claim.sessionId(), verdict, replica.venueNanos())
+                        .answer(question));
+    }
+}
