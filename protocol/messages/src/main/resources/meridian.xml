@@ -16,6 +16,7 @@
     <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
     <type name="NodeIds" primitiveType="int16" length="5" description="0 marks an unused place"/>
     <type name="AccountIds" primitiveType="int32" length="32" description="0 marks an unused place"/>
+    <type name="BestLevels" primitiveType="int64" length="20" description="Best first; 0 marks an unused place"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="No">0</validValue>
       <validValue name="Yes">1</validValue>
@@ -125,6 +126,7 @@
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
       <validValue name="Levels">2</validValue>
+      <validValue name="Conflated">3</validValue>
     </enum>
     <enum name="RefusalReason" encodingType="uint8">
       <validValue name="NotPermitted">1</validValue>
@@ -537,6 +539,28 @@
     <field name="price" id="6" type="int64"/>
     <field name="levelQuantity" id="7" type="int64"/>
     <field name="tradedQuantity" id="8" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ConflatedLevels" id="217">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="status" id="5" type="InstrumentStatus"/>
+    <field name="rules" id="6" type="uint8"/>
+    <field name="indexPrice" id="7" type="int64"/>
+    <field name="markPrice" id="8" type="int64"/>
+    <field name="fundingIndex" id="9" type="int64"/>
+    <field name="bidPrices" id="10" type="BestLevels"/>
+    <field name="bidQuantities" id="11" type="BestLevels"/>
+    <field name="askPrices" id="12" type="BestLevels"/>
+    <field name="askQuantities" id="13" type="BestLevels"/>
+  </sbe:message>
+
+  <!-- From a replica to its front ends, ahead of the output of a record that may end a session's access. Clients never see it. -->
+  <sbe:message name="AccessChanging" id="218">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="sessionId" id="3" type="int32"/>
   </sbe:message>
 
   <!-- Queries to risk replicas: docs/queries.md. -->

@@ -9,6 +9,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookOrderReducedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
+import meridian.protocol.sbe.ConflatedLevelsDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.LevelUpdateDecoder;
@@ -20,7 +21,7 @@ import meridian.protocol.sbe.SnapshotStartDecoder;
 import org.agrona.DirectBuffer;
 
 /**
- * One instrument's book, built from either view, from a snapshot or from message 1. It throws {@link
+ * One instrument's book, built from any view, from a snapshot or from message 1. The conflated view gives only the best levels. It throws {@link
  * IllegalStateException} if a message does not fit what it has, rather than show a wrong book.
  */
 public final class LocalBook {
@@ -43,6 +44,7 @@ public final class LocalBook {
 
     private final SnapshotEntryDecoder entry = new SnapshotEntryDecoder();
     private final LevelUpdateDecoder level = new LevelUpdateDecoder();
+    private final ConflatedLevelsDecoder conflated = new ConflatedLevelsDecoder();
     private boolean complete;
     private long number;
     private long sequence;
@@ -62,6 +64,8 @@ public final class LocalBook {
                 add(entry.side(), entry.price(), entry.orderId(), entry.quantity());
             }
             case SnapshotEndDecoder.TEMPLATE_ID -> complete = true;
+            case ConflatedLevelsDecoder.TEMPLATE_ID ->
+                replaceLevels(conflated.wrapAndApplyHeader(message, offset, header));
             default -> applyNumbered(templateId, message, offset);
         }
     }
@@ -100,7 +104,7 @@ public final class LocalBook {
                 .toList();
     }
 
-    /** In priority. Empty in the price-level view. */
+    /** In priority. Empty in the views of price levels. */
     public List<RestingOrder> orders(Side side) {
         return queues(side).entrySet().stream()
                 .flatMap(queue -> queue.getValue().quantityByOrder.entrySet().stream()
@@ -115,6 +119,16 @@ public final class LocalBook {
         number = state.number();
         sequence = state.sequence();
         takeState();
+    }
+
+    private void replaceLevels(ConflatedLevelsDecoder best) {
+        require(best.number() > number, "is out of order");
+        startSnapshot();
+        for (int rank = 0; rank < ConflatedLevelsDecoder.bidPricesLength(); rank++) {
+            add(Side.Buy, best.bidPrices(rank), 0, best.bidQuantities(rank));
+            add(Side.Sell, best.askPrices(rank), 0, best.askQuantities(rank));
+        }
+        complete = true;
     }
 
     private void applyNumbered(int templateId, DirectBuffer message, int offset) {

@@ -9,6 +9,7 @@ import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.ConflatedLevelsDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
@@ -23,7 +24,7 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * A subscriber that outlives its connections: on another replica it resumes each instrument from its next number. It
+ * A subscriber that outlives its connections: at another front end it resumes each instrument from its next number. It
  * has no thread. Poll its network and call {@link #doWork} in turn, and make all other calls from that thread.
  */
 public final class MarketDataClient extends SoupReplicaConnection {
@@ -61,7 +62,7 @@ public final class MarketDataClient extends SoupReplicaConnection {
         this.listener = listener;
     }
 
-    /** @param fromNumber the first message wanted, or {@link #FROM_SNAPSHOT} */
+    /** @param fromNumber the first message wanted, or {@link #FROM_SNAPSHOT}; in the conflated view, the lowest number wanted */
     public void subscribe(int instrumentId, BookView view, long fromNumber) {
         if (instrumentId != (short) instrumentId || subscriptions.containsKey(instrumentId)) {
             throw new IllegalArgumentException("instrument " + instrumentId + " is out of range or subscribed to");
@@ -120,11 +121,15 @@ public final class MarketDataClient extends SoupReplicaConnection {
             return subscription.next == FROM_SNAPSHOT;
         }
         long number = message.getLong(offset + NUMBER_OFFSET, LITTLE_ENDIAN);
-        if (subscription.next != (templateId == SnapshotEndDecoder.TEMPLATE_ID ? FROM_SNAPSHOT : number)) {
-            return false;
+        boolean inTurn = switch (templateId) {
+            case SnapshotEndDecoder.TEMPLATE_ID -> subscription.next == FROM_SNAPSHOT;
+            case ConflatedLevelsDecoder.TEMPLATE_ID -> subscription.next <= number;
+            default -> subscription.next == number;
+        };
+        if (inTurn) {
+            subscription.next = number + 1;
         }
-        subscription.next = number + 1;
-        return true;
+        return inTurn;
     }
 
     private static int instrumentOf(int templateId, DirectBuffer message, int offset) {

@@ -83,23 +83,40 @@ abstract class FramedLink implements Link {
         if (!Framing.allows(wire, length)) {
             throw new IllegalArgumentException("a " + wire + " frame cannot be " + length + " bytes long");
         }
-        if (!isOpen() || endReason != null) {
-            return;
+        if (makeRoom(Framing.prefixBytes(wire) + length)) {
+            Framing.writePrefix(wire, batch, length);
+            append(frame, offset, length);
         }
-        int framedBytes = Framing.prefixBytes(wire) + length;
-        if (batch != null && batch.readableBytes() + framedBytes > LARGEST_BATCH_BYTES) {
+    }
+
+    @Override
+    public final void sendPackets(DirectBuffer packets, int offset, int length) {
+        if (makeRoom(length)) {
+            append(packets, offset, length);
+        }
+    }
+
+    /** Returns false if nothing can be sent any more. */
+    private boolean makeRoom(int bytes) {
+        if (!isOpen() || endReason != null) {
+            return false;
+        }
+        if (batch != null && batch.readableBytes() + bytes > LARGEST_BATCH_BYTES) {
             sealBatch();
         }
         if (batch == null) {
-            batch = network.buffers().take(Math.max(lastBatchBytes, framedBytes));
+            batch = network.buffers().take(Math.max(lastBatchBytes, bytes));
         }
         unflushed = true;
-        batch.ensureWritable(framedBytes);
-        Framing.writePrefix(wire, batch, length);
+        batch.ensureWritable(bytes);
+        return true;
+    }
+
+    private void append(DirectBuffer bytes, int offset, int length) {
         if (length > 0) {
             MutableDirectBuffer view = network.buffers().outgoingView();
             Framing.expose(batch, batch.writerIndex(), length, view);
-            view.putBytes(0, frame, offset, length);
+            view.putBytes(0, bytes, offset, length);
             batch.writerIndex(batch.writerIndex() + length);
         }
     }

@@ -1,5 +1,7 @@
 package meridian.platform.net;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 
@@ -7,6 +9,15 @@ import org.agrona.DirectBuffer;
 public interface Link {
     /** Copies one frame into the outgoing queue, adding the wire's length prefix. Ignored unless the link is open. */
     void send(DirectBuffer frame, int offset, int length);
+
+    /** For {@link Wire#SOUP}: copies whole packets that have their length prefixes already, as bytes that many links share do. */
+    default void sendPackets(DirectBuffer packets, int offset, int length) {
+        for (int at = offset; at < offset + length; ) {
+            int packetLength = Short.toUnsignedInt(packets.getShort(at, BIG_ENDIAN));
+            send(packets, at + Short.BYTES, packetLength);
+            at += Short.BYTES + packetLength;
+        }
+    }
 
     /** Hands all queued frames to the socket, without blocking. */
     void flush();

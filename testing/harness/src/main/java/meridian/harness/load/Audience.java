@@ -13,6 +13,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.ConflatedLevelsDecoder;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
@@ -117,6 +118,7 @@ final class Audience implements Load {
         private final FeedDigest digest;
 
         private long newestSequence;
+        private long newestStampNanos;
         private boolean ended;
 
         Viewer(int number, Interest interest) {
@@ -157,6 +159,14 @@ final class Audience implements Load {
                 case SnapshotStartDecoder.TEMPLATE_ID,
                         SnapshotEntryDecoder.TEMPLATE_ID,
                         SnapshotEndDecoder.TEMPLATE_ID -> {}
+                case ConflatedLevelsDecoder.TEMPLATE_ID -> {
+                    // A change that was left out is no younger than the levels before, so a long silence shows too.
+                    long stampNanos = Envelope.timeNanos(message, offset);
+                    lag.noteIfLate(newestSequence == 0 ? stampNanos : newestStampNanos, nowNanos);
+                    lag.onArrival(stampNanos, nowNanos);
+                    newestSequence = Envelope.sequence(message, offset);
+                    newestStampNanos = stampNanos;
+                }
                 default -> {
                     newestSequence = Envelope.sequence(message, offset);
                     lag.onArrival(Envelope.timeNanos(message, offset), nowNanos);

@@ -22,7 +22,7 @@ public record Interest(int instrumentId, BookView view) {
         return IntStream.range(0, workload.audience())
                 .mapToObj(number -> number < workload.orderSubscribers()
                         ? new Interest(BUSIEST_BOOK, BookView.Orders)
-                        : new Interest(books.draw(random) + 1, BookView.Levels))
+                        : new Interest(books.draw(random) + 1, BookView.Conflated))
                 .toList();
     }
 }

@@ -1,11 +1,10 @@
 package meridian.reference.check;
 
-import meridian.protocol.sbe.BookView;
 import meridian.reference.check.Expected.Stream;
 import meridian.reference.check.Violations.Kind;
 import meridian.reference.record.Event;
 
-/** Holds what a {@link FeedDigest} recorded against the same sums over the model's feed. */
+/** Holds what a {@link FeedDigest} recorded of the order view against the same sums over the model's feed. */
 final class DigestJudge implements Judge {
     private final Trial trial;
     private final String name;
@@ -14,12 +13,12 @@ final class DigestJudge implements Judge {
     private final Spill.Cursor books;
     private long lastNumber;
 
-    DigestJudge(Trial trial, int subscriberId, int instrumentId, BookView view) {
+    DigestJudge(Trial trial, int subscriberId, int instrumentId) {
         this.trial = trial;
-        name = "subscriber " + subscriberId + "'s " + view + " feed " + instrumentId;
+        name = "subscriber " + subscriberId + "'s feed " + instrumentId;
         feed = trial.expected.cursor(Stream.FEED, instrumentId);
-        sums = trial.expected.cursor(view == BookView.Levels ? Stream.LEVEL_SUMS : Stream.ORDER_SUMS, instrumentId);
-        books = trial.expected.cursor(view == BookView.Levels ? Stream.LEVEL_BOOKS : Stream.BOOKS, instrumentId);
+        sums = trial.expected.cursor(Stream.ORDER_SUMS, instrumentId);
+        books = trial.expected.cursor(Stream.BOOKS, instrumentId);
     }
 
     @Override
@@ -28,6 +27,8 @@ final class DigestJudge implements Judge {
             case DIGEST_OF_SNAPSHOT -> onSnapshot(event.first(), event.second());
             case DIGEST_OF_RUN ->
                 onRun(event.first(), event.second(), event.message().getLong(0));
+            case DIGEST_OF_LEVELS ->
+                trial.violations.add(Kind.WRONG_FEED, "%s was sent a message of another view", name);
             default -> {}
         }
     }

@@ -21,12 +21,11 @@ final class Expected {
         DEADLINES,
         /** The book's fingerprint after each feed message. */
         BOOKS,
-        /** The same for the book of price levels. This and the next two are kept only for a {@link FeedDigest}. */
-        LEVEL_BOOKS,
-        /** The sum of the hashes of the feed's messages, up to each. */
+        /** The sum of the hashes of the feed's messages, up to each. This and the next two are kept only for a {@link FeedDigest}. */
         ORDER_SUMS,
-        /** The same for the price-level view. */
-        LEVEL_SUMS
+        /** The hash of the conflated view after each feed message. */
+        BEST_LEVELS,
+        FEED_TIMES
     }
 
     final Executions executions;
@@ -42,7 +41,7 @@ final class Expected {
     private final Stamp feedStamp = new Stamp();
 
     private final boolean feedDigests;
-    private final LevelView levelView = new LevelView();
+    private final Int2ObjectHashMap<ConflatedView> conflated = new Int2ObjectHashMap<>();
 
     Expected(Spill spill, Violations violations, boolean feedDigests) {
         this.feedDigests = feedDigests;
@@ -84,9 +83,10 @@ final class Expected {
         append(Stream.BOOKS, instrumentId, fingerprints[instrumentId]);
         rules.onFeed(message);
         if (feedDigests) {
-            accumulate(Stream.LEVEL_BOOKS, instrumentId, RebuiltBook.levelFingerprintChange(message));
             accumulate(Stream.ORDER_SUMS, instrumentId, feedStamp.hash(message));
-            accumulate(Stream.LEVEL_SUMS, instrumentId, feedStamp.hash(levelView.of(message)));
+            ConflatedView view = conflated.computeIfAbsent(instrumentId, unused -> new ConflatedView());
+            append(Stream.BEST_LEVELS, instrumentId, feedStamp.hashOfLevels(view.after(message)));
+            append(Stream.FEED_TIMES, instrumentId, message.getLong(Messages.TIME));
         }
     }
 

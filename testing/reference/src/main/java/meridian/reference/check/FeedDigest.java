@@ -1,6 +1,7 @@
 package meridian.reference.check;
 
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.ConflatedLevelsDecoder;
 import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
@@ -13,6 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Records one subscription to one book in a few bytes: a fingerprint for each snapshot, and a sum of hashes for each run of
  * consecutive messages. Give it every message as it comes off the wire. A gap or a repeat starts a new run, so it shows.
+ * Conflated levels are recorded as a hash of each message.
  */
 public final class FeedDigest {
     /** So that a violation can say roughly where the wrong message is. */
@@ -48,6 +50,13 @@ public final class FeedDigest {
                 flush();
                 recorder.digestOfSnapshot(subscriberId, Messages.feedNumber(message), fingerprint);
             }
+            case ConflatedLevelsDecoder.TEMPLATE_ID ->
+                recorder.digestOfLevels(
+                        subscriberId,
+                        Messages.feedNumber(message),
+                        stamp.hashOfLevels(message),
+                        message.getLong(Messages.SEQUENCE),
+                        message.getLong(Messages.TIME));
             default -> add(Messages.feedNumber(message));
         }
     }

@@ -49,7 +49,7 @@ final class Hearing {
             switch (event.kind()) {
                 case FEED_SUBSCRIBED -> onFeedEvent((int) event.first(), event);
                 case FEED_RECEIVED -> onFeedEvent(Messages.instrumentId(event.message()), event);
-                case DIGEST_SUBSCRIBED, DIGEST_OF_SNAPSHOT, DIGEST_OF_RUN -> onDigestEvent(event);
+                case DIGEST_SUBSCRIBED, DIGEST_OF_SNAPSHOT, DIGEST_OF_RUN, DIGEST_OF_LEVELS -> onDigestEvent(event);
                 default -> onSessionEvent(event);
             }
         } catch (IndexOutOfBoundsException e) {
@@ -81,7 +81,9 @@ final class Hearing {
         if (isOurs(event.party())) {
             digests.computeIfAbsent(
                             event.party(),
-                            id -> new DigestJudge(trial, id, (int) event.first(), BookView.get((short) event.second())))
+                            id -> event.second() == BookView.Conflated.value()
+                                    ? new ConflatedJudge(trial, id, (int) event.first())
+                                    : new DigestJudge(trial, id, (int) event.first()))
                     .onEvent(event);
         }
     }

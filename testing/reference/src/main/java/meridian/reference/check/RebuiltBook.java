@@ -25,20 +25,11 @@ final class RebuiltBook {
 
     /** Adding this up over a feed gives the fingerprint of its book, without building the book. */
     static long fingerprintChange(DirectBuffer message) {
-        return fingerprintChange(message, true);
-    }
-
-    /** The same for a book that has one order, with ID 0, for each price level. */
-    static long levelFingerprintChange(DirectBuffer message) {
-        return fingerprintChange(message, false);
-    }
-
-    private static long fingerprintChange(DirectBuffer message, boolean byOrder) {
         BookOrderAddedDecoder change = change(message);
         if (change == null) {
             return 0;
         }
-        long weight = change.quantity() * Stamp.mix(byOrder ? change.orderId() : 0, change.sideRaw(), change.price());
+        long weight = change.quantity() * Stamp.mix(change.orderId(), change.sideRaw(), change.price());
         return Messages.template(message) == BookOrderAddedDecoder.TEMPLATE_ID ? weight : -weight;
     }
 

@@ -59,6 +59,14 @@ final class Stamp {
         return HASHER.hashBytesToLong(bytes, 0, message.capacity());
     }
 
+    /** Leaves out the record's number and time, since a book may stay the same for many records. */
+    long hashOfLevels(DirectBuffer levels) {
+        levels.getBytes(0, bytes, 0, levels.capacity());
+        copy.putLong(Messages.SEQUENCE, 0);
+        copy.putLong(Messages.TIME, 0);
+        return HASHER.hashBytesToLong(bytes, 0, levels.capacity());
+    }
+
     int digest(DirectBuffer message) {
         message.getBytes(0, bytes, 0, message.capacity());
         return digestOfCopy(message.capacity());

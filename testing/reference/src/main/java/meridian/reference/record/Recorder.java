@@ -17,7 +17,7 @@ public final class Recorder implements AutoCloseable {
     private static final DirectBuffer NO_MESSAGE = new UnsafeBuffer(new byte[0]);
 
     private final RecordingWriter writer;
-    private final UnsafeBuffer sum = new UnsafeBuffer(new byte[Long.BYTES]);
+    private final UnsafeBuffer numbers = new UnsafeBuffer(new byte[2 * Long.BYTES]);
 
     public Recorder(Path file) throws IOException {
         writer = new RecordingWriter(file);
@@ -67,7 +67,7 @@ public final class Recorder implements AutoCloseable {
         record(EventKind.FEED_RECEIVED, subscriberId, 0, 0, 0, message, offset, length);
     }
 
-    /** This and the next two are for a {@code FeedDigest}. */
+    /** This and the next three are for a {@code FeedDigest}. */
     public void digestSubscribed(int subscriberId, int instrumentId, int view) {
         record(EventKind.DIGEST_SUBSCRIBED, subscriberId, 0, instrumentId, view);
     }
@@ -78,8 +78,15 @@ public final class Recorder implements AutoCloseable {
 
     /** The event's message is the sum. */
     public void digestOfRun(int subscriberId, long firstNumber, long lastNumber, long sumOfHashes) {
-        sum.putLong(0, sumOfHashes);
-        record(EventKind.DIGEST_OF_RUN, subscriberId, 0, firstNumber, lastNumber, sum, 0, Long.BYTES);
+        numbers.putLong(0, sumOfHashes);
+        record(EventKind.DIGEST_OF_RUN, subscriberId, 0, firstNumber, lastNumber, numbers, 0, Long.BYTES);
+    }
+
+    /** The event's message is the record's number and then its time. */
+    public void digestOfLevels(int subscriberId, long number, long hash, long sequence, long venueNanos) {
+        numbers.putLong(0, sequence);
+        numbers.putLong(Long.BYTES, venueNanos);
+        record(EventKind.DIGEST_OF_LEVELS, subscriberId, 0, number, hash, numbers, 0, 2 * Long.BYTES);
     }
 
     /** Every ExecutionReport with its MsgSeqNum and PossDupFlag, turned back into a {@code ClearingFill}. */

@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookView;
@@ -18,22 +16,18 @@ import meridian.protocol.sbe.SnapshotStartEncoder;
 import meridian.reference.check.Run.Seen;
 import meridian.reference.check.Violations.Kind;
 import meridian.reference.record.EventKind;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A subscriber that is recorded by digest, and that joins the busiest feed from a snapshot halfway through. */
 class DigestChecksTest extends PlantedBugs {
     private final List<UnsafeBuffer> snapshot = new ArrayList<>();
     private final List<UnsafeBuffer> messages = new ArrayList<>();
 
-    @ParameterizedTest
-    @EnumSource(names = {"Orders", "Levels"})
-    void aWrongMessage(BookView view) throws IOException {
-        subscribe(view);
+    @Test
+    void aWrongMessage() throws IOException {
+        subscribe();
         expectNothingWrong();
 
         UnsafeBuffer wrong = messages.get(messages.size() / 2);
@@ -41,10 +35,9 @@ class DigestChecksTest extends PlantedBugs {
         expect(Kind.WRONG_FEED, "differs from the model's in numbers");
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"Orders", "Levels"})
-    void aSnapshotThatLacksAnEntryAndALostLastMessage(BookView view) throws IOException {
-        subscribe(view);
+    @Test
+    void aSnapshotThatLacksAnEntryAndALostLastMessage() throws IOException {
+        subscribe();
         snapshot.remove(1);
         messages.remove(messages.size() - 1);
         expect(Kind.BOOK, "another snapshot");
@@ -53,7 +46,7 @@ class DigestChecksTest extends PlantedBugs {
 
     @Test
     void aMessageRepeatedLostOrOutOfTurn() throws IOException {
-        subscribe(BookView.Levels);
+        subscribe();
         messages.add(5, messages.get(5));
         expect(Kind.FEED_ORDER, "went from number");
 
@@ -67,13 +60,13 @@ class DigestChecksTest extends PlantedBugs {
 
     @Test
     void aSubscriptionThatStaysSilent() throws IOException {
-        subscribe(BookView.Levels);
+        subscribe();
         snapshot.clear();
         messages.clear();
         expect(Kind.MISSING_FEED, "ends at number 0");
     }
 
-    private void subscribe(BookView view) {
+    private void subscribe() {
         List<Seen> feed = run.all(event -> event.kind == EventKind.FEED_RECEIVED).stream()
                 .collect(Collectors.groupingBy(event -> event.first))
                 .values()
@@ -85,33 +78,27 @@ class DigestChecksTest extends PlantedBugs {
         while (joinedAt < feed.size() / 2 || book.orders(Side.Buy).size() < 2) {
             book.apply(feed.get(joinedAt++).message);
         }
-        takeSnapshot(book, view, joinedAt);
+        takeSnapshot(book, joinedAt);
         for (Seen event : feed.subList(joinedAt, feed.size())) {
-            DirectBuffer sent = view == BookView.Levels ? new LevelView().of(event.message) : event.message;
-            messages.add(new UnsafeBuffer(sent.byteArray().clone()));
+            messages.add(new UnsafeBuffer(event.message.byteArray().clone()));
         }
         run.moreToRecord = recorder -> {
-            FeedDigest digest = new FeedDigest(recorder, 77, (int) feed.get(0).first, view);
+            FeedDigest digest = new FeedDigest(recorder, 77, (int) feed.get(0).first, BookView.Orders);
             snapshot.forEach(message -> digest.onReceived(message, 0, message.capacity()));
             messages.forEach(message -> digest.onReceived(message, 0, message.capacity()));
             digest.flush();
         };
     }
 
-    private void takeSnapshot(RebuiltBook book, BookView view, long number) {
+    private void takeSnapshot(RebuiltBook book, long number) {
         add(new SnapshotStartEncoder()).number(number);
         for (Side side : List.of(Side.Buy, Side.Sell)) {
-            Map<List<Long>, Long> entries = new LinkedHashMap<>();
             book.orders(side)
-                    .forEach(order -> entries.merge(
-                            List.of(view == BookView.Levels ? 0 : order.orderId(), order.price()),
-                            order.shownQuantity(),
-                            Long::sum));
-            entries.forEach((key, quantity) -> add(new SnapshotEntryEncoder())
-                    .orderId(key.get(0))
-                    .side(side)
-                    .price(key.get(1))
-                    .quantity(quantity));
+                    .forEach(order -> add(new SnapshotEntryEncoder())
+                            .orderId(order.orderId())
+                            .side(side)
+                            .price(order.price())
+                            .quantity(order.shownQuantity()));
         }
         add(new SnapshotEndEncoder()).number(number);
     }
