@@ -27,6 +27,10 @@
     <module>roles/marketdata</module>
     <module>roles/dropcopy</module>
     <module>frontend/orders</module>
+    <module>frontend/common</module>
+    <module>frontend/feeds</module>
+    <module>frontend/queries</module>
+    <module>frontend/clearing</module>
     <module>clients/java</module>
     <module>apps/operator</module>
     <module>testing/simulator</module>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>meridian-dropcopy</artifactId>
-  <description>FIX 4.4 execution reports for clearing firms.</description>
+  <description>Publishes clearing firms' fills to the front ends.</description>
 
   <dependencies>
     <dependency>

@@ -3,7 +3,10 @@ package meridian.operator;
 import java.io.IOException;
 import meridian.delivery.DeliveryStatus;
 import meridian.dropcopy.DropCopy;
+import meridian.frontend.clearing.Clearing;
+import meridian.frontend.feeds.Feeds;
 import meridian.frontend.orders.OrderFrontEnd;
+import meridian.frontend.queries.QueryFrontEnd;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
 import meridian.operator.warmup.SequencerWarmUp;
@@ -45,6 +48,15 @@ public final class Roles {
         DeliveryStatus delivery = new DeliveryStatus(node.admin());
         if (node.config().has(NodeRole.ORDERS)) {
             OrderFrontEnd.start(node, delivery);
+        }
+        if (node.config().has(NodeRole.FEEDS)) {
+            Feeds.start(node, delivery);
+        }
+        if (node.config().has(NodeRole.QUERIES)) {
+            QueryFrontEnd.start(node, delivery);
+        }
+        if (node.config().has(NodeRole.CLEARING)) {
+            Clearing.start(node, delivery);
         }
     }
 

@@ -11,6 +11,7 @@ import org.agrona.DirectBuffer;
 /** A front end's unanswered questions. Each goes to one replica, and soon to the other too, so a stall costs little. */
 final class OpenQuestions {
     private static final long SECOND_OPINION_NANOS = MILLISECONDS.toNanos(20);
+    private static final long AFTER_REFUSAL_NANOS = MILLISECONDS.toNanos(100);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
     private record Open(
@@ -20,12 +21,18 @@ final class OpenQuestions {
             DirectBuffer body,
             Asker asker,
             long askedNanos,
+            boolean refused,
             List<Source> putTo) {
         void putTo(Source source) {
             if (source.isServing() && !putTo.contains(source)) {
                 putTo.add(source);
                 source.ask(id, leastSequence, topic, body);
             }
+        }
+
+        /** The replica that refused is asked again if the other takes long. */
+        Open afterRefusal(long nowNanos) {
+            return new Open(id, leastSequence, topic, body, asker, nowNanos + AFTER_REFUSAL_NANOS, true, putTo);
         }
 
         void withdraw() {
@@ -39,15 +46,24 @@ final class OpenQuestions {
     private long reviewedNanos;
 
     void ask(Source first, long leastSequence, int topic, DirectBuffer body, Asker asker, long nowNanos) {
-        Open question = new Open(++lastId, leastSequence, topic, body, asker, nowNanos, new ArrayList<>(2));
+        Open question = new Open(++lastId, leastSequence, topic, body, asker, nowNanos, false, new ArrayList<>(2));
         open.put(question.id(), question);
         question.putTo(first);
     }
 
-    void onAnswer(Source from, Frame answer) {
+    void onAnswer(Source from, Source other, Frame answer, long nowNanos) {
         Open question = open.remove(answer.first());
-        if (question != null) {
-            question.putTo().remove(from);
+        if (question == null) {
+            return;
+        }
+        question.putTo().remove(from);
+        if (!question.refused()
+                && other != from
+                && other.isServing()
+                && question.asker().isRefusal(answer.bytes(), Frame.BODY)) {
+            open.put(question.id(), question.afterRefusal(nowNanos));
+            question.putTo(other);
+        } else {
             question.withdraw();
             question.asker().onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
         }

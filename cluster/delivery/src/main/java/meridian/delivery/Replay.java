@@ -68,6 +68,12 @@ public record Replay(int key, long from, int limit) {
                 }
             }
 
+            /** One that has been running for longer may still have in memory what the archive has dropped. */
+            @Override
+            public boolean isRefusal(DirectBuffer answer, int offset) {
+                return answer.getLong(offset) != 0;
+            }
+
             @Override
             public boolean isWanted() {
                 return reader.isWanted();

@@ -152,7 +152,7 @@ public final class ReplicaPair {
 
     void take(Source source, Frame frame) {
         if (frame.kind() == Frame.Kind.ANSWER) {
-            questions.onAnswer(source, frame);
+            questions.onAnswer(source, sources[source == sources[0] ? sources.length - 1 : 0], frame, clock.nanoTime());
         } else if (frame.kind() == Frame.Kind.OUTPUT) {
             takeOutput(source, frame);
         } else {

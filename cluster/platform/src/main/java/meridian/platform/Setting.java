@@ -25,7 +25,14 @@ public enum Setting {
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 
     // Market data
-    MARKETDATA_CONNECTIONS(512, 1, 1_000_000, "Subscribers that one market data replica takes"),
+    FEEDS_CONNECTIONS(
+            10_000, 1, 1_000_000, "Subscribers that one feeds front end takes; keep it under the open-file limit"),
+    FEEDS_CONNECTIONS_PER_ACCOUNT(32, 1, 1_000_000, "How many of them may be of one account"),
+    FEEDS_THREADS(
+            0,
+            0,
+            16,
+            "Threads for subscribers in each feeds front end; 0 is one for every 16 processors, and at most 4"),
     // Gateway
     GATEWAY_CONNECTIONS(
             18_000, 1, 10_000_000, "More clients go to other gateways; keep it 2,000 a desk under the open-file limit"),

@@ -10,6 +10,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
+import meridian.replica.output.AccessWarnings;
 import meridian.replica.output.RecentOutput;
 import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
@@ -25,6 +26,7 @@ final class Follower implements RecordHandler {
     private final StreamTail tail;
     private final ChainHistory chains;
     private final RecentOutput recent;
+    private final AccessWarnings accessWarnings;
     private final Certifier certifier;
     private final ReadAhead readAhead;
     private final Foresight foresight;
@@ -42,6 +44,7 @@ final class Follower implements RecordHandler {
         this.tail = tail;
         this.chains = chains;
         this.recent = recent;
+        accessWarnings = new AccessWarnings(core, recent);
         this.stopsAtMarkers = stopsAtMarkers;
         foresight = new Foresight(core, this);
         chains.restart(core.sequence(), core.chain());
@@ -79,6 +82,9 @@ final class Follower implements RecordHandler {
         if (mayCutShort && recent.hasEnoughForOneCycle()) {
             cutShort = true;
             return;
+        }
+        if (kind == RecordKind.REQUEST) {
+            accessWarnings.beforeRequest(sequence, timeNanos, writerId, payload, offset, length);
         }
         try {
             core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);

@@ -7,5 +7,11 @@ public enum Channel {
     /** Keyed by instrument ID. */
     FEED,
     /** Keyed by the ID of a clearing session. */
-    CLEARING
+    CLEARING;
+
+    /**
+     * No instrument or session has this ID. Under it, and with no number, a replica puts {@code AccessChanging} among the
+     * output of {@link #FEED} and {@link #CLEARING}, for its front ends.
+     */
+    public static final int ACCESS_KEY = 0;
 }

@@ -1,15 +1,26 @@
 package meridian.dropcopy;
 
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import meridian.core.Core;
+import meridian.core.view.InstrumentView;
+import meridian.core.view.Listing;
+import meridian.delivery.Outlets;
+import meridian.delivery.topics.Notations;
+import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
+import meridian.protocol.fix.ExecutionReport.Notation;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.RoleFactory;
+import meridian.replica.serve.FrontEnds;
+import meridian.replica.serve.PacedLooks;
+import org.agrona.DirectBuffer;
 
-/** The drop copy role: a FIX 4.4 acceptor that reports each clearing firm's fills. See docs/drop-copy.md. */
+/** The drop copy role: supplies the clearing front ends with every firm's fills. See docs/drop-copy.md. */
 public final class DropCopy implements RoleFactory {
-    /** Kept here because it must not start again when a rebuilt replica opens a new role. */
-    private int reservations;
+    private static final int LISTING_MICROS = 100;
 
     @Override
     public Set<Channel> channels() {
@@ -18,7 +29,46 @@ public final class DropCopy implements RoleFactory {
 
     @Override
     public Role open(ReplicaContext replica) {
-        long incarnation = replica.node().incarnation();
-        return new Acceptor(replica, () -> incarnation << Integer.SIZE | Integer.toUnsignedLong(++reservations));
+        PacedLooks looks = new PacedLooks(replica);
+        FrontEnds frontEnds = new FrontEnds(
+                replica,
+                NodeRole.DROPCOPY,
+                Channel.CLEARING,
+                question -> looks.add(question, LISTING_MICROS, DropCopy::notations, Notations::encode));
+        return new Publisher(frontEnds.outlets(), looks);
+    }
+
+    private static Map<Integer, Notation> notations(Core core) {
+        Map<Integer, Notation> notations = new TreeMap<>();
+        for (int id = 1; id <= Core.MAX_INSTRUMENT_ID; id++) {
+            InstrumentView instrument = core.instrument(id);
+            if (instrument != null) {
+                Listing listing = instrument.listing();
+                int quoteDecimals = core.asset(listing.quoteAssetId()).decimals();
+                notations.put(
+                        id,
+                        new Notation(
+                                listing.symbol(), listing.priceDecimals(), listing.quantityDecimals(), quoteDecimals));
+            }
+        }
+        return notations;
+    }
+
+    private record Publisher(Outlets outlets, PacedLooks looks) implements Role {
+        @Override
+        public void onOutput(
+                Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
+            outlets.sendToAll(sessionId, number, message, offset, length);
+        }
+
+        @Override
+        public int poll(long nowNanos) {
+            return outlets.poll(nowNanos) + looks.poll(nowNanos);
+        }
+
+        @Override
+        public void close() {
+            outlets.close();
+        }
     }
 }

@@ -6,7 +6,7 @@ import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.RoleFactory;
 
-/** The market data role: each instrument's feed, from a snapshot or from a number. See docs/market-data.md. */
+/** The market data role: supplies the feeds front ends. See docs/market-data.md. */
 public final class MarketData implements RoleFactory {
     @Override
     public Set<Channel> channels() {

@@ -1,65 +1,50 @@
 package meridian.marketdata;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
-import meridian.core.Core;
+import meridian.delivery.Question;
+import meridian.delivery.topics.BookRange;
 import meridian.marketdata.display.Display;
-import meridian.marketdata.snapshot.Snapshots;
-import meridian.platform.Setting;
-import meridian.platform.net.Wire;
+import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
-import meridian.replica.serve.ClientServer;
+import meridian.replica.serve.FrontEnds;
+import meridian.replica.serve.PacedLooks;
 import org.agrona.DirectBuffer;
 
-/** Hands each instrument's certified feed to its subscriptions. */
+/** Sends every instrument's certified feed to the front ends, and reads books for them. */
 final class Publisher implements Role {
-    private final List<List<Subscription>> byInstrument = Stream.<List<Subscription>>generate(ArrayList::new)
-            .limit(Core.MAX_INSTRUMENT_ID + 1)
-            .toList();
-    private final Snapshots snapshots;
+    private final FrontEnds frontEnds;
+    private final PacedLooks looks;
     private final Display display;
-    private final ClientServer server;
 
     Publisher(ReplicaContext replica) {
-        snapshots = new Snapshots(replica);
+        looks = new PacedLooks(replica);
         display = new Display(replica);
-        int maxClients = (int) replica.node().cluster().get(Setting.MARKETDATA_CONNECTIONS);
-        server = new ClientServer(
-                replica,
-                Wire.SOUP,
-                maxClients,
-                maxClients,
-                (port, link) -> new Subscriber(port, link, this, snapshots));
+        frontEnds = new FrontEnds(replica, NodeRole.MARKETDATA, Channel.FEED, this::onQuestion);
     }
 
     @Override
     public void onOutput(Channel channel, int instrumentId, long number, DirectBuffer message, int offset, int length) {
-        snapshots.onFeed(instrumentId, message, offset);
         display.onFeed(instrumentId, message, offset);
-        List<Subscription> subscriptions = byInstrument.get(instrumentId);
-        for (int index = 0; index < subscriptions.size(); index++) {
-            subscriptions.get(index).offer(number, message, offset, length);
-        }
+        frontEnds.outlets().sendToAll(instrumentId, number, message, offset, length);
     }
 
     @Override
     public int poll(long nowNanos) {
-        return snapshots.poll(nowNanos) + server.poll(nowNanos) + display.poll(nowNanos);
+        return frontEnds.outlets().poll(nowNanos) + looks.poll(nowNanos) + display.poll(nowNanos);
     }
 
     @Override
     public void close() {
-        server.close();
+        frontEnds.outlets().close();
     }
 
-    void add(Subscription subscription) {
-        byInstrument.get(subscription.instrumentId()).add(subscription);
-    }
-
-    void remove(Subscription subscription) {
-        byInstrument.get(subscription.instrumentId()).remove(subscription);
+    private void onQuestion(Question question) {
+        BookRange range = BookRange.decode(question.body());
+        looks.add(
+                question,
+                BookReader.expectedMicros(range),
+                core -> BookReader.read(core, range),
+                BookRange.Contents::encode);
     }
 }

@@ -54,7 +54,7 @@ public final class LocalCluster implements AutoCloseable {
                 layout.nodes(role, role == NodeRole.SEQUENCER || role == NodeRole.MATCHING ? 3 : 2);
             }
         }
-        return layout;
+        return layout.nodes(Set.of(NodeRole.FEEDS, NodeRole.QUERIES, NodeRole.CLEARING), 2);
     }
 
     /** Writes the files of a new cluster, with a new operator password. Nothing runs before {@link #form}. */

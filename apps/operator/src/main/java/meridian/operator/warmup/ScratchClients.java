@@ -46,7 +46,7 @@ final class ScratchClients implements Duty {
                     traders.add(new ScratchTrader(id));
                 }
             }
-            case MARKETDATA -> {
+            case FEEDS -> {
                 var client = new MarketDataClient(
                         network,
                         clock,
@@ -55,11 +55,11 @@ final class ScratchClients implements Duty {
                         password,
                         (instrumentId, message, offset, length) -> received.incrementAndGet());
                 for (int id = 1; id <= ScratchMarket.INSTRUMENTS; id++) {
-                    client.subscribe(id, id % 8 == 0 ? BookView.Levels : BookView.Orders, id % 2);
+                    client.subscribe(id, BookView.get((short) (1 + id % 3)), id % 2);
                 }
                 subscribers.add(client);
             }
-            case DROPCOPY ->
+            case CLEARING ->
                 subscribers.add(new DropCopyClient(
                         network,
                         clock,

@@ -113,14 +113,25 @@ public final class ScratchCluster implements AutoCloseable {
                 new NodeConfig(id, "scratch-replica", rehearsed, host, port, directory.resolve("replica")),
                 new NodeConfig(VENUE_ID, "scratch-venue", NodeRole.SEQUENCER, host, venuePort, directory),
                 new NodeConfig(VENUE_ID + 1, "scratch-relay", NodeRole.RELAY, host, venuePort, directory)));
-        if (role == NodeRole.GATEWAY) {
+        if (role.inFront().isPresent()) {
             nodes.add(new NodeConfig(
-                    VENUE_ID + 2, "scratch-front-end", NodeRole.ORDERS, host, venuePort - NodeConfig.PORTS, directory));
+                    VENUE_ID + 2,
+                    "scratch-front-end",
+                    role.inFront().get(),
+                    host,
+                    venuePort - NodeConfig.PORTS,
+                    directory));
         }
         return new ClusterConfig(
                 "scratch",
                 "",
                 nodes,
-                Map.of(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.min(), Setting.GATEWAY_DESKS, 1L));
+                Map.of(
+                        Setting.RECENT_OUTPUT_MB,
+                        Setting.RECENT_OUTPUT_MB.min(),
+                        Setting.GATEWAY_DESKS,
+                        1L,
+                        Setting.FEEDS_THREADS,
+                        1L));
     }
 }

@@ -19,8 +19,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * Asks the risk replicas, moving between them as needed. Each call polls the network until it has its answer, or throws
- * {@link QueryException}. No answer is older than the one before it, whichever replica gives it.
+ * Asks the front ends for queries, moving between them as needed. Each call polls the network until it has its answer, or throws
+ * {@link QueryException}. No answer is older than the one before it, whichever of them gives it.
  */
 public final class QueryClient extends SoupReplicaConnection {
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
@@ -129,7 +129,7 @@ public final class QueryClient extends SoupReplicaConnection {
                 query = null;
                 // Or a late answer would be taken for the next query's.
                 moveOn("no answer");
-                throw new QueryException("no risk replica answered; the last was " + reason);
+                throw new QueryException("no front end answered; the last was " + reason);
             }
             doWork(nowNanos);
             network.poll(idleNanos());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
@@ -86,17 +87,25 @@ public final class ClusterLayout {
         return this;
     }
 
+    private boolean isSupplied(NodeRole role) {
+        return !role.isFrontEnd()
+                || groups.values().stream()
+                        .anyMatch(group -> group.count() > 0 && group.roles().contains(role.behind()));
+    }
+
+    /** A front end's role is left out if no replica would supply it. */
     public ClusterConfig build() {
         List<NodeConfig> nodes = new ArrayList<>();
         int nextPort = basePort;
         for (Group group : groups.values().stream()
                 .sorted(Comparator.comparing(Group::firstRole))
                 .toList()) {
-            for (int number = 1; number <= group.count(); number++) {
+            Set<NodeRole> roles =
+                    group.roles().stream().filter(this::isSupplied).collect(Collectors.toSet());
+            for (int number = 1; number <= group.count() && !roles.isEmpty(); number++) {
                 String name = group.name() + "-" + number;
                 int port = basePort == 0 ? FreePorts.next() : nextPort;
-                var node =
-                        new NodeConfig(nodes.size() + 1, name, group.roles(), LOOPBACK, port, directory.resolve(name));
+                var node = new NodeConfig(nodes.size() + 1, name, roles, LOOPBACK, port, directory.resolve(name));
                 nodes.add(node);
                 nextPort += node.portCount();
             }

@@ -6,21 +6,21 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Things that wait for something scarce, grouped by who sent them, so that one sender cannot crowd out another. */
-final class Groups<K, T> {
+public final class Groups<K, T> {
     private final Map<K, Deque<T>> groups = new LinkedHashMap<>();
     private int size;
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    void add(K key, T member) {
+    public void add(K key, T member) {
         groups.computeIfAbsent(key, absent -> new ArrayDeque<>(1)).addLast(member);
         size++;
     }
 
     /** Returns whether it was there. */
-    boolean remove(K key, T member) {
+    public boolean remove(K key, T member) {
         Deque<T> group = groups.get(key);
         if (group == null || !group.remove(member)) {
             return false;
@@ -33,7 +33,7 @@ final class Groups<K, T> {
     }
 
     /** The one to drop when there is no room. There must be one. */
-    T oldestOfLargest() {
+    public T oldestOfLargest() {
         Deque<T> largest = null;
         for (Deque<T> group : groups.values()) {
             largest = largest == null || group.size() > largest.size() ? group : largest;

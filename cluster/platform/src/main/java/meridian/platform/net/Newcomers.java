@@ -46,7 +46,7 @@ public final class Newcomers {
     }
 
     /** Whoever has one IPv6 address usually has all those with the same first half. */
-    private static Object source(InetAddress from) {
+    public static Object source(InetAddress from) {
         return from instanceof Inet6Address ? ByteBuffer.wrap(from.getAddress()).getLong() : from;
     }
 

@@ -1,2 +1,2 @@
-/** What risk, market data and drop copy share in serving clients: logins, connections and cursors. */
+/** How a role serves its front ends. */
 package meridian.replica.serve;

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
+import meridian.core.view.LevelView;
 import meridian.core.view.Listing;
 import meridian.platform.Admin;
 import meridian.protocol.sbe.Side;
@@ -37,12 +38,13 @@ public final class Display {
     private final Tape tape = new Tape();
     private final Queue<Question> questions = new ArrayBlockingQueue<>(MAX_WAITING);
 
-    private Question held;
-    private Object heldAnswer;
-    private long heldSequence;
+    private boolean looking;
     private long lookedNanos;
 
-    private record Question(Function<Display, Object> look, CompletableFuture<Object> answer) {}
+    /** What was found in the core, to be put together with the trades as they stand at the same record. */
+    private interface View extends Function<Tape, Object> {}
+
+    private record Question(Function<Core, View> look, CompletableFuture<Object> answer) {}
 
     public Display(ReplicaContext replica) {
         this.replica = replica;
@@ -58,7 +60,7 @@ public final class Display {
             if (instrumentId < 1 || instrumentId > Core.MAX_INSTRUMENT_ID) {
                 throw new IllegalArgumentException("instrument IDs go from 1 to " + Core.MAX_INSTRUMENT_ID);
             }
-            return ask(questions, display -> display.book(instrumentId));
+            return ask(questions, core -> book(core, instrumentId));
         });
     }
 
@@ -67,22 +69,24 @@ public final class Display {
     }
 
     public int poll(long nowNanos) {
-        if (held == null && nowNanos - lookedNanos >= LOOK_INTERVAL_NANOS) {
-            lookedNanos = nowNanos;
-            held = replica.current() ? questions.poll() : null;
-            heldAnswer = held == null ? null : held.look().apply(this);
-            heldSequence = replica.core().sequence();
-        }
-        if (held == null || replica.certified() < heldSequence) {
+        if (looking || nowNanos - lookedNanos < LOOK_INTERVAL_NANOS) {
             return 0;
         }
-        held.answer().complete(heldAnswer);
-        held = null;
+        lookedNanos = nowNanos;
+        Question question = replica.current() ? questions.poll() : null;
+        if (question == null) {
+            return 0;
+        }
+        looking = true;
+        replica.ask(question.look(), view -> {
+            looking = false;
+            question.answer().complete(view.apply(tape));
+        });
         return 1;
     }
 
     /** For the admin port's threads. */
-    private static Object ask(Queue<Question> questions, Function<Display, Object> look)
+    private static Object ask(Queue<Question> questions, Function<Core, View> look)
             throws InterruptedException, ExecutionException, TimeoutException {
         Question question = new Question(look, new CompletableFuture<>());
         if (!questions.offer(question)) {
@@ -91,39 +95,43 @@ public final class Display {
         return question.answer().get(PATIENCE_MILLIS, MILLISECONDS);
     }
 
-    private Object instruments() {
-        return IntStream.rangeClosed(1, Core.MAX_INSTRUMENT_ID)
-                .mapToObj(replica.core()::instrument)
+    private static View instruments(Core core) {
+        List<?> listed = IntStream.rangeClosed(1, Core.MAX_INSTRUMENT_ID)
+                .mapToObj(core::instrument)
                 .filter(Objects::nonNull)
                 .map(InstrumentView::listing)
                 .map(listing -> Map.of("id", listing.instrumentId(), "symbol", listing.symbol()))
                 .toList();
+        return tape -> listed;
     }
 
-    private Object book(int instrumentId) {
-        InstrumentView instrument = replica.core().instrument(instrumentId);
+    private static View book(Core core, int instrumentId) {
+        InstrumentView instrument = core.instrument(instrumentId);
         if (instrument == null) {
-            return Map.of("status", "Unlisted");
+            return tape -> Map.of("status", "Unlisted");
         }
+        long sequence = core.sequence();
+        List<LevelView> bids = core.levels(instrumentId, Side.Buy, LEVELS);
+        List<LevelView> asks = core.levels(instrumentId, Side.Sell, LEVELS);
         Listing listing = instrument.listing();
-        return Map.of(
-                "sequence", replica.core().sequence(),
+        return tape -> Map.of(
+                "sequence", sequence,
                 "status", instrument.status(),
                 "rules", instrument.rules(),
-                "bids", levels(listing, Side.Buy),
-                "asks", levels(listing, Side.Sell),
-                "trades", trades(listing));
+                "bids", levels(listing, bids),
+                "asks", levels(listing, asks),
+                "trades", trades(listing, tape));
     }
 
-    private List<?> levels(Listing listing, Side side) {
-        return replica.core().levels(listing.instrumentId(), side, LEVELS).stream()
+    private static List<?> levels(Listing listing, List<LevelView> levels) {
+        return levels.stream()
                 .map(level -> Map.of(
                         "price", decimal(level.price(), listing.priceDecimals()),
                         "quantity", decimal(level.quantity(), listing.quantityDecimals())))
                 .toList();
     }
 
-    private List<?> trades(Listing listing) {
+    private static List<?> trades(Listing listing, Tape tape) {
         return tape.newestFirst(listing.instrumentId()).stream()
                 .map(trade -> Map.of(
                         "time_ms", NANOSECONDS.toMillis(trade.timeNanos()),

@@ -16,10 +16,10 @@ import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.NodeReportEncoder;
 import meridian.protocol.sbe.PositionReportEncoder;
 import meridian.protocol.sbe.VenueReportEncoder;
-import meridian.replica.serve.Answer;
+import meridian.protocol.soup.Packets;
 
 /** Writes the core's views into an answer. */
-record Reports(Core core, Answer answer) {
+record Reports(Core core, Packets answer) {
     private static final int MAX_NODE_ID = 1023;
 
     void account(AccountView account) {

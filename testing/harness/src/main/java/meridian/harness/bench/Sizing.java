@@ -77,9 +77,17 @@ record Sizing(Workload workload, int cores) {
         return Math.max(forSockets, Math.min(wanted, cores / CORES_PER_AUDIENCE_SHARE));
     }
 
-    /** The default, unless one replica could not then take the whole audience when the other fails. */
-    private long marketDataConnections() {
-        return Math.max(Setting.MARKETDATA_CONNECTIONS.defaultValue(), workload.audience() + SPARE_CONNECTIONS);
+    /** The default, unless one front end could not then take the whole audience when another fails. */
+    private long feedsConnections() {
+        return Math.max(Setting.FEEDS_CONNECTIONS.defaultValue(), workload.audience() + SPARE_CONNECTIONS);
+    }
+
+    /** The audience is dealt to the traders' sessions in turn, and those to accounts. */
+    private long feedsConnectionsPerAccount() {
+        int mostOfOneAccount =
+                ceilDiv(workload.audience(), workload.sessions()) * ceilDiv(workload.sessions(), workload.accounts());
+        return Math.max(
+                Setting.FEEDS_CONNECTIONS_PER_ACCOUNT.defaultValue(), Math.min(workload.audience(), mostOfOneAccount));
     }
 
     private int desks() {
@@ -96,7 +104,8 @@ record Sizing(Workload workload, int cores) {
                 .nodes(NodeRole.GATEWAY, gateways)
                 .nodes(NodeRole.ORDERS, gateways)
                 .nodes(NodeRole.MATCHING, matching)
-                .set(Setting.MARKETDATA_CONNECTIONS, marketDataConnections())
+                .set(Setting.FEEDS_CONNECTIONS, feedsConnections())
+                .set(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT, feedsConnectionsPerAccount())
                 .set(Setting.RETAIN_MESSAGES, retainedMessages())
                 .set(Setting.WARM_UP_MS, needsWarmUp() ? Setting.WARM_UP_MS.defaultValue() : 0);
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;

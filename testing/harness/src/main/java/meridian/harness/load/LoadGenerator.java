@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -92,13 +91,15 @@ public final class LoadGenerator implements AutoCloseable {
 
     public void assign(Workload workload, Passwords passwords, ClusterConfig cluster) throws IOException {
         Map<NodeRole, List<Assignment.Address>> services = new EnumMap<>(NodeRole.class);
-        Arrays.stream(NodeRole.values())
-                .forEach(role -> services.put(
+        for (NodeRole role : NodeRole.values()) {
+            if (role.isServed()) {
+                services.put(
                         role,
-                        cluster.nodes(role).stream()
-                                .map(node -> new Assignment.Address(
-                                        node.clientHost(), node.serviceAddress().getPort()))
-                                .toList()));
+                        cluster.serviceAddresses(role).stream()
+                                .map(address -> new Assignment.Address(address.getHostString(), address.getPort()))
+                                .toList());
+            }
+        }
         String certificate = cluster.keys().isEmpty()
                 ? null
                 : Files.readString(cluster.keys().get().nodeAuthority().certificate());

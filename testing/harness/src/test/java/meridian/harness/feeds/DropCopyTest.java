@@ -36,7 +36,7 @@ class DropCopyTest {
     private static final int OTHER_FIRM = 3;
 
     private final ScriptedVenue venue = new ScriptedVenue(2);
-    private List<InetSocketAddress> replicas;
+    private List<InetSocketAddress> frontEnds;
 
     @BeforeEach
     void twoFirmsHaveTwoFillsEach() {
@@ -46,7 +46,7 @@ class DropCopyTest {
         venue.openTrader(11, OTHER_FIRM, 1_000_000_000_000L);
         venue.trade(10, 11, 1, MID, 5);
         venue.trade(11, 10, 1, MID, 7);
-        replicas = venue.start(NodeRole.DROPCOPY, DropCopy::new);
+        frontEnds = venue.start(NodeRole.DROPCOPY, DropCopy::new);
     }
 
     @AfterEach
@@ -55,33 +55,54 @@ class DropCopyTest {
     }
 
     @Test
-    void aFirmGetsExactlyItsOwnFillsAcrossAFreezeAndARebuiltReplica() {
+    void aFirmGetsExactlyItsOwnFillsAcrossAFreezeAndARestartedFrontEnd() {
         List<DirectBuffer> fills = new ArrayList<>();
         DropCopyClient client = new DropCopyClient(
                 venue,
                 venue,
-                replicas,
+                frontEnds,
                 FIRM,
                 PASSWORD,
                 1,
                 (number, fill, offset, length) -> fills.add(ScriptedVenue.copy(fill, offset, length)));
         venue.clients.add(client);
         tradeFor(100);
-        ScriptedReplica first = venue.replicaAt(client.replica());
+        ScriptedFrontEnd first = venue.frontEndAt(client.replica());
         first.frozen = true;
         tradeFor(2_500);
         assertThat(client.replica()).isNotEqualTo(first.address());
 
-        first.fence();
+        first.stop();
         venue.run(5);
         first.frozen = false;
-        first.open();
-        venue.replicaAt(client.replica()).fence();
+        first.start();
+        venue.frontEndAt(client.replica()).stop();
         tradeFor(300);
 
         List<DirectBuffer> expected = fillsOf(FIRM);
         venue.runUntil("every fill", () -> fills.size() >= expected.size());
         assertThat(fills).hasSizeGreaterThan(500).isEqualTo(expected);
+    }
+
+    @Test
+    void replicasThatFreezeOrAreRebuiltInTurnDisconnectNobody() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        venue.replicas.get(0).frozen = true;
+        venue.list(3);
+        venue.trade(10, 11, 3, MID, 1);
+        firm.expect("4 8 3-1");
+
+        venue.replicas.get(0).fence();
+        venue.run(5);
+        venue.replicas.get(0).frozen = false;
+        venue.replicas.get(0).open();
+        venue.run(200);
+        venue.replicas.get(1).fence();
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("5 8 4-1");
+        firm.resend(2, 2);
+        firm.expect("2 8 again 2-2");
     }
 
     @Test
@@ -179,17 +200,16 @@ class DropCopyTest {
     }
 
     @Test
-    void butNotOnWhatOneOfThemStillHas() {
+    void butNotOnWhatOneReplicaStillHas() {
         for (ScriptedReplica forgetful : venue.replicas) {
             venue.replicas.forEach(replica -> replica.oldestRetained = replica == forgetful ? 2 : 1);
-
             assertThat(newsOfAClientWith(PASSWORD)).containsExactly("a fill", "a fill");
         }
     }
 
     private List<String> newsOfAClientWith(String password) {
         List<String> news = new ArrayList<>();
-        venue.clients.add(new DropCopyClient(venue, venue, replicas, FIRM, password, 1, new DropCopyListener() {
+        venue.clients.add(new DropCopyClient(venue, venue, frontEnds, FIRM, password, 1, new DropCopyListener() {
             @Override
             public void onFill(long number, DirectBuffer fill, int offset, int length) {
                 news.add("a fill");
@@ -230,7 +250,7 @@ class DropCopyTest {
         private final List<String> heard = new ArrayList<>();
         private final FixReader reader = new FixReader(this::note);
         private final FixWriter writer = new FixWriter("FIRM", Fix.VENUE);
-        private final Link link = venue.connect(replicas.get(0), Wire.RAW, this);
+        private final Link link = venue.connect(frontEnds.get(0), Wire.RAW, this);
         private long number = 40;
 
         Firm(int sessionId, String password, Consumer<FixWriter> extra) {

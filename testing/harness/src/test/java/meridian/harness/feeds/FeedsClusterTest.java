@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Risk, market data and drop copy as real processes. Each test has its own instrument and accounts. */
+/** Risk, market data and drop copy, with their front ends, as real processes. Each test has its own instrument and accounts. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FeedsClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -78,7 +78,7 @@ class FeedsClusterTest {
     }
 
     @Test
-    void aStockFixEngineGetsEveryFillOnceWhileItsReplicaIsKilledAndRebuilt() throws Exception {
+    void aStockFixEngineGetsEveryFillOnceWhileAReplicaAndItsFrontEndAreKilledAndRebuilt() throws Exception {
         list(1);
         Queue<String> filled = new ConcurrentLinkedQueue<>();
         try (TraderClient buyer = trader(10, FIRM, RICH, filled);
@@ -89,12 +89,16 @@ class FeedsClusterTest {
                 await("reports to flow", () -> trade(buyer, seller, 1) && firm.execIds.size() >= enough);
                 String serving = firm.session().getResponder().getRemoteAddress();
                 NodeConfig victim = nodeOnPort(Integer.parseInt(serving.substring(serving.lastIndexOf(':') + 1)));
+                String replica =
+                        cluster.config().nodes(NodeRole.DROPCOPY).get(kill).name();
                 CompletableFuture<Void> rebuilt = CompletableFuture.runAsync(() -> {
-                    cluster.wipe(victim.name());
-                    cluster.start(victim.name());
-                    cluster.awaitReady(PATIENCE);
+                    for (String name : List.of(replica, victim.name())) {
+                        cluster.wipe(name);
+                        cluster.start(name);
+                        cluster.awaitReady(PATIENCE);
+                    }
                 });
-                await("the replica to be rebuilt", () -> trade(buyer, seller, 1) && rebuilt.isDone());
+                await("both to be rebuilt", () -> trade(buyer, seller, 1) && rebuilt.isDone());
                 rebuilt.join();
             }
             // An outcome follows every earlier response of its session.
@@ -110,15 +114,15 @@ class FeedsClusterTest {
     }
 
     @Test
-    void aLateJoinerAndASubscriberWhoseReplicaFreezesEndWithTheSameBook() {
+    void aLateJoinerAndASubscriberWhoseFrontEndFreezesEndWithTheSameBook() {
         list(2);
         Subscriber early = new Subscriber();
         Subscriber late = new Subscriber();
         try (TraderClient buyer = trader(20, 0, RICH, new ConcurrentLinkedQueue<>());
                 TraderClient seller = trader(21, 0, RICH, new ConcurrentLinkedQueue<>())) {
-            MarketDataClient moving = subscribe(early, 20, 1);
+            MarketDataClient moving = subscribe(early, 20, 2, 1);
             await("a book", () -> trade(buyer, seller, 2) && early.book(2).number() > 3_000);
-            subscribe(late, 21, MarketDataClient.FROM_SNAPSHOT);
+            subscribe(late, 21, 2, MarketDataClient.FROM_SNAPSHOT);
             await("the snapshot", () -> trade(buyer, seller, 2) && late.book(2).complete());
 
             InetSocketAddress first = moving.replica();
@@ -141,6 +145,42 @@ class FeedsClusterTest {
                 .isNotEmpty()
                 .isEqualTo(early.book(2).orders(Side.Buy));
         assertThat(late.book(2).orders(Side.Sell)).isEqualTo(early.book(2).orders(Side.Sell));
+    }
+
+    @Test
+    void replicasThatAreKilledOrPausedDisconnectNobodyAndADisabledSessionHearsNoMore() {
+        list(4);
+        Subscriber subscriber = new Subscriber();
+        try (TraderClient buyer = trader(40, 0, RICH, new ConcurrentLinkedQueue<>());
+                TraderClient seller = trader(41, 0, RICH, new ConcurrentLinkedQueue<>())) {
+            MarketDataClient client = subscribe(subscriber, 40, 4, 1);
+            await("the login", client::connected);
+            subscriber.disconnections.clear();
+            List<NodeConfig> replicas = cluster.config().nodes(NodeRole.MARKETDATA);
+            Runnable tradeOn = () -> {
+                long enough = subscriber.book(4).number() + 2_000;
+                await(
+                        "the feed",
+                        () -> trade(buyer, seller, 4) && subscriber.book(4).number() > enough);
+            };
+            awaitBothReplicas();
+            cluster.wipe(replicas.get(0).name());
+            tradeOn.run();
+            cluster.start(replicas.get(0).name());
+            awaitBothReplicas();
+            tradeOn.run();
+            cluster.process(replicas.get(1).name()).pause();
+            tradeOn.run();
+            cluster.process(replicas.get(1).name()).resume();
+            assertThat(subscriber.disconnections).isEmpty();
+
+            // This cancels the buyer's orders, so the feed has news from that very record.
+            long disabledAt = operator.disableSession(40, true).join().sequence();
+            await("the refusal", () -> subscriber.failure != null);
+            assertThat(subscriber.failure).isEqualTo("the session is disabled");
+            assertThat(subscriber.book(4).sequence()).isLessThan(disabledAt);
+            assertThat(subscriber.received).hasSize((int) subscriber.book(4).number());
+        }
     }
 
     @Test
@@ -195,12 +235,19 @@ class FeedsClusterTest {
         });
     }
 
-    private MarketDataClient subscribe(Subscriber listener, int sessionId, long fromNumber) {
+    private MarketDataClient subscribe(Subscriber listener, int sessionId, int instrumentId, long fromNumber) {
         MarketDataClient client = new MarketDataClient(
                 network, Clock.SYSTEM, addresses(NodeRole.MARKETDATA), sessionId, PASSWORD, listener);
-        client.subscribe(2, BookView.Orders, fromNumber);
+        client.subscribe(instrumentId, BookView.Orders, fromNumber);
         subscribers.add(client);
         return client;
+    }
+
+    private void awaitBothReplicas() {
+        await(
+                "two replicas behind each front end",
+                () -> cluster.config().nodes(NodeRole.FEEDS).stream()
+                        .allMatch(node -> cluster.cluster().status(node).number("replicas_serving") == 2));
     }
 
     private void await(String what, BooleanSupplier done) {
@@ -215,8 +262,8 @@ class FeedsClusterTest {
     }
 
     private NodeConfig nodeOnPort(int port) {
-        return cluster.config().nodes().stream()
-                .filter(node -> node.serviceAddress().getPort() == port)
+        return cluster.config().frontEnds().stream()
+                .filter(node -> node.addresses().stream().anyMatch(address -> address.getPort() == port))
                 .findFirst()
                 .orElseThrow();
     }

@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A Jazzer target: no bytes from a client may make a role throw. The first byte picks the role and whether the client
+ * A Jazzer target: no bytes from a client may make a front end or a role throw. The first byte picks the role and whether the client
  * logs in properly first; then come frames, each led by its length.
  */
 public final class FeedsFuzzer {
@@ -40,12 +40,12 @@ public final class FeedsFuzzer {
         int choice = (input[0] & 0xFF) % (2 * LOGGED_IN);
         int role = choice % LOGGED_IN;
         boolean logIn = choice >= LOGGED_IN;
-        LinkHandler server = venue.listeners.get(venue.replicas.get(2 * role).address());
+        LinkHandler server = venue.listeners.get(venue.frontEnds.get(2 * role).address());
         Link link = new Wastebasket(new InetSocketAddress(logIn ? "127.0.0.1" : "127.0.0.2", 1));
         server.onOpen(link);
         if (logIn) {
             feed(server, link, role == DROP_COPY ? fix(logon()) : soupLogin());
-            venue.run(6);
+            venue.run(12);
         }
         for (int at = 1; at < input.length; at += 1 + (input[at] & 0xFF)) {
             byte[] frame = Arrays.copyOfRange(input, at + 1, Math.min(input.length, at + 1 + (input[at] & 0xFF)));
@@ -53,7 +53,7 @@ public final class FeedsFuzzer {
             boolean fixBody = role == DROP_COPY && frame.length > 0 && frame[0] == '3';
             feed(server, link, fixBody ? fix(new String(frame, StandardCharsets.ISO_8859_1)) : frame);
         }
-        venue.run(6);
+        venue.run(8);
         server.onClose(link, "done");
     }
 

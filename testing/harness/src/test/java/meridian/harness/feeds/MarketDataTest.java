@@ -10,8 +10,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.harness.feeds.ScriptedVenue.Output;
@@ -26,17 +29,22 @@ import meridian.protocol.sbe.SnapshotStartDecoder;
 import meridian.protocol.sbe.SubscribeEncoder;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MarketDataTest {
+    private static final String BEHIND = "this front end is behind; use another";
+
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private final Subscriber subscriber = new Subscriber();
-    private List<InetSocketAddress> replicas;
+    private List<InetSocketAddress> frontEnds;
     private MarketDataClient client;
 
     @BeforeEach
@@ -44,7 +52,7 @@ class MarketDataTest {
         venue.openTrader(10, 0, 1_000_000_000_000L);
         venue.openTrader(11, 0, 1_000_000_000_000L);
         venue.churn(3_000, 2);
-        replicas = venue.start(NodeRole.MARKETDATA, MarketData::new);
+        frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
         client = connect(subscriber, PASSWORD);
         venue.runUntil("the login", client::connected);
     }
@@ -73,6 +81,11 @@ class MarketDataTest {
             venue.place(12, 1, Side.Buy, MID - 1 - order % 40, 1);
             venue.place(12, 1, Side.Sell, MID + 1 + order % 40, 1);
         }
+        // Too many levels to be listed at once, so the price-level view is copied in ranges too.
+        for (int away = 50; away < 2_000; away++) {
+            venue.place(12, 1, Side.Buy, MID - away, 1);
+            venue.place(12, 1, Side.Sell, MID + away, 1);
+        }
         client.subscribe(1, view, FROM_SNAPSHOT);
         long numberAsked = venue.core.lastNumber(Channel.FEED, 1);
         venue.runUntil("the snapshot", () -> {
@@ -95,7 +108,7 @@ class MarketDataTest {
         }
         client.subscribe(1, BookView.Orders, FROM_SNAPSHOT);
         venue.runUntil("the first entries", () -> !subscriber.received.isEmpty());
-        venue.replicaAt(client.replica()).fence();
+        venue.frontEndAt(client.replica()).stop();
         venue.runUntil("the move", () -> !subscriber.disconnections.isEmpty());
         assertThat(subscriber.book(1).complete()).isFalse();
 
@@ -103,45 +116,149 @@ class MarketDataTest {
         assertMatchesCore(subscriber.book(1), BookView.Orders);
     }
 
-    enum Failure {
+    enum ReplicaFailure {
         FENCED(ScriptedReplica::fence),
         FROZEN(replica -> replica.frozen = true),
         CUT_OFF(replica -> replica.current = replica.certifying = false);
 
         final Consumer<ScriptedReplica> strike;
 
-        Failure(Consumer<ScriptedReplica> strike) {
+        ReplicaFailure(Consumer<ScriptedReplica> strike) {
             this.strike = strike;
         }
     }
 
     @ParameterizedTest
-    @EnumSource
-    void aSubscriberThatMovesGetsTheCoresBytesWithoutGapOrDuplicate(Failure failure) {
+    @CsvSource({"FENCED, 0", "FENCED, 1", "FROZEN, 0", "FROZEN, 1", "CUT_OFF, 0", "CUT_OFF, 1"})
+    void aFailingReplicaDisconnectsNobodyEvenInTheMiddleOfASnapshot(ReplicaFailure failure, int victim) {
+        for (int order = 0; order < 20_000; order++) {
+            venue.place(10, 1, Side.Buy, MID - 100 - order % 500, 1);
+        }
+        Subscriber joiner = new Subscriber();
+        client.subscribe(1, BookView.Orders, 1);
+        connect(joiner, PASSWORD).subscribe(1, BookView.Orders, FROM_SNAPSHOT);
+        tradeFor(20);
+        assertThat(joiner.received).isEmpty();
+        failure.strike.accept(venue.replicas.get(victim));
+        tradeFor(50);
+        venue.run(3_000);
+        tradeFor(20);
+
+        awaitEnd(subscriber, 1);
+        awaitEnd(joiner, 1);
+        assertGotTheWholeFeed();
+        assertMatchesCore(joiner.book(1), BookView.Orders);
+        assertThat(subscriber.disconnections).isEmpty();
+        assertThat(joiner.disconnections).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSubscriberThatMovesGetsTheCoresBytesWithoutGapOrDuplicate(boolean frozen) {
         client.subscribe(1, BookView.Orders, 1);
         tradeFor(20);
         InetSocketAddress first = client.replica();
-        failure.strike.accept(venue.replicaAt(first));
+        if (frozen) {
+            venue.frontEndAt(first).frozen = true;
+        } else {
+            venue.frontEndAt(first).stop();
+        }
         tradeFor(50);
 
         awaitEnd(subscriber, 1);
         assertThat(client.replica()).isNotEqualTo(first);
-        assertThat(subscriber.received)
-                .isEqualTo(venue.stream(Channel.FEED, 1).stream()
-                        .map(Output::message)
-                        .toList());
+        assertGotTheWholeFeed();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFrontEndThatLosesBothReplicasDoesNotPassForAQuietMarket(ReplicaFailure failure) {
+        client.subscribe(1, BookView.Orders, 1);
+        tradeFor(20);
+        venue.replicas.forEach(failure.strike);
+        tradeFor(20);
+        venue.run(1_500);
+        assertThat(subscriber.disconnections).first().isEqualTo(BEHIND);
+        assertThat(venue.frontEnds).noneMatch(ScriptedFrontEnd::isReady);
+
+        for (ScriptedReplica replica : venue.replicas) {
+            replica.frozen = false;
+            replica.current = replica.certifying = true;
+            if (failure == ReplicaFailure.FENCED) {
+                replica.open();
+            }
+        }
+        awaitEnd(subscriber, 1);
+        assertGotTheWholeFeed();
     }
 
     @Test
-    void aReplicaThatIsBehindButMovingKeepsItsSubscribersForAWhile() {
+    void replicasThatAreBehindButMovingKeepTheSubscribersForAWhile() {
         client.subscribe(1, BookView.Orders, 1);
-        venue.replicaAt(client.replica()).current = false;
-        for (int second = 1; second <= 11; second++) {
+        venue.replicas.forEach(replica -> replica.current = false);
+        for (int second = 1; second <= 10; second++) {
             assertThat(subscriber.disconnections).isEmpty();
             venue.churn(10, 1);
-            venue.run(second == 10 ? 900 : 1_000);
+            venue.run(1_050);
         }
-        assertThat(subscriber.disconnections).containsExactly("this replica is behind; use another");
+        assertThat(subscriber.disconnections).first().isEqualTo(BEHIND);
+    }
+
+    @Test
+    void conflatedLevelsAreTheBooksBestTenTimesASecondAtMostAndEndWithItsLastState() {
+        Map<Long, List<?>> booksByNumber = new HashMap<>();
+        client.subscribe(1, BookView.Conflated, FROM_SNAPSHOT);
+        for (int step = 0; step < 1_000; step++) {
+            booksByNumber.put(venue.core.lastNumber(Channel.FEED, 1), bestOfCore());
+            venue.churn(10, 2);
+            venue.run(1);
+        }
+        booksByNumber.put(venue.core.lastNumber(Channel.FEED, 1), bestOfCore());
+        awaitEnd(subscriber, 1);
+
+        assertThat(subscriber.received).hasSizeBetween(9, 11);
+        LocalBook book = new LocalBook();
+        for (DirectBuffer message : subscriber.received) {
+            book.apply(message, 0, message.capacity());
+            assertThat(List.of(book.levels(Side.Buy, 99), book.levels(Side.Sell, 99)))
+                    .isEqualTo(booksByNumber.get(book.number()));
+        }
+        assertThat(book.levels(Side.Buy, 99)).hasSize(20);
+        assertThat(book.markPrice()).isEqualTo(venue.core.instrument(1).markPrice());
+    }
+
+    @Test
+    void conflatedLevelsAreNeitherRepeatedNorLostInAMove() {
+        client.subscribe(1, BookView.Conflated, FROM_SNAPSHOT);
+        client.subscribe(3, BookView.Conflated, 1);
+        client.subscribe(4, BookView.Conflated, FROM_SNAPSHOT);
+        awaitEnd(subscriber, 1);
+        venue.run(50);
+        subscriber.received.clear();
+        venue.frontEndAt(client.replica()).stop();
+        venue.run(500);
+        assertThat(subscriber.received).isEmpty();
+
+        venue.list(3);
+        venue.indexPrice(1, MID + 1);
+        awaitEnd(subscriber, 1);
+        awaitEnd(subscriber, 3);
+        assertThat(subscriber.book(1).indexPrice()).isEqualTo(MID + 1);
+        assertThat(subscriber.disconnections).hasSize(1);
+        assertThat(subscriber.refusals).containsExactly("4 UnknownInstrument 0");
+    }
+
+    @Test
+    void liveSubscribersCostTheReplicasNoReplays() {
+        List<Subscriber> audience = Stream.generate(Subscriber::new).limit(20).toList();
+        audience.forEach(viewer -> connect(viewer, PASSWORD).subscribe(1, BookView.Orders, FROM_SNAPSHOT));
+        tradeFor(100);
+        audience.forEach(viewer -> awaitEnd(viewer, 1));
+        venue.replicas.forEach(replica -> replica.replays = 0);
+
+        tradeFor(200);
+        audience.forEach(viewer -> awaitEnd(viewer, 1));
+        assertThat(venue.replicas).allMatch(replica -> replica.replays == 0);
     }
 
     @Test
@@ -209,10 +326,10 @@ class MarketDataTest {
     @Test
     void aSubscriberThatStopsReadingIsDroppedWhileAnotherGetsEverything() throws IOException {
         client.subscribe(1, BookView.Orders, 1);
-        ScriptedReplica replica = venue.replicaAt(client.replica());
+        ScriptedFrontEnd frontEnd = venue.frontEndAt(client.replica());
         try (Socket slow = new Socket()) {
             slow.setReceiveBufferSize(4096);
-            slow.connect(replica.address());
+            slow.connect(frontEnd.address());
             write(slow, new LoginRequest("11", PASSWORD, "", 0).encode().byteArray());
             venue.run(50);
             UnsafeBuffer subscribe = new UnsafeBuffer(new byte[9 + SubscribeEncoder.BLOCK_LENGTH]);
@@ -228,10 +345,10 @@ class MarketDataTest {
                 venue.run(1);
             }
             awaitEnd(subscriber, 1);
-            assertThat(replica.admin.status()).containsEntry("slow_clients_dropped", 0L);
+            assertThat(frontEnd.admin.status()).containsEntry("feeds_slow_clients_dropped", 0L);
 
             venue.run(5_100);
-            assertThat(replica.admin.status()).containsEntry("slow_clients_dropped", 1L);
+            assertThat(frontEnd.admin.status()).containsEntry("feeds_slow_clients_dropped", 1L);
             assertThat(subscriber.disconnections).isEmpty();
         }
     }
@@ -257,8 +374,59 @@ class MarketDataTest {
         assertThat(subscriber.received).hasSize(heard);
     }
 
+    @Test
+    void aChangeOfAccessThatChangesNothingLosesNothing() {
+        client.subscribe(1, BookView.Orders, 1);
+        for (int change = 0; change < 20; change++) {
+            venue.disableSession(10, false);
+            tradeFor(change);
+        }
+        awaitEnd(subscriber, 1);
+        assertGotTheWholeFeed();
+        assertThat(subscriber.disconnections).isEmpty();
+    }
+
+    @Test
+    void aTraderCannotHoldUpAnothersFeedByAskingToDisableIt() {
+        venue.disableSession(11, 10, true);
+        assertThat(venue.stream(Channel.FEED, Channel.ACCESS_KEY)).isEmpty();
+    }
+
+    /** The replica that checks the login falls silent before it answers, and the other brings the change first. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void aLoginThatCrossesAChangeOfPasswordHearsNothingFromAfterIt(int steps) {
+        Subscriber thief = new Subscriber();
+        connect(thief, PASSWORD).subscribe(1, BookView.Orders, 1);
+        venue.run(steps);
+        venue.replicas.get(0).frozen = true;
+        long last = venue.core.lastNumber(Channel.FEED, 1);
+        venue.changePassword(10, "brand.new");
+        tradeFor(5);
+        venue.replicas.get(0).frozen = false;
+        tradeFor(100);
+
+        assertThat(thief.book(1).number()).isLessThanOrEqualTo(last);
+        assertThat(thief.disconnections).isNotEmpty();
+    }
+
+    private void assertGotTheWholeFeed() {
+        assertThat(subscriber.received)
+                .isEqualTo(venue.stream(Channel.FEED, 1).stream()
+                        .map(Output::message)
+                        .toList());
+    }
+
+    private List<?> bestOfCore() {
+        return Stream.of(Side.Buy, Side.Sell)
+                .map(side -> venue.core.levels(1, side, 20).stream()
+                        .map(level -> new LocalBook.Level(level.price(), level.quantity()))
+                        .toList())
+                .toList();
+    }
+
     private MarketDataClient connect(Subscriber listener, String password) {
-        MarketDataClient connected = new MarketDataClient(venue, venue, replicas, 10, password, listener);
+        MarketDataClient connected = new MarketDataClient(venue, venue, frontEnds, 10, password, listener);
         venue.clients.add(connected);
         return connected;
     }

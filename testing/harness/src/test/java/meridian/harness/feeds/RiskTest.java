@@ -31,14 +31,14 @@ class RiskTest {
     private static final long LEFT_AT_9_300 = 100 - 35;
 
     private final ScriptedVenue venue = new ScriptedVenue(2);
-    private List<InetSocketAddress> replicas;
+    private List<InetSocketAddress> frontEnds;
 
     @BeforeEach
     void aliceBuysAHundredAtNineTimesLeverage() {
         venue.openTrader(ALICE, 0, 110_500);
         venue.openTrader(WHALE, 0, RICH);
         venue.trade(ALICE, WHALE, 1, MID, 100);
-        replicas = venue.start(NodeRole.RISK, Risk::new);
+        frontEnds = venue.start(NodeRole.RISK, Risk::new);
     }
 
     @AfterEach
@@ -70,7 +70,7 @@ class RiskTest {
         assertThat(operator.account(WHALE).accountId()).isEqualTo(WHALE);
         assertThat(operator.venue().witnesses()).containsExactly(1);
         assertThatThrownBy(() -> operator.account(-1)).hasMessageContaining("UnknownAccount");
-        assertThatThrownBy(() -> new QueryClient(venue, venue, replicas, WHALE, "guess").account(0))
+        assertThatThrownBy(() -> new QueryClient(venue, venue, frontEnds, WHALE, "guess").account(0))
                 .hasMessageContaining("wrong session or password");
     }
 
@@ -78,7 +78,7 @@ class RiskTest {
     void anAccountHasSixteenConnectionsHoweverManySessionsItHas() {
         int alicesOther = 12;
         venue.openSession(alicesOther, SessionKind.Trader, ALICE);
-        replicas = replicas.subList(0, 1);
+        frontEnds = frontEnds.subList(0, 1);
         List<QueryClient> held = IntStream.range(0, 16)
                 .mapToObj(count -> as(count % 2 == 0 ? ALICE : alicesOther))
                 .toList();
@@ -117,11 +117,37 @@ class RiskTest {
 
         assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("the session is disabled");
         assertThat(whale.account(0).accountId()).isEqualTo(WHALE);
-        assertThatThrownBy(() -> new QueryClient(venue, venue, replicas, ALICE, "guess").account(0))
+        assertThatThrownBy(() -> new QueryClient(venue, venue, frontEnds, ALICE, "guess").account(0))
                 .hasMessageContaining("wrong session or password");
 
         venue.disableSession(ALICE, false);
         assertThat(as(ALICE).account(0).accountId()).isEqualTo(ALICE);
+    }
+
+    @Test
+    void connectionsMadeWithAnOldPasswordDoNotKeepTheAccountsPlaces() {
+        QueryClient thief = as(ALICE);
+        thief.account(0);
+        venue.clients.add(thief);
+        venue.changePassword(ALICE, "brand.new");
+        venue.run(2_100);
+        assertThat(thief.connected()).isFalse();
+    }
+
+    @Test
+    void eitherReplicaMayFreezeWithoutAClientHavingToMove() {
+        QueryClient alice = as(ALICE);
+        alice.account(0);
+        InetSocketAddress first = alice.replica();
+        for (ScriptedReplica victim : venue.replicas) {
+            long startNanos = venue.nanoTime();
+            victim.frozen = true;
+            assertThat(alice.account(0).accountId()).isEqualTo(ALICE);
+            assertThat(venue.nanoTime() - startNanos).isLessThan(50_000_000);
+            victim.frozen = false;
+            venue.run(10);
+        }
+        assertThat(alice.replica()).isEqualTo(first);
     }
 
     @Test
@@ -147,10 +173,11 @@ class RiskTest {
         alice.account(0);
         venue.replicas.forEach(replica -> replica.certifying = false);
         venue.indexPrice(1, 9_900);
-        assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("no risk replica answered");
+        assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("no front end answered");
 
         venue.replicas.forEach(replica -> replica.certifying = true);
-        assertThatThrownBy(() -> alice.atLeast(venue.core.sequence() + 1).account(0))
+        assertThatThrownBy(
+                        () -> alice.atLeast(venue.core.sequence() + 1_000_000).account(0))
                 .hasMessageContaining("has not reached");
     }
 
@@ -220,6 +247,6 @@ class RiskTest {
     }
 
     private QueryClient as(int sessionId) {
-        return new QueryClient(venue, venue, replicas, sessionId, PASSWORD);
+        return new QueryClient(venue, venue, frontEnds, sessionId, PASSWORD);
     }
 }

@@ -1,7 +1,5 @@
 package meridian.harness.feeds;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +33,8 @@ final class ScriptedReplica implements ReplicaContext, History {
     boolean frozen;
     long oldestRetained = 1;
     int submitted;
+    int looks;
+    int replays;
 
     private final ScriptedVenue venue;
     private final ClusterConfig cluster;
@@ -105,6 +105,7 @@ final class ScriptedReplica implements ReplicaContext, History {
 
     @Override
     public void read(Channel channel, int key, long from, int limit, Reader reader) {
+        replays++;
         nextStep.add(() -> {
             if (from < oldestRetained) {
                 reader.onGone(oldestRetained);
@@ -129,24 +130,12 @@ final class ScriptedReplica implements ReplicaContext, History {
 
     @Override
     public Node node() {
-        return stub(Node.class, (proxy, method, arguments) -> switch (method.getName()) {
-            case "cluster" -> cluster;
-            case "config" -> config;
-            case "clock" -> venue;
-            case "admin" -> admin;
-            case "incarnation" -> config.id();
-            default -> throw new UnsupportedOperationException(method.getName());
-        });
+        return Stubs.node(cluster, config, venue, admin, config.id());
     }
 
     @Override
     public Ingress ingress() {
-        return stub(Ingress.class, (proxy, method, arguments) -> switch (method.getName()) {
-            case "service" -> submit((DirectBuffer) arguments[0], (int) arguments[1], (int) arguments[2]);
-            case "available" -> true;
-            case "pendingBytes" -> 0L;
-            default -> throw new UnsupportedOperationException(method.getName());
-        });
+        return Stubs.ingress(this::submit);
     }
 
     @Override
@@ -161,6 +150,7 @@ final class ScriptedReplica implements ReplicaContext, History {
 
     @Override
     public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        looks++;
         nextStep.add(() -> {
             T seen = look.apply(venue.core);
             answers.add(new Held(venue.core.sequence(), () -> answer.accept(seen)));
@@ -187,14 +177,8 @@ final class ScriptedReplica implements ReplicaContext, History {
         return this;
     }
 
-    private Object submit(DirectBuffer payload, int offset, int length) {
-        DirectBuffer copy = ScriptedVenue.copy(payload, offset, length);
+    private void submit(DirectBuffer message) {
         submitted++;
-        nextStep.add(() -> venue.sequence(RecordKind.SERVICE, config.id(), copy, 0, length));
-        return null;
-    }
-
-    private static <T> T stub(Class<T> type, InvocationHandler handler) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+        nextStep.add(() -> venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity()));
     }
 }

@@ -7,10 +7,12 @@ import static meridian.harness.feeds.Listings.USD;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -47,12 +49,13 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.replica.RoleFactory;
+import meridian.replica.output.AccessWarnings;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * A real core, real roles and real sockets on the test's own thread. The test is the sequencer and the witnesses, and
+ * A real core, real roles, real front ends and real sockets on the test's own thread. The test is the sequencer and the witnesses, and
  * each step is one millisecond. An account and its trading session have the same ID.
  */
 final class ScriptedVenue implements Clock, Network {
@@ -64,10 +67,13 @@ final class ScriptedVenue implements Clock, Network {
 
     private static final int MAX_STEPS = 30_000;
     private static final long STEP_NANOS = 1_000_000;
+    private static final long TICK_NANOS = 100 * STEP_NANOS;
 
     final Core core = new Core(this::record);
     final List<Output> outputs = new ArrayList<>();
     final List<ScriptedReplica> replicas = new ArrayList<>();
+    final List<ScriptedFrontEnd> frontEnds = new ArrayList<>();
+    final Queue<Runnable> beforeNextStep = new ArrayDeque<>();
     final List<Duty> clients = new ArrayList<>();
     final Map<InetSocketAddress, LinkHandler> listeners = new HashMap<>();
 
@@ -76,7 +82,9 @@ final class ScriptedVenue implements Clock, Network {
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[512]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final Random random = new Random(7);
+    private final AccessWarnings accessWarnings = new AccessWarnings(core, this::record);
     private long nowNanos;
+    private long sequencedAtNanos;
 
     ScriptedVenue(int instruments) {
         byte[] credential = Credential.of(PASSWORD);
@@ -95,17 +103,29 @@ final class ScriptedVenue implements Clock, Network {
         }
     }
 
-    /** Starts two replicas of a role. */
+    /** Starts two replicas of a role and two front ends, and returns where clients connect. */
     List<InetSocketAddress> start(NodeRole role, Supplier<RoleFactory> factories) {
-        ClusterConfig cluster =
-                new ClusterLayout(Path.of("unused")).nodes(role, 2).build();
+        NodeRole front = role.inFront().orElseThrow();
+        ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
+                .nodes(role, 2)
+                .nodes(front, 2)
+                .build();
         cluster.nodes(role).forEach(node -> replicas.add(new ScriptedReplica(this, cluster, node, factories.get())));
-        return replicas.stream().map(ScriptedReplica::address).toList();
+        cluster.nodes(front).forEach(node -> frontEnds.add(new ScriptedFrontEnd(this, cluster, node)));
+        runUntil(
+                "the front ends",
+                () -> frontEnds.stream()
+                        .allMatch(frontEnd -> frontEnd.isReady()
+                                && frontEnd.admin
+                                        .status()
+                                        .get("replicas_serving")
+                                        .equals(2L)));
+        return cluster.serviceAddresses(front);
     }
 
-    ScriptedReplica replicaAt(InetSocketAddress address) {
-        return replicas.stream()
-                .filter(replica -> replica.address().equals(address))
+    ScriptedFrontEnd frontEndAt(InetSocketAddress address) {
+        return frontEnds.stream()
+                .filter(frontEnd -> frontEnd.address().equals(address))
                 .findFirst()
                 .orElseThrow();
     }
@@ -141,8 +161,12 @@ final class ScriptedVenue implements Clock, Network {
     }
 
     void disableSession(int sessionId, boolean disabled) {
+        disableSession(OPERATOR, sessionId, disabled);
+    }
+
+    void disableSession(int bySessionId, int sessionId, boolean disabled) {
         request(
-                OPERATOR,
+                bySessionId,
                 blank(new DisableSessionEncoder()).sessionId(sessionId).disabled(disabled ? Flag.Yes : Flag.No));
     }
 
@@ -217,6 +241,10 @@ final class ScriptedVenue implements Clock, Network {
 
     void sequence(RecordKind kind, int writerId, DirectBuffer payload, int offset, int length) {
         long timeNanos = Math.max(core.timeNanos(), epochNanos());
+        sequencedAtNanos = nowNanos;
+        if (kind == RecordKind.REQUEST) {
+            accessWarnings.beforeRequest(core.sequence() + 1, timeNanos, writerId, payload, offset, length);
+        }
         core.onRecord(core.sequence() + 1, timeNanos, kind, writerId, payload, offset, length);
     }
 
@@ -239,7 +267,14 @@ final class ScriptedVenue implements Clock, Network {
     @Override
     public int poll(long maxWaitNanos) {
         nowNanos += STEP_NANOS;
+        while (!beforeNextStep.isEmpty()) {
+            beforeNextStep.remove().run();
+        }
+        if (nowNanos - sequencedAtNanos >= TICK_NANOS) {
+            sequence(RecordKind.TICK, 0, input, 0, 0);
+        }
         replicas.forEach(replica -> replica.step(nowNanos));
+        frontEnds.forEach(frontEnd -> frontEnd.step(nowNanos));
         clients.forEach(client -> client.doWork(nowNanos));
         return sockets.poll(Math.min(maxWaitNanos, STEP_NANOS / 10));
     }
@@ -252,7 +287,7 @@ final class ScriptedVenue implements Clock, Network {
 
     @Override
     public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        throw new UnsupportedOperationException();
+        return listen(address, wire, handler);
     }
 
     @Override

@@ -1,0 +1,48 @@
+package meridian.delivery.topics;
+
+import java.util.Map;
+import meridian.delivery.Question;
+import meridian.protocol.fix.ExecutionReport.Notation;
+import meridian.protocol.sbe.InstrumentReportEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A question, with no body, for how each listed instrument's numbers are written in FIX. */
+public final class Notations {
+    public static final int TOPIC = Question.FIRST_OWN_TOPIC;
+
+    private static final int PRICE_DECIMALS = 4;
+    private static final int QUANTITY_DECIMALS = 5;
+    private static final int QUOTE_DECIMALS = 6;
+    private static final int SYMBOL = 8;
+    private static final int ENTRY_BYTES = SYMBOL + Integer.BYTES + InstrumentReportEncoder.symbolLength();
+
+    private Notations() {}
+
+    public static DirectBuffer encode(Map<Integer, Notation> byInstrument) {
+        UnsafeBuffer answer = new UnsafeBuffer(new byte[byInstrument.size() * ENTRY_BYTES]);
+        int at = 0;
+        for (Map.Entry<Integer, Notation> entry : byInstrument.entrySet()) {
+            Notation notation = entry.getValue();
+            answer.putInt(at, entry.getKey());
+            answer.putByte(at + PRICE_DECIMALS, (byte) notation.priceDecimals());
+            answer.putByte(at + QUANTITY_DECIMALS, (byte) notation.quantityDecimals());
+            answer.putByte(at + QUOTE_DECIMALS, (byte) notation.quoteDecimals());
+            answer.putStringAscii(at + SYMBOL, notation.symbol());
+            at += ENTRY_BYTES;
+        }
+        return answer;
+    }
+
+    public static void decode(DirectBuffer answer, int offset, int length, Map<Integer, Notation> into) {
+        for (int at = offset; at < offset + length; at += ENTRY_BYTES) {
+            into.put(
+                    answer.getInt(at),
+                    new Notation(
+                            answer.getStringAscii(at + SYMBOL),
+                            answer.getByte(at + PRICE_DECIMALS),
+                            answer.getByte(at + QUANTITY_DECIMALS),
+                            answer.getByte(at + QUOTE_DECIMALS)));
+        }
+    }
+}

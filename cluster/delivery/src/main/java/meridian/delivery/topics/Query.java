@@ -1,0 +1,35 @@
+package meridian.delivery.topics;
+
+import meridian.delivery.LoginClaim;
+import meridian.delivery.Question;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A client's query, with the login that it is made under, so that both are judged at the same record. The answer is the
+ * packets for the client, or nothing if the login no longer holds.
+ *
+ * @param accountId as in an {@code AccountQuery}; 0 for the others
+ */
+public record Query(int templateId, long queryId, int accountId, LoginClaim claim) {
+    public static final int TOPIC = Question.FIRST_OWN_TOPIC;
+
+    private static final int ACCOUNT_ID = 4;
+    private static final int QUERY_ID = 8;
+    private static final int CLAIM = 16;
+
+    public static Query decode(DirectBuffer body) {
+        LoginClaim claim = LoginClaim.decode(new UnsafeBuffer(body, CLAIM, body.capacity() - CLAIM));
+        return new Query(body.getInt(0), body.getLong(QUERY_ID), body.getInt(ACCOUNT_ID), claim);
+    }
+
+    public DirectBuffer encode() {
+        DirectBuffer login = claim.encode();
+        UnsafeBuffer body = new UnsafeBuffer(new byte[CLAIM + login.capacity()]);
+        body.putInt(0, templateId);
+        body.putInt(ACCOUNT_ID, accountId);
+        body.putLong(QUERY_ID, queryId);
+        body.putBytes(CLAIM, login, 0, login.capacity());
+        return body;
+    }
+}

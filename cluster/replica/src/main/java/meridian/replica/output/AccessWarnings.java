@@ -1,0 +1,58 @@
+package meridian.replica.output;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import meridian.core.Core;
+import meridian.core.view.SessionView;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.sbe.AccessChangingEncoder;
+import meridian.protocol.sbe.ChangeCredentialDecoder;
+import meridian.protocol.sbe.DisableSessionDecoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.SessionKind;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Warns front ends of a record that may end a session's access, ahead of that record's own output. They then send the session
+ * nothing until they have checked its login again. Every replica warns alike, so whichever copy comes first has the warning.
+ */
+public final class AccessWarnings {
+    /** The two requests have it in the same place. */
+    private static final int SESSION_ID = Envelope.HEADER_BYTES + DisableSessionDecoder.sessionIdEncodingOffset();
+
+    private final UnsafeBuffer message =
+            new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + AccessChangingEncoder.BLOCK_LENGTH]);
+    private final AccessChangingEncoder warning =
+            new AccessChangingEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
+    private final Core core;
+    private final OutputHandler output;
+
+    public AccessWarnings(Core core, OutputHandler output) {
+        this.core = core;
+        this.output = output;
+    }
+
+    /** For just before the core applies a request. */
+    public void beforeRequest(
+            long sequence, long timeNanos, int writerId, DirectBuffer request, int offset, int length) {
+        if (changesAccess(request, offset, length) && isOperator(writerId)) {
+            warning.sequence(sequence).time(timeNanos).sessionId(request.getInt(offset + SESSION_ID, LITTLE_ENDIAN));
+            output.onOutput(Channel.FEED, Channel.ACCESS_KEY, 0, message, 0, message.capacity());
+            output.onOutput(Channel.CLEARING, Channel.ACCESS_KEY, 0, message, 0, message.capacity());
+        }
+    }
+
+    private static boolean changesAccess(DirectBuffer request, int offset, int length) {
+        int templateId = length < SESSION_ID + Integer.BYTES ? 0 : Envelope.templateId(request, offset);
+        return templateId == ChangeCredentialDecoder.TEMPLATE_ID || templateId == DisableSessionDecoder.TEMPLATE_ID;
+    }
+
+    /** Anybody else is rejected, and must not be able to hold up another's feed by asking. */
+    private boolean isOperator(int sessionId) {
+        SessionView session = core.session(sessionId);
+        return session != null && session.kind() == SessionKind.Operator;
+    }
+}

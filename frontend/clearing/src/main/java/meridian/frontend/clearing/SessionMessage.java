@@ -1,0 +1,30 @@
+package meridian.frontend.clearing;
+
+import java.util.function.Consumer;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.Tag;
+
+/** A session-level message that is waiting for its number. */
+record SessionMessage(char type, Consumer<FixWriter> body) {
+    static SessionMessage logon(long heartbeatSeconds) {
+        return new SessionMessage(
+                Fix.LOGON, body -> body.integer(Tag.ENCRYPT_METHOD, 0).integer(Tag.HEART_BT_INT, heartbeatSeconds));
+    }
+
+    static SessionMessage heartbeat() {
+        return new SessionMessage(Fix.HEARTBEAT, body -> {});
+    }
+
+    static SessionMessage heartbeat(String testRequestId) {
+        return new SessionMessage(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, testRequestId));
+    }
+
+    static SessionMessage testRequest() {
+        return new SessionMessage(Fix.TEST_REQUEST, body -> body.text(Tag.TEST_REQ_ID, "ALIVE"));
+    }
+
+    static SessionMessage logout(String reason) {
+        return new SessionMessage(Fix.LOGOUT, body -> body.text(Tag.TEXT, reason));
+    }
+}

@@ -1,0 +1,218 @@
+package meridian.frontend.common;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.platform.Allowance;
+import meridian.platform.Miniature;
+import meridian.platform.net.Link;
+import meridian.platform.net.Newcomers;
+import meridian.protocol.soup.Notice;
+import org.agrona.DirectBuffer;
+
+/** One client of a {@link FrontEnd}. It is never waited for: if it reads slowly it falls behind, and then is dropped. */
+public abstract class ClientConnection {
+    private static final long MAX_QUEUED_BYTES = Miniature.size(128 << 10, 2 << 10);
+    private static final long MAX_BACKED_UP_NANOS = SECONDS.toNanos(5);
+    private static final long LOGIN_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    /** What a client sends is measured in time: 100 µs for a frame, and 2 µs for each of its bytes. */
+    private static final long FRAME_COST_NANOS = MICROSECONDS.toNanos(100);
+
+    private static final long BYTE_COST_NANOS = MICROSECONDS.toNanos(2);
+
+    /** Enough for the longest FIX Logon, and a heartbeat each second. A stranger who sends more is dropped. */
+    private static final long STRANGERS_ALLOWANCE_NANOS = MILLISECONDS.toNanos(5);
+
+    /** Enough to subscribe to every book at once. A client that sends more is read more slowly. */
+    private static final long BURST_NANOS = MILLISECONDS.toNanos(200);
+
+    final Link link;
+    final Object source;
+
+    final Replays.Turns replayTurns;
+
+    // These two belong to Connections.
+    int index;
+    boolean due;
+
+    private final FrontEnd frontEnd;
+    private final Allowance input;
+    private final long openedAtNanos;
+    private long spentAsStrangerNanos;
+    private long heardAtNanos;
+    private long sentAtNanos;
+    private long hadRoomAtNanos;
+    private boolean unflushed;
+    private boolean placed;
+    private Login login;
+
+    protected ClientConnection(FrontEnd frontEnd, Link link) {
+        this.frontEnd = frontEnd;
+        this.link = link;
+        source = Newcomers.source(link.remoteAddress().getAddress());
+        openedAtNanos =
+                heardAtNanos = sentAtNanos = hadRoomAtNanos = frontEnd.clock().nanoTime();
+        input = new Allowance(BURST_NANOS, openedAtNanos);
+        replayTurns = frontEnd.replays.new Turns();
+    }
+
+    protected abstract void onFrame(DirectBuffer frame, int offset, int length);
+
+    /** The answer to {@link #logIn}. */
+    protected abstract void onVerdict(LoginVerdict verdict);
+
+    /**
+     * Does a bounded amount of work for this client, and returns how much. It is called after {@link #serveSoon}, and otherwise
+     * every few hundredths of a second, but only while the login holds. So output must be sent from here alone.
+     */
+    protected abstract int serve(long nowNanos);
+
+    protected abstract boolean loggedIn();
+
+    /** Closes the connection, first giving the reason if the protocol has a way to. */
+    protected void drop(Notice.Code code, String reason) {
+        close();
+    }
+
+    /** Whether so many requests wait that no more are to be read. */
+    protected boolean isBacklogged() {
+        return false;
+    }
+
+    /** The time to forget the client. */
+    protected void onClosed() {}
+
+    /** While there is none, nothing more is queued, so a client's backlog costs no memory. */
+    public final boolean hasRoom() {
+        return link.isOpen() && link.queuedBytes() < MAX_QUEUED_BYTES;
+    }
+
+    public final boolean isOpen() {
+        return link.isOpen();
+    }
+
+    public final void serveSoon() {
+        frontEnd.connections.serveSoon(this);
+    }
+
+    public final void close() {
+        link.close();
+    }
+
+    protected final void sendFrame(DirectBuffer frame, int offset, int length) {
+        link.send(frame, offset, length);
+        unflushed = true;
+    }
+
+    /** SoupBinTCP packets that have their lengths already. */
+    public final void sendPackets(DirectBuffer packets, int offset, int length) {
+        link.sendPackets(packets, offset, length);
+        unflushed = true;
+    }
+
+    protected final void logIn(String username, String password) {
+        login = new Login(this, frontEnd, username, password);
+        frontEnd.connections.onClaim(this);
+        login.poll();
+    }
+
+    /** Null until the client has asked to log in. */
+    protected final LoginClaim claim() {
+        return login == null ? null : login.claim;
+    }
+
+    protected static String refusal(LoginVerdict verdict) {
+        return verdict.access() == LoginVerdict.Access.DISABLED
+                ? "the session is disabled"
+                : "wrong session or password";
+    }
+
+    /** Counts this connection against the limits, once it has been admitted. Returns why it cannot, or null. */
+    protected final String takePlace() {
+        String whyNot = frontEnd.port.takePlace(login.claim.sessionId(), login.verdict());
+        placed = whyNot == null;
+        if (placed) {
+            frontEnd.connections.removeStranger(this);
+        }
+        return whyNot;
+    }
+
+    /** Nothing more is sent until a replica has confirmed the login. */
+    protected final void checkAccess() {
+        login.checkAgain();
+    }
+
+    protected final void onAccessLost() {
+        drop(Notice.Code.TRY_AGAIN, "the password has been changed, or the session disabled");
+    }
+
+    protected final long nanosSinceHeard(long nowNanos) {
+        return nowNanos - heardAtNanos;
+    }
+
+    protected final long nanosSinceSent(long nowNanos) {
+        return unflushed ? 0 : nowNanos - sentAtNanos;
+    }
+
+    final void onAccessChanging(int sessionId) {
+        if (login != null && login.claim.sessionId() == sessionId) {
+            checkAccess();
+        }
+    }
+
+    final void receive(DirectBuffer frame, int offset, int length) {
+        heardAtNanos = frontEnd.clock().nanoTime();
+        long costNanos = FRAME_COST_NANOS + length * BYTE_COST_NANOS;
+        if (!placed && (spentAsStrangerNanos += costNanos) > STRANGERS_ALLOWANCE_NANOS) {
+            drop(Notice.Code.PROTOCOL_ERROR, "too much was sent before the login was accepted");
+            return;
+        }
+        input.spend(costNanos, heardAtNanos);
+        onFrame(frame, offset, length);
+        paceReading(heardAtNanos);
+    }
+
+    final int poll(long nowNanos) {
+        if (!link.isOpen()) {
+            return 0;
+        }
+        if (hasRoom()) {
+            hadRoomAtNanos = nowNanos;
+        }
+        int work = 0;
+        if (login != null) {
+            login.poll();
+            work = login.holds() ? serve(nowNanos) : 0;
+        }
+        if (unflushed) {
+            link.flush();
+            unflushed = false;
+            sentAtNanos = nowNanos;
+        }
+        paceReading(nowNanos);
+        if (nowNanos - hadRoomAtNanos > MAX_BACKED_UP_NANOS && link.isOpen()) {
+            frontEnd.port.countSlowClient();
+            drop(Notice.Code.SLOW_READER, "too slow: log in again and resume");
+        } else if (!loggedIn() && nowNanos - openedAtNanos > LOGIN_TIMEOUT_NANOS) {
+            drop(Notice.Code.TIMED_OUT, "not logged in in time");
+        }
+        return work;
+    }
+
+    final void end() {
+        if (placed) {
+            frontEnd.port.leavePlace(login.claim.sessionId(), login.verdict());
+        }
+        onClosed();
+    }
+
+    private void paceReading(long nowNanos) {
+        if (link.isOpen()) {
+            link.pauseReading(isBacklogged() || !input.isLeft(nowNanos));
+        }
+    }
+}

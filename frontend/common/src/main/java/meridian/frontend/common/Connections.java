@@ -1,0 +1,101 @@
+package meridian.frontend.common;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import meridian.platform.net.Groups;
+import meridian.protocol.soup.Notice;
+
+/** One thread's connections. Those with something to do are served in turn; the others are only visited for their timers. */
+final class Connections {
+    private static final int MAX_STRANGERS = 1_024;
+    private static final int SERVED_PER_CYCLE = 128;
+    private static final long VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+
+    /** Those who have asked to log in are kept apart, so that idle sockets do not displace them even from the same address. */
+    private record Group(Object source, boolean claimed) {}
+
+    private final List<ClientConnection> all = new ArrayList<>();
+    private final Queue<ClientConnection> due = new ArrayDeque<>();
+    private final Groups<Group, ClientConnection> strangers = new Groups<>();
+    private long roundStartedNanos;
+    private int roundSize;
+    private int unvisited;
+
+    /** When there are too many strangers an old one makes way, from the address that has the most, so a flood displaces only itself. */
+    void add(ClientConnection connection) {
+        if (strangers.size() == MAX_STRANGERS) {
+            ClientConnection oldest = strangers.oldestOfLargest();
+            removeStranger(oldest);
+            oldest.drop(Notice.Code.TRY_AGAIN, "too many connections from this address have not logged in");
+        }
+        strangers.add(new Group(connection.source, false), connection);
+        connection.index = all.size();
+        all.add(connection);
+    }
+
+    void onClaim(ClientConnection connection) {
+        if (strangers.remove(new Group(connection.source, false), connection)) {
+            strangers.add(new Group(connection.source, true), connection);
+        }
+    }
+
+    void removeStranger(ClientConnection connection) {
+        if (!strangers.remove(new Group(connection.source, true), connection)) {
+            strangers.remove(new Group(connection.source, false), connection);
+        }
+    }
+
+    void remove(ClientConnection connection) {
+        removeStranger(connection);
+        ClientConnection last = all.remove(all.size() - 1);
+        if (last != connection) {
+            last.index = connection.index;
+            all.set(last.index, last);
+        }
+    }
+
+    void serveSoon(ClientConnection connection) {
+        if (!connection.due) {
+            connection.due = true;
+            due.add(connection);
+        }
+    }
+
+    boolean anyDue() {
+        return !due.isEmpty();
+    }
+
+    void forEach(Consumer<ClientConnection> action) {
+        all.forEach(action);
+    }
+
+    int poll(long nowNanos) {
+        int work = 0;
+        for (int left = Math.min(due.size(), SERVED_PER_CYCLE); left > 0; left--) {
+            ClientConnection connection = due.remove();
+            connection.due = false;
+            work += connection.poll(nowNanos);
+        }
+        return work + visitSome(nowNanos);
+    }
+
+    /** A round is spread over its interval, so that thousands of heartbeats do not hold up a feed. It goes backwards, since a removal moves the last connection forward. */
+    private int visitSome(long nowNanos) {
+        long elapsedNanos = Math.min(Math.abs(nowNanos - roundStartedNanos), VISIT_INTERVAL_NANOS);
+        int work = 0;
+        unvisited = Math.min(unvisited, all.size());
+        while (unvisited > roundSize - roundSize * elapsedNanos / VISIT_INTERVAL_NANOS) {
+            work += all.get(--unvisited).poll(nowNanos);
+        }
+        if (elapsedNanos == VISIT_INTERVAL_NANOS) {
+            roundStartedNanos = nowNanos;
+            roundSize = unvisited = all.size();
+        }
+        return work;
+    }
+}

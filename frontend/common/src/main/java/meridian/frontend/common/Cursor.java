@@ -1,0 +1,120 @@
+package meridian.frontend.common;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.delivery.Replay;
+import meridian.platform.Miniature;
+import org.agrona.DirectBuffer;
+
+/**
+ * A client's place in one stream. It finds the next message among the newest, or else has a replica replay it. So joining late,
+ * resuming and falling behind are one case, and none of them can skip or repeat a message.
+ */
+public final class Cursor {
+    private static final int MESSAGES_PER_REPLAY = Miniature.size(2_048, 16);
+    private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(2);
+    private static final long LONGEST_RETRY_NANOS = MILLISECONDS.toNanos(250);
+
+    private final ClientConnection connection;
+    private final SharedStream stream;
+    private long next;
+    private Replaying replay;
+    private long askedAtNanos;
+    private long retryNanos;
+    private long oldestRetained;
+
+    /** @param next may be a number that the stream has not reached */
+    public Cursor(ClientConnection connection, SharedStream stream, long next) {
+        this.connection = connection;
+        this.stream = stream;
+        this.next = next;
+    }
+
+    public long next() {
+        return next;
+    }
+
+    public void seek(long number) {
+        next = number;
+        oldestRetained = 0;
+    }
+
+    /** Whether there may be a message to send. */
+    public boolean isBehind() {
+        return !stream.isBefore(next);
+    }
+
+    /** Not 0 once the next message has been found to be no longer retained. */
+    public long oldestRetained() {
+        return oldestRetained;
+    }
+
+    /** Returns a run that holds the next message, valid until the network is polled, or null if it cannot be had just now. */
+    public MessageRun fetch(long nowNanos) {
+        MessageRun run = stream.runWith(next);
+        if (replay != null) {
+            if (run == null && replay.run.holds(next)) {
+                return replay.run;
+            }
+            if (run != null || replay.ended || !isBehind()) {
+                stop();
+            }
+        }
+        boolean rested = retryNanos == 0 || nowNanos - askedAtNanos >= retryNanos;
+        if (run == null
+                && replay == null
+                && isBehind()
+                && oldestRetained == 0
+                && rested
+                && connection.replayTurns.isFree()) {
+            askedAtNanos = nowNanos;
+            replay = new Replaying(next);
+            connection.replayTurns.take(new Replay(stream.key, next, MESSAGES_PER_REPLAY), replay);
+        }
+        return run;
+    }
+
+    /** Gives up any replay. Call it when the cursor is no longer behind, or no longer wanted. */
+    public void stop() {
+        if (replay != null) {
+            replay = null;
+            connection.replayTurns.giveBack();
+        }
+    }
+
+    private final class Replaying implements Replay.Reader {
+        final MessageRun run = new MessageRun();
+        final long from;
+        boolean ended;
+
+        Replaying(long from) {
+            this.from = from;
+        }
+
+        @Override
+        public boolean isWanted() {
+            return replay == this;
+        }
+
+        @Override
+        public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+            run.append(number, message, offset, length, stream.encoding);
+        }
+
+        @Override
+        public void onEnd() {
+            ended = true;
+            retryNanos = run.holds(from) ? 0 : Math.min(2 * retryNanos + FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
+            connection.serveSoon();
+        }
+
+        @Override
+        public void onGone(long oldest) {
+            ended = true;
+            if (isWanted() && next == from) {
+                oldestRetained = oldest;
+            }
+            connection.serveSoon();
+        }
+    }
+}

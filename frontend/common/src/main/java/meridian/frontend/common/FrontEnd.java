@@ -1,0 +1,159 @@
+package meridian.frontend.common;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.delivery.ReplicaPair;
+import meridian.platform.Clock;
+import meridian.platform.Duty;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.protocol.Channel;
+import meridian.protocol.sbe.AccessChangingDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.soup.Notice;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+
+/** One thread of a front end whose clients only read: its links to two replicas, and the connections that it has accepted. */
+public abstract class FrontEnd implements Duty {
+    private static final long BUSY_WAIT_NANOS = MICROSECONDS.toNanos(500);
+    private static final long IDLE_WAIT_NANOS = MILLISECONDS.toNanos(10);
+
+    final ClientPort port;
+    final Connections connections = new Connections();
+    final Logins logins;
+    final Replays replays;
+
+    private final ReplicaPair replicas;
+    private final SupplyWatch supply;
+    private final AutoCloseable listener;
+    private final AccessChangingDecoder accessChanging = new AccessChangingDecoder();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private volatile boolean serving;
+
+    /** No callback comes before the network is first polled. */
+    @SuppressWarnings("this-escape")
+    protected FrontEnd(ClientPort port, Network network) {
+        this.port = port;
+        long nowNanos = clock().nanoTime();
+        replicas = new ReplicaPair(port.node, network, port.role.behind(), port.add(this), port.delivery, new Output());
+        supply = new SupplyWatch(replicas, nowNanos);
+        logins = new Logins(nowNanos);
+        replays = new Replays(replicas, nowNanos);
+        listener = network.listenWithOthers(port.node.config().serviceAddress(port.role), port.wire, new Sockets());
+    }
+
+    protected abstract ClientConnection accept(Link link);
+
+    /** Certified output of the role's channel, in order. Clients are sent it later, between records. */
+    protected void onOutput(int key, long number, DirectBuffer message, int offset, int length) {}
+
+    /** Output has been missed, and every client has been dropped. Forget whatever was built from the output before. */
+    protected void onGap() {}
+
+    /** The role's own work in each cycle. */
+    protected int poll(long nowNanos) {
+        return 0;
+    }
+
+    /** Whether the role has work that only waits for a moment to pass. */
+    protected boolean hasWorkLeft() {
+        return false;
+    }
+
+    public final ReplicaPair replicas() {
+        return replicas;
+    }
+
+    public final Clock clock() {
+        return port.node.clock();
+    }
+
+    @Override
+    public final int doWork(long nowNanos) {
+        // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
+        boolean fresh = supply.isFresh(nowNanos);
+        if (serving != fresh) {
+            serving = fresh;
+            dropAll();
+        }
+        int work = poll(nowNanos) + connections.poll(nowNanos) + logins.poll(nowNanos) + replays.poll(nowNanos);
+        replicas.poll(nowNanos);
+        return work;
+    }
+
+    @Override
+    public final long idleNanos() {
+        return hasWorkLeft() || connections.anyDue() || logins.anyWaiting() ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS;
+    }
+
+    @Override
+    public void close() {
+        serving = false;
+        CloseHelper.close(listener);
+        connections.forEach(ClientConnection::close);
+        replicas.close();
+    }
+
+    /** For any thread. */
+    final boolean isServing() {
+        return serving;
+    }
+
+    private void dropAll() {
+        connections.forEach(client -> client.drop(Notice.Code.CUT_OFF, "this front end is behind; use another"));
+    }
+
+    private final class Output implements ReplicaPair.Listener {
+        private boolean started;
+
+        @Override
+        public void onStart(long sequence) {
+            if (started) {
+                dropAll(); // One of them may have lost its access in what was missed.
+                onGap();
+            }
+            started = true;
+        }
+
+        @Override
+        public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+            if (key != Channel.ACCESS_KEY) {
+                onOutput(key, number, message, offset, length);
+            } else {
+                int sessionId = accessChanging
+                        .wrapAndApplyHeader(message, offset, header)
+                        .sessionId();
+                connections.forEach(client -> client.onAccessChanging(sessionId));
+            }
+        }
+    }
+
+    private final class Sockets implements LinkHandler {
+        @Override
+        public void onOpen(Link link) {
+            if (!serving) {
+                link.close();
+                return;
+            }
+            ClientConnection connection = accept(link);
+            link.attach(connection);
+            connections.add(connection);
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+            ((ClientConnection) link.attachment()).receive(frame, offset, length);
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {
+            if (link.attachment() instanceof ClientConnection connection) {
+                connections.remove(connection);
+                connection.end();
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package meridian.frontend.common;
+
+import java.util.regex.Pattern;
+import meridian.delivery.Asker;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import org.agrona.DirectBuffer;
+
+/** One connection's claim to a session, and what the replicas make of it. It is not sequenced, so it never disturbs trading. */
+final class Login {
+    private static final Pattern SESSION_ID = Pattern.compile("[0-9]{1,6}");
+
+    private enum State {
+        /** It waits out a wrong password, or for a replica that is up to date. */
+        HELD,
+        QUEUED,
+        ASKED,
+        DECIDED
+    }
+
+    final LoginClaim claim;
+
+    private final ClientConnection connection;
+    private final FrontEnd frontEnd;
+    private final Logins.Attempt attempt;
+    private State state = State.HELD;
+    private Check check;
+
+    /** The first verdict. Null until then. */
+    private LoginVerdict verdict;
+
+    Login(ClientConnection connection, FrontEnd frontEnd, String username, String password) {
+        this.connection = connection;
+        this.frontEnd = frontEnd;
+        claim = new LoginClaim(SESSION_ID.matcher(username).matches() ? Integer.parseInt(username) : 0, password);
+        attempt = new Logins.Attempt(connection.source, claim.sessionId());
+    }
+
+    LoginVerdict verdict() {
+        return verdict;
+    }
+
+    /** Whether the session had its access up to the last record whose output this front end has. */
+    boolean holds() {
+        return state == State.DECIDED && verdict.admits();
+    }
+
+    void poll() {
+        if (state == State.HELD && !frontEnd.logins.mustWait(attempt)) {
+            state = State.QUEUED;
+            frontEnd.logins.add(this);
+        }
+    }
+
+    /** Returns whether it put a question. */
+    boolean takeTurn() {
+        if (!connection.link.isOpen() || frontEnd.logins.mustWait(attempt)) {
+            state = State.HELD;
+            return false;
+        }
+        ask();
+        return true;
+    }
+
+    /** An answer that is on its way may be from before the change, so it no longer counts. */
+    void checkAgain() {
+        if (state == State.ASKED || state == State.DECIDED) {
+            ask();
+        }
+    }
+
+    private void ask() {
+        state = State.ASKED;
+        check = new Check();
+        frontEnd.replicas().ask(Question.LOGIN, claim.encode(), check);
+    }
+
+    private void decide(LoginVerdict answer) {
+        if (verdict != null) {
+            if (answer.admits()) {
+                state = State.DECIDED;
+                connection.serveSoon();
+            } else {
+                connection.onAccessLost();
+            }
+        } else if (!answer.current()) {
+            state = State.HELD;
+        } else {
+            state = State.DECIDED;
+            verdict = answer;
+            if (!answer.admits()) {
+                frontEnd.logins.onFailure(attempt, frontEnd.clock().nanoTime());
+            }
+            connection.onVerdict(answer);
+            connection.serveSoon();
+        }
+    }
+
+    private final class Check implements Asker {
+        @Override
+        public boolean isWanted() {
+            return check == this && connection.link.isOpen();
+        }
+
+        @Override
+        public void onAnswer(DirectBuffer answer, int offset, int length) {
+            if (isWanted()) {
+                decide(LoginVerdict.decode(answer, offset));
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package meridian.frontend.common;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.platform.Miniature;
+import meridian.protocol.Envelope;
+import org.agrona.DirectBuffer;
+
+/**
+ * The newest messages of one stream, encoded once for all of a thread's clients that follow it. It holds between a half and a
+ * whole second of them, or a few megabytes. That is also what lets a replay join up with live output, which is always ahead of it.
+ */
+public final class SharedStream {
+    private static final long RUN_NANOS = MILLISECONDS.toNanos(500);
+    private static final int MAX_RUN_BYTES = Miniature.size(2 << 20, 1 << 10);
+
+    final int key;
+    final MessageRun.Encoding encoding;
+
+    private MessageRun older = new MessageRun();
+    private MessageRun newer = new MessageRun();
+    private long newerSinceVenueNanos;
+    private long lastNumber;
+
+    /** @param lastNumber of the newest message that has gone by, or 0 if none has been seen */
+    public SharedStream(int key, long lastNumber, MessageRun.Encoding encoding) {
+        this.key = key;
+        this.lastNumber = lastNumber;
+        this.encoding = encoding;
+    }
+
+    public void append(long number, DirectBuffer message, int offset, int length) {
+        long venueNanos = Envelope.timeNanos(message, offset);
+        if (venueNanos - newerSinceVenueNanos >= RUN_NANOS || newer.length() >= MAX_RUN_BYTES) {
+            MessageRun emptied = older.recycle();
+            older = newer;
+            newer = emptied;
+            newerSinceVenueNanos = venueNanos;
+        }
+        newer.append(number, message, offset, length, encoding);
+        lastNumber = number;
+    }
+
+    /** Whether this message is known to be still to come. */
+    boolean isBefore(long number) {
+        return lastNumber != 0 && lastNumber < number;
+    }
+
+    /** Null if it is not here. */
+    MessageRun runWith(long number) {
+        return newer.holds(number) ? newer : older.holds(number) ? older : null;
+    }
+}

@@ -1,0 +1,162 @@
+package meridian.frontend.common;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import meridian.delivery.LoginVerdict;
+import meridian.platform.net.Link;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.soup.LoginAccepted;
+import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Packets;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/**
+ * A SoupBinTCP client that sends SBE requests, which are answered one at a time and in order. SoupBinTCP's own numbers
+ * start at 1 on every connection and mean nothing here.
+ */
+public abstract class SoupConnection extends ClientConnection {
+    private static final int MAX_REQUEST_BYTES = 256;
+    private static final int MAX_WAITING_REQUESTS = 2048;
+    private static final int REQUESTS_PER_CYCLE = 16;
+    private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
+    private static final DirectBuffer REJECTED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
+    private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
+    private static final DirectBuffer ACCEPTED = new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode();
+
+    private final Queue<DirectBuffer> requests = new ArrayDeque<>();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private boolean accepted;
+
+    protected SoupConnection(FrontEnd frontEnd, Link link) {
+        super(frontEnd, link);
+    }
+
+    /** Returns false to be given the same request again later. */
+    protected abstract boolean onRequest(int templateId, DirectBuffer request, long nowNanos)
+            throws MalformedPacketException;
+
+    /** The role's own work for this client, each time that it is served. */
+    protected abstract int catchUp(long nowNanos);
+
+    public final void send(Packets packets) {
+        sendPackets(packets.bytes(), 0, packets.length());
+    }
+
+    protected final <D extends MessageDecoderFlyweight> D decode(D decoder, DirectBuffer request)
+            throws MalformedPacketException {
+        if (request.capacity() < Envelope.HEADER_BYTES + decoder.sbeBlockLength()) {
+            throw new MalformedPacketException("a request is too short for its template");
+        }
+        decoder.wrap(request, Envelope.HEADER_BYTES, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
+        return decoder;
+    }
+
+    @Override
+    protected final void onFrame(DirectBuffer frame, int offset, int length) {
+        byte type = length == 0 ? 0 : frame.getByte(offset);
+        try {
+            if (type == Soup.LOGIN_REQUEST && claim() == null) {
+                LoginRequest login = LoginRequest.decode(frame, offset, length);
+                logIn(login.username(), login.password());
+            } else if (type == Soup.UNSEQUENCED_DATA && loggedIn()) {
+                enqueue(frame, offset + 1, length - 1);
+            } else if (type == Soup.LOGOUT_REQUEST) {
+                close();
+            } else if (type != Soup.CLIENT_HEARTBEAT && type != Soup.DEBUG) {
+                throw new MalformedPacketException("a packet of this type is not expected now");
+            }
+        } catch (MalformedPacketException e) {
+            drop(Notice.Code.PROTOCOL_ERROR, e.getMessage());
+        }
+    }
+
+    @Override
+    protected final int serve(long nowNanos) {
+        int work = serveRequests(nowNanos) + catchUp(nowNanos);
+        if (nanosSinceHeard(nowNanos) > Soup.SILENCE_LIMIT_NANOS) {
+            drop(Notice.Code.TIMED_OUT, "no heartbeat");
+        } else if (nanosSinceSent(nowNanos) >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
+            sendPacket(HEARTBEAT);
+        }
+        return work;
+    }
+
+    @Override
+    protected final boolean loggedIn() {
+        return accepted;
+    }
+
+    @Override
+    protected final void drop(Notice.Code code, String reason) {
+        sendPacket(new Notice(code, 0, reason).encode());
+        close();
+    }
+
+    @Override
+    protected final boolean isBacklogged() {
+        return requests.size() >= MAX_WAITING_REQUESTS;
+    }
+
+    @Override
+    protected final void onVerdict(LoginVerdict verdict) {
+        if (!verdict.admits()) {
+            reject(Notice.Code.NOT_AUTHORIZED, refusal(verdict), REJECTED);
+            return;
+        }
+        String whyNoPlace = takePlace();
+        accepted = whyNoPlace == null;
+        if (accepted) {
+            sendPacket(ACCEPTED);
+        } else {
+            reject(Notice.Code.TRY_AGAIN, whyNoPlace, NOT_AVAILABLE);
+        }
+    }
+
+    private void reject(Notice.Code code, String reason, DirectBuffer rejection) {
+        sendPacket(new Notice(code, 0, reason).encode());
+        sendPacket(rejection);
+        close();
+    }
+
+    private void enqueue(DirectBuffer message, int offset, int length) throws MalformedPacketException {
+        if (length < Envelope.HEADER_BYTES
+                || length > MAX_REQUEST_BYTES
+                || header.wrap(message, offset).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+            throw new MalformedPacketException("a request is not an SBE message of the venue's schema");
+        }
+        byte[] copy = new byte[length];
+        message.getBytes(offset, copy);
+        requests.add(new UnsafeBuffer(copy));
+        serveSoon();
+    }
+
+    private int serveRequests(long nowNanos) {
+        int served = 0;
+        try {
+            while (served < REQUESTS_PER_CYCLE
+                    && !requests.isEmpty()
+                    && hasRoom()
+                    && onRequest(Envelope.templateId(requests.element(), 0), requests.element(), nowNanos)) {
+                requests.remove();
+                served++;
+            }
+        } catch (MalformedPacketException e) {
+            drop(Notice.Code.PROTOCOL_ERROR, e.getMessage());
+        }
+        if (!requests.isEmpty()) {
+            serveSoon();
+        }
+        return served;
+    }
+
+    private void sendPacket(DirectBuffer whole) {
+        sendFrame(whole, 0, whole.capacity());
+    }
+}

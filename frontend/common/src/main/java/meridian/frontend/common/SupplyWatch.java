@@ -1,0 +1,60 @@
+package meridian.frontend.common;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import meridian.delivery.Asker;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import meridian.delivery.ReplicaPair;
+import org.agrona.DirectBuffer;
+
+/** Tells whether a thread's replicas keep it up to date, or its clients would do better at another front end. */
+final class SupplyWatch implements Asker {
+    /** Longer than an election, after which every front end is current again and moving would have gained nothing. */
+    private static final long MAX_STALLED_NANOS = MILLISECONDS.toNanos(1500);
+
+    /** On a slow link output still trickles in, ever later. This leaves a client a second to catch up elsewhere. */
+    private static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(750);
+
+    /** Much longer: a rush puts all replicas behind at once, and clients that move then only add replays to it. */
+    private static final long MAX_BEHIND_NANOS = SECONDS.toNanos(10);
+
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+    /** Even the refusal of a login says whether the replica is close behind the sequence. */
+    private static final DirectBuffer PROBE = new LoginClaim(0, "").encode();
+
+    private final ReplicaPair replicas;
+    private boolean probing;
+    private long probedAtNanos;
+    private long currentAtNanos;
+
+    SupplyWatch(ReplicaPair replicas, long nowNanos) {
+        this.replicas = replicas;
+        probedAtNanos = nowNanos - PROBE_INTERVAL_NANOS;
+        currentAtNanos = nowNanos - MAX_BEHIND_NANOS;
+    }
+
+    boolean isFresh(long nowNanos) {
+        if (!probing && replicas.hasStarted() && nowNanos - probedAtNanos >= PROBE_INTERVAL_NANOS) {
+            probing = true;
+            probedAtNanos = nowNanos;
+            replicas.ask(Question.LOGIN, PROBE, this);
+        }
+        long roundTripNanos = replicas.roundTripNanos(nowNanos);
+        boolean unlinked = roundTripNanos == Long.MAX_VALUE; // Then it soon stalls, unless a replica comes back.
+        return replicas.stalledNanos(nowNanos) <= MAX_STALLED_NANOS
+                && (unlinked || roundTripNanos <= MAX_ROUND_TRIP_NANOS)
+                && nowNanos - currentAtNanos < MAX_BEHIND_NANOS;
+    }
+
+    @Override
+    public void onAnswer(DirectBuffer answer, int offset, int length) {
+        probing = false;
+        if (LoginVerdict.decode(answer, offset).current()) {
+            currentAtNanos = probedAtNanos;
+        }
+    }
+}

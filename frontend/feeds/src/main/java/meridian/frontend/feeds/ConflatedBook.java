@@ -1,0 +1,84 @@
+package meridian.frontend.feeds;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.frontend.feeds.snapshot.BookCopy;
+import meridian.frontend.feeds.snapshot.FeedMessage;
+import meridian.protocol.sbe.BookOrderAddedDecoder;
+import meridian.protocol.sbe.ConflatedLevelsEncoder;
+import meridian.protocol.sbe.InstrumentUpdateEncoder;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.soup.Packets;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One book's price levels as they are now, and the best of them as they were last published. */
+final class ConflatedBook {
+    private static final int DEPTH = ConflatedLevelsEncoder.bidPricesLength();
+
+    final int instrumentId;
+    final List<Subscription> subscriptions = new ArrayList<>();
+
+    // These three belong to Conflation.
+    int users;
+    boolean queued;
+    long publishedAtNanos;
+
+    private final PriceLevels bids = new PriceLevels(Side.Buy);
+    private final PriceLevels asks = new PriceLevels(Side.Sell);
+    private final UnsafeBuffer state = new UnsafeBuffer(new byte[InstrumentUpdateEncoder.BLOCK_LENGTH]);
+    private final Packets published = new Packets(Packets.sizeOf(ConflatedLevelsEncoder.BLOCK_LENGTH));
+    private final ConflatedLevelsEncoder best = published.add(new ConflatedLevelsEncoder());
+    private long publishedNumber;
+    private boolean loaded;
+
+    ConflatedBook(int instrumentId) {
+        this.instrumentId = instrumentId;
+    }
+
+    void load(BookCopy copy) {
+        state.putBytes(0, copy.state(), 0, state.capacity());
+        copy.forEach((side, orderId, price, quantity) -> levels(side).set(price, quantity));
+        loaded = true;
+    }
+
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    void apply(FeedMessage message) {
+        message.copyState(state, 0);
+        BookOrderAddedDecoder change = message.change();
+        if (change != null) {
+            levels(change.side()).set(change.price(), change.levelQuantity());
+        }
+    }
+
+    /** 0 if the instrument is not listed. */
+    long number() {
+        return state.getLong(InstrumentUpdateEncoder.numberEncodingOffset(), LITTLE_ENDIAN);
+    }
+
+    void publish(long nowNanos) {
+        best.buffer().putBytes(best.offset(), state, 0, state.capacity());
+        for (int rank = 0; rank < DEPTH; rank++) {
+            best.bidPrices(rank, bids.price(rank)).bidQuantities(rank, bids.quantity(rank));
+            best.askPrices(rank, asks.price(rank)).askQuantities(rank, asks.quantity(rank));
+        }
+        publishedNumber = number();
+        publishedAtNanos = nowNanos;
+    }
+
+    Packets published() {
+        return published;
+    }
+
+    long publishedNumber() {
+        return publishedNumber;
+    }
+
+    private PriceLevels levels(Side side) {
+        return side == Side.Buy ? bids : asks;
+    }
+}

@@ -1,0 +1,100 @@
+package meridian.frontend.feeds;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import meridian.frontend.feeds.snapshot.BookCopies;
+import meridian.frontend.feeds.snapshot.FeedMessage;
+import org.agrona.DirectBuffer;
+
+/** Keeps the price levels of the books that somebody follows conflated, and publishes each at most ten times a second. */
+final class Conflation {
+    static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A popular book has thousands of subscribers, and the feeds that leave nothing out must not wait for all their writes. */
+    private static final int SUBSCRIBERS_PER_CYCLE = 32;
+
+    private final BookCopies copies;
+    private final ConflatedBook[] books = new ConflatedBook[Feeds.MAX_INSTRUMENT_ID + 1];
+    private final FeedMessage feed = new FeedMessage();
+
+    /** Books that have changed, and have not been published for an interval. */
+    private final Queue<ConflatedBook> due = new ArrayDeque<>();
+
+    /** Books that have been published within the interval, oldest first. */
+    private final Queue<ConflatedBook> resting = new ArrayDeque<>();
+
+    private final Queue<Subscription> untold = new ArrayDeque<>();
+
+    Conflation(BookCopies copies) {
+        this.copies = copies;
+    }
+
+    /** Starts to keep the book, if need be. It is kept until it is released as often as it was taken. */
+    ConflatedBook take(int instrumentId) {
+        if (books[instrumentId] == null) {
+            ConflatedBook book = new ConflatedBook(instrumentId);
+            books[instrumentId] = book;
+            copies.copy(instrumentId, false, copy -> {
+                book.load(copy);
+                noteChange(book);
+                forgetIfUnused(book);
+            });
+        }
+        books[instrumentId].users++;
+        return books[instrumentId];
+    }
+
+    void release(ConflatedBook book) {
+        book.users--;
+        forgetIfUnused(book);
+    }
+
+    void onFeed(int instrumentId, DirectBuffer message, int offset) {
+        ConflatedBook book = books[instrumentId];
+        if (book != null && book.isLoaded()) {
+            book.apply(feed.wrap(message, offset));
+            noteChange(book);
+        }
+    }
+
+    /** Call it between records. */
+    int poll(long nowNanos) {
+        while (!resting.isEmpty() && nowNanos - resting.element().publishedAtNanos >= INTERVAL_NANOS) {
+            ConflatedBook book = resting.remove();
+            book.queued = false;
+            noteChange(book);
+        }
+        while (untold.size() < SUBSCRIBERS_PER_CYCLE && !due.isEmpty()) {
+            ConflatedBook book = due.remove();
+            book.publish(nowNanos);
+            untold.addAll(book.subscriptions);
+            resting.add(book);
+        }
+        int told = Math.min(untold.size(), SUBSCRIBERS_PER_CYCLE);
+        for (int left = told; left > 0; left--) {
+            untold.remove().onNews();
+        }
+        return told;
+    }
+
+    void clear() {
+        Arrays.fill(books, null);
+    }
+
+    private void noteChange(ConflatedBook book) {
+        if (!book.queued && book.number() > book.publishedNumber()) {
+            book.queued = true;
+            due.add(book);
+        }
+    }
+
+    /** One that is being copied is kept until then, or subscribing over and over would queue copies without end. */
+    private void forgetIfUnused(ConflatedBook book) {
+        if (book.users == 0 && book.isLoaded() && books[book.instrumentId] == book) {
+            books[book.instrumentId] = null;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package meridian.frontend.feeds;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import meridian.delivery.DeliveryStatus;
+import meridian.frontend.common.ClientConnection;
+import meridian.frontend.common.ClientPort;
+import meridian.frontend.common.FrontEnd;
+import meridian.frontend.feeds.snapshot.BookCopies;
+import meridian.frontend.feeds.snapshot.Snapshots;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.net.Link;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.DirectBuffer;
+
+/** One thread of the front end for market data: each instrument's feed, in three views. See docs/market-data.md. */
+public final class Feeds extends FrontEnd {
+    static final int MAX_INSTRUMENT_ID = 1_023;
+
+    private static final int PROCESSORS_PER_THREAD = 16;
+    private static final int MOST_THREADS_BY_DEFAULT = 4;
+
+    /**
+     * A write to a socket costs about 8 µs however little it carries. So the more subscribers had news, the longer the next is
+     * gathered, and writes take about a fifth of the thread.
+     */
+    private static final long GATHER_NANOS_PER_WRITE = MICROSECONDS.toNanos(40);
+
+    private static final long LONGEST_GATHER_NANOS = MILLISECONDS.toNanos(20);
+
+    private final Book[] books = new Book[MAX_INSTRUMENT_ID + 1];
+    private final List<Book> withNews = new ArrayList<>();
+    private final BookCopies copies;
+    private final Snapshots snapshots;
+    private final Conflation conflation;
+    private long publishAtNanos;
+
+    public Feeds(ClientPort port, Network network) {
+        super(port, network);
+        copies = new BookCopies(replicas());
+        snapshots = new Snapshots(copies, clock());
+        conflation = new Conflation(copies);
+        publishAtNanos = clock().nanoTime();
+    }
+
+    /** Each thread has its own links to the replicas, and the kernel deals subscribers among them. */
+    public static void start(Node node, DeliveryStatus delivery) {
+        ClientPort port = port(node, delivery);
+        long threads = node.cluster().get(Setting.FEEDS_THREADS);
+        if (threads == 0) {
+            int fitting = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD;
+            threads = Math.max(1, Math.min(fitting, MOST_THREADS_BY_DEFAULT));
+        }
+        for (int thread = 1; thread <= threads; thread++) {
+            Network network = node.newNetwork();
+            node.run("feeds-" + thread, network, new Feeds(port, network));
+        }
+    }
+
+    public static ClientPort port(Node node, DeliveryStatus delivery) {
+        int maxClients = (int) node.cluster().get(Setting.FEEDS_CONNECTIONS);
+        int maxPerAccount = (int) node.cluster().get(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT);
+        return new ClientPort(node, NodeRole.FEEDS, Wire.SOUP, delivery, maxClients, maxPerAccount);
+    }
+
+    @Override
+    protected ClientConnection accept(Link link) {
+        return new Subscriber(this, link);
+    }
+
+    @Override
+    protected void onOutput(int instrumentId, long number, DirectBuffer message, int offset, int length) {
+        copies.onFeed(instrumentId, message, offset, length);
+        conflation.onFeed(instrumentId, message, offset);
+        Book book = book(instrumentId);
+        if (book.onFeed(number, message, offset, length)) {
+            withNews.add(book);
+        }
+    }
+
+    @Override
+    protected void onGap() {
+        Arrays.fill(books, null);
+        copies.clear();
+        snapshots.clear();
+        conflation.clear();
+    }
+
+    @Override
+    protected int poll(long nowNanos) {
+        snapshots.poll(nowNanos);
+        return publish(nowNanos) + conflation.poll(nowNanos);
+    }
+
+    @Override
+    protected boolean hasWorkLeft() {
+        return !withNews.isEmpty();
+    }
+
+    Book book(int instrumentId) {
+        if (books[instrumentId] == null) {
+            books[instrumentId] = new Book(instrumentId);
+        }
+        return books[instrumentId];
+    }
+
+    Snapshots snapshots() {
+        return snapshots;
+    }
+
+    Conflation conflation() {
+        return conflation;
+    }
+
+    private int publish(long nowNanos) {
+        if (withNews.isEmpty() || nowNanos - publishAtNanos < 0) {
+            return 0;
+        }
+        int writes = 0;
+        for (int index = 0; index < withNews.size(); index++) {
+            writes += withNews.get(index).publish();
+        }
+        withNews.clear();
+        publishAtNanos = nowNanos + Math.min(writes * GATHER_NANOS_PER_WRITE, LONGEST_GATHER_NANOS);
+        return writes;
+    }
+}

@@ -1,0 +1,168 @@
+package meridian.frontend.feeds;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import meridian.frontend.common.SoupConnection;
+import meridian.frontend.feeds.snapshot.Snapshot;
+import meridian.platform.net.Link;
+import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.SubscribeDecoder;
+import meridian.protocol.sbe.SubscribedEncoder;
+import meridian.protocol.sbe.SubscriptionRefusedEncoder;
+import meridian.protocol.sbe.UnsubscribeDecoder;
+import meridian.protocol.sbe.UnsubscribedEncoder;
+import meridian.protocol.soup.MalformedPacketException;
+import meridian.protocol.soup.Packets;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** One market data connection and its subscriptions. */
+final class Subscriber extends SoupConnection {
+    private static final int TURNS_PER_CYCLE = 512;
+
+    private final Feeds feeds;
+    private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
+    private final Queue<Subscription> withNews = new ArrayDeque<>(1);
+
+    // What the oldest request waits for. Later ones wait behind it, so a connection costs one copy of a book at a time.
+    private CompletableFuture<Snapshot> awaitedSnapshot;
+    private ConflatedBook awaitedBook;
+    private FullSubscription newest;
+
+    Subscriber(Feeds feeds, Link link) {
+        super(feeds, link);
+        this.feeds = feeds;
+    }
+
+    @Override
+    protected boolean onRequest(int templateId, DirectBuffer request, long nowNanos) throws MalformedPacketException {
+        if (newest != null && newest.isInSnapshot()) {
+            return false;
+        }
+        return switch (templateId) {
+            case SubscribeDecoder.TEMPLATE_ID -> subscribe(decode(new SubscribeDecoder(), request));
+            case UnsubscribeDecoder.TEMPLATE_ID -> unsubscribe(decode(new UnsubscribeDecoder(), request));
+            default -> throw new MalformedPacketException("market data takes only Subscribe and Unsubscribe");
+        };
+    }
+
+    @Override
+    protected int catchUp(long nowNanos) {
+        int work = 0;
+        for (int left = Math.min(withNews.size(), TURNS_PER_CYCLE); left > 0 && hasRoom(); left--) {
+            work += withNews.remove().takeTurn(nowNanos) ? 1 : 0;
+        }
+        if (!withNews.isEmpty()) {
+            serveSoon();
+        }
+        return work;
+    }
+
+    @Override
+    protected void onClosed() {
+        subscriptions.values().forEach(Subscription::end);
+        if (awaitedBook != null) {
+            feeds.conflation().release(awaitedBook);
+        }
+    }
+
+    /** Returns whether there was nothing else to send. */
+    boolean awaitTurn(Subscription subscription) {
+        withNews.add(subscription);
+        serveSoon();
+        return withNews.size() == 1;
+    }
+
+    void end(int instrumentId) {
+        Subscription subscription = subscriptions.remove(instrumentId);
+        if (subscription != null) {
+            subscription.end();
+        }
+    }
+
+    void refuse(int instrumentId, RefusalReason reason, long oldestNumber) {
+        Packets reply = new Packets(Packets.sizeOf(SubscriptionRefusedEncoder.BLOCK_LENGTH));
+        reply.add(new SubscriptionRefusedEncoder())
+                .instrumentId((short) instrumentId)
+                .reason(reason)
+                .oldestNumber(oldestNumber);
+        send(reply);
+    }
+
+    private boolean subscribe(SubscribeDecoder request) {
+        int instrumentId = request.instrumentId();
+        BookView view = request.view();
+        long from = request.fromNumber();
+        boolean knownView = view == BookView.Orders || view == BookView.Levels || view == BookView.Conflated;
+        if (instrumentId < 1 || instrumentId > Feeds.MAX_INSTRUMENT_ID || !knownView || from < 0) {
+            refuse(instrumentId, RefusalReason.InvalidField, 0);
+        } else if (subscriptions.containsKey(instrumentId)) {
+            refuse(instrumentId, RefusalReason.AlreadySubscribed, 0);
+        } else if (view == BookView.Conflated) {
+            return subscribeConflated(instrumentId, from);
+        } else if (from == 0) {
+            return subscribeFromSnapshot(instrumentId, view);
+        } else {
+            accept(new FullSubscription(this, instrumentId, feeds.book(instrumentId), view, null, from), view, from);
+        }
+        return true;
+    }
+
+    private boolean subscribeFromSnapshot(int instrumentId, BookView view) {
+        if (awaitedSnapshot == null) {
+            awaitedSnapshot = feeds.snapshots().of(instrumentId, view);
+        }
+        Snapshot snapshot = awaitedSnapshot.getNow(null);
+        if (snapshot == null) {
+            return false;
+        }
+        awaitedSnapshot = null;
+        if (snapshot.refusal() != null) {
+            refuse(instrumentId, snapshot.refusal(), 0);
+        } else {
+            Book book = feeds.book(instrumentId);
+            newest = new FullSubscription(this, instrumentId, book, view, snapshot.packets(), snapshot.number() + 1);
+            accept(newest, view, 0);
+        }
+        return true;
+    }
+
+    private boolean subscribeConflated(int instrumentId, long from) {
+        if (awaitedBook == null) {
+            awaitedBook = feeds.conflation().take(instrumentId);
+        }
+        ConflatedBook book = awaitedBook;
+        if (!book.isLoaded()) {
+            return false;
+        }
+        awaitedBook = null;
+        if (book.number() == 0 && from == 0) {
+            feeds.conflation().release(book);
+            refuse(instrumentId, RefusalReason.UnknownInstrument, 0);
+        } else {
+            accept(new ConflatedSubscription(this, feeds.conflation(), book, from), BookView.Conflated, from);
+        }
+        return true;
+    }
+
+    private void accept(Subscription subscription, BookView view, long from) {
+        subscriptions.put(subscription.instrumentId, subscription);
+        Packets reply = new Packets(Packets.sizeOf(SubscribedEncoder.BLOCK_LENGTH));
+        reply.add(new SubscribedEncoder())
+                .instrumentId((short) subscription.instrumentId)
+                .view(view)
+                .fromNumber(from);
+        send(reply);
+        subscription.onNews();
+    }
+
+    private boolean unsubscribe(UnsubscribeDecoder request) {
+        end(request.instrumentId());
+        Packets reply = new Packets(Packets.sizeOf(UnsubscribedEncoder.BLOCK_LENGTH));
+        reply.add(new UnsubscribedEncoder()).instrumentId(request.instrumentId());
+        send(reply);
+        return true;
+    }
+}

@@ -1,0 +1,107 @@
+package meridian.frontend.feeds.snapshot;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.util.List;
+import meridian.delivery.topics.BookRange;
+import meridian.protocol.sbe.BookOrderAddedDecoder;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.SnapshotStartDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A book that is copied while it trades. Ranges of prices are read one at a time, each from either replica, and the feed is kept
+ * meanwhile. Applying to each range what came after it brings them all to the front end's own position.
+ */
+public final class BookCopy {
+    /** Is given each order in priority, or each level with order ID 0. */
+    @FunctionalInterface
+    public interface Visitor {
+        void onEntry(Side side, long orderId, long price, long quantity);
+    }
+
+    final int instrumentId;
+    final boolean byOrder;
+
+    private final SideCopy bids = new SideCopy(Side.Buy);
+    private final SideCopy asks = new SideCopy(Side.Sell);
+    private final ExpandableArrayBuffer feed = new ExpandableArrayBuffer();
+    private final IntArrayList feedOffsets = new IntArrayList();
+    private int feedBytes;
+    private UnsafeBuffer state;
+    private boolean tooLarge;
+
+    BookCopy(int instrumentId, boolean byOrder) {
+        this.instrumentId = instrumentId;
+        this.byOrder = byOrder;
+    }
+
+    void onFeed(DirectBuffer message, int offset, int length) {
+        feedOffsets.addInt(feedBytes);
+        feed.putBytes(feedBytes, message, offset, length);
+        feedBytes += length;
+    }
+
+    BookRange nextRange() {
+        return new BookRange(instrumentId, unfinished().side, unfinished().copiedThroughPrice(), byOrder);
+    }
+
+    /** Returns whether that was the last. An answer comes after all output that it reflects, and between records. */
+    boolean add(BookRange.Contents range) {
+        state = range.state();
+        tooLarge = range.throughPrice() == BookRange.TOO_LARGE;
+        unfinished().add(range, number());
+        if (asks.complete()) {
+            catchUp();
+        }
+        return asks.complete() || tooLarge;
+    }
+
+    /** The last feed message that the copy reflects; 0 if the instrument is not listed. */
+    public long number() {
+        return state.getLong(SnapshotStartDecoder.numberEncodingOffset(), LITTLE_ENDIAN);
+    }
+
+    /** It begins with the fields of an {@code InstrumentUpdate}, with no header. */
+    public DirectBuffer state() {
+        return state;
+    }
+
+    boolean isTooLarge() {
+        return tooLarge;
+    }
+
+    /** Bids, then asks, each best first. */
+    public void forEach(Visitor visitor) {
+        for (SideCopy side : List.of(bids, asks)) {
+            for (Level level : side.levels()) {
+                for (int place = 0; place < level.places(); place++) {
+                    if (level.quantity(place) > 0) {
+                        visitor.onEntry(level.side, level.orderId(place), level.price, level.quantity(place));
+                    }
+                }
+            }
+        }
+    }
+
+    private SideCopy unfinished() {
+        return bids.complete() ? asks : bids;
+    }
+
+    private void catchUp() {
+        FeedMessage message = new FeedMessage();
+        for (int index = 0; index < feedOffsets.size(); index++) {
+            BookOrderAddedDecoder change =
+                    message.wrap(feed, feedOffsets.getInt(index)).change();
+            if (change != null) {
+                (change.side() == Side.Buy ? bids : asks).apply(change, message.isAddition(), byOrder);
+            }
+            if (message.number() > number()) {
+                message.copyState(state, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package meridian.frontend.feeds.snapshot;
+
+import java.util.Arrays;
+import meridian.protocol.sbe.Side;
+
+/** The copied queue at one price. An order that has left stays in its place, with no quantity. A copy of levels alone has one place, with order ID 0. */
+final class Level {
+    final Side side;
+    final long price;
+    long total;
+
+    /** An order ID and a quantity for each place. It starts small, since every order may have a price to itself. */
+    private long[] queue = new long[2];
+
+    private int places;
+
+    Level(Side side, long price) {
+        this.side = side;
+        this.price = price;
+    }
+
+    int places() {
+        return places;
+    }
+
+    long orderId(int place) {
+        return queue[2 * place];
+    }
+
+    long quantity(int place) {
+        return queue[2 * place + 1];
+    }
+
+    /** For a copy of levels alone. */
+    void setTotal(long quantity) {
+        places = 0;
+        total = 0;
+        add(0, quantity);
+    }
+
+    void add(long orderId, long quantity) {
+        if (2 * places == queue.length) {
+            queue = Arrays.copyOf(queue, 2 * queue.length);
+        }
+        queue[2 * places] = orderId;
+        queue[2 * places + 1] = quantity;
+        places++;
+        total += quantity;
+    }
+
+    /** From the back: an order that has rejoined is there more than once, and only its last place counts. */
+    void reduce(long orderId, long quantity) {
+        int place = places - 1;
+        while (place >= 0 && orderId(place) != orderId) {
+            place--;
+        }
+        if (place < 0 || quantity(place) < quantity) {
+            throw new IllegalStateException("the feed reduces more of order " + orderId + " than rests");
+        }
+        queue[2 * place + 1] -= quantity;
+        total -= quantity;
+    }
+}

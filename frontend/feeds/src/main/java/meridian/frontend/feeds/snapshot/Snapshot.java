@@ -1,0 +1,40 @@
+package meridian.frontend.feeds.snapshot;
+
+import meridian.protocol.sbe.InstrumentUpdateEncoder;
+import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.SnapshotEndEncoder;
+import meridian.protocol.sbe.SnapshotEntryEncoder;
+import meridian.protocol.sbe.SnapshotStartEncoder;
+import meridian.protocol.soup.Packets;
+
+/**
+ * A book as it was after the feed message with this number, ready to send.
+ *
+ * @param refusal null unless there is no snapshot to be had
+ */
+public record Snapshot(long number, Packets packets, RefusalReason refusal) {
+    static Snapshot of(BookCopy copy) {
+        if (copy.number() == 0 || copy.isTooLarge()) {
+            return new Snapshot(
+                    0, null, copy.number() == 0 ? RefusalReason.UnknownInstrument : RefusalReason.NotPermitted);
+        }
+        int[] entries = {0};
+        copy.forEach((side, orderId, price, quantity) -> entries[0]++);
+        Packets packets = new Packets(Packets.sizeOf(SnapshotStartEncoder.BLOCK_LENGTH)
+                + entries[0] * Packets.sizeOf(SnapshotEntryEncoder.BLOCK_LENGTH)
+                + Packets.sizeOf(SnapshotEndEncoder.BLOCK_LENGTH));
+
+        SnapshotStartEncoder start = packets.add(new SnapshotStartEncoder()).entries(entries[0]);
+        start.buffer().putBytes(start.offset(), copy.state(), 0, InstrumentUpdateEncoder.BLOCK_LENGTH);
+        SnapshotEntryEncoder entry = new SnapshotEntryEncoder();
+        copy.forEach((side, orderId, price, quantity) -> packets.add(entry)
+                .instrumentId((short) copy.instrumentId)
+                .orderId(orderId)
+                .side(side)
+                .price(price)
+                .quantity(quantity));
+        SnapshotEndEncoder end = packets.add(new SnapshotEndEncoder());
+        end.buffer().putBytes(end.offset(), copy.state(), 0, SnapshotEndEncoder.BLOCK_LENGTH);
+        return new Snapshot(copy.number(), packets, null);
+    }
+}

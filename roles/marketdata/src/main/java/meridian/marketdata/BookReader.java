@@ -1,0 +1,84 @@
+package meridian.marketdata;
+
+import java.util.List;
+import meridian.core.Core;
+import meridian.core.view.InstrumentView;
+import meridian.core.view.LevelView;
+import meridian.delivery.topics.BookRange;
+import meridian.protocol.Channel;
+import meridian.protocol.sbe.SnapshotStartEncoder;
+import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Reads one range of a book, on the core's thread. */
+final class BookReader {
+    private static final int ORDERS_PER_RANGE = 2_048;
+    private static final int FEW_LEVELS = 1_024;
+
+    private final LongArrayList entries = new LongArrayList();
+
+    private BookReader() {}
+
+    static int expectedMicros(BookRange range) {
+        return triesLevels(range) ? 20 : 150;
+    }
+
+    static BookRange.Contents read(Core core, BookRange range) {
+        BookReader reader = new BookReader();
+        long throughPrice = triesLevels(range) && reader.readLevels(core, range) ? 0 : reader.readOrders(core, range);
+        UnsafeBuffer state = state(core, range.instrumentId());
+        return reader.entries.size() > 3 * BookRange.MAX_ENTRIES
+                ? new BookRange.Contents(state, BookRange.TOO_LARGE, new long[0])
+                : new BookRange.Contents(state, throughPrice, reader.entries.toLongArray());
+    }
+
+    /** The core lists levels without visiting their orders, but only from the best. */
+    private static boolean triesLevels(BookRange range) {
+        return !range.byOrder() && range.behindPrice() == 0;
+    }
+
+    private boolean readLevels(Core core, BookRange range) {
+        List<LevelView> levels = core.levels(range.instrumentId(), range.side(), FEW_LEVELS + 1);
+        if (levels.size() > FEW_LEVELS) {
+            return false;
+        }
+        levels.forEach(level -> add(0, level.price(), level.quantity()));
+        return true;
+    }
+
+    private long readOrders(Core core, BookRange range) {
+        return core.forEachOrder(range.instrumentId(), range.side(), range.behindPrice(), ORDERS_PER_RANGE, order -> {
+            int last = entries.size() - 1;
+            if (!range.byOrder() && last > 0 && entries.getLong(last - 1) == order.price()) {
+                entries.setLong(last, entries.getLong(last) + order.shownQuantity());
+            } else {
+                add(range.byOrder() ? order.orderId() : 0, order.price(), order.shownQuantity());
+            }
+        });
+    }
+
+    private void add(long orderId, long price, long quantity) {
+        entries.addLong(orderId);
+        entries.addLong(price);
+        entries.addLong(quantity);
+    }
+
+    private static UnsafeBuffer state(Core core, int instrumentId) {
+        UnsafeBuffer state = new UnsafeBuffer(new byte[BookRange.Contents.STATE_BYTES]);
+        SnapshotStartEncoder start = new SnapshotStartEncoder()
+                .wrap(state, 0)
+                .sequence(core.sequence())
+                .time(core.timeNanos())
+                .instrumentId((short) instrumentId)
+                .number(core.lastNumber(Channel.FEED, instrumentId));
+        InstrumentView instrument = core.instrument(instrumentId);
+        if (instrument != null) {
+            start.status(instrument.status())
+                    .rules((short) instrument.rules())
+                    .indexPrice(instrument.indexPrice())
+                    .markPrice(instrument.markPrice())
+                    .fundingIndex(instrument.fundingIndex());
+        }
+        return state;
+    }
+}

@@ -1,0 +1,100 @@
+package meridian.risk.query;
+
+import meridian.core.Core;
+import meridian.core.view.AccountView;
+import meridian.core.view.SessionView;
+import meridian.delivery.Question;
+import meridian.delivery.topics.Query;
+import meridian.platform.NodeRole;
+import meridian.protocol.Credential;
+import meridian.protocol.sbe.AccountQueryDecoder;
+import meridian.protocol.sbe.QueryAnsweredEncoder;
+import meridian.protocol.sbe.QueryRefusedEncoder;
+import meridian.protocol.sbe.ReferenceQueryDecoder;
+import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.soup.Packets;
+import meridian.replica.ReplicaContext;
+import meridian.replica.serve.FrontEnds;
+import meridian.replica.serve.PacedLooks;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Answers the queries that front ends pass on. Each answer is read from the core at a single record, whose number it carries. */
+public final class Queries {
+    private static final int ACCOUNT_MICROS = 2;
+    private static final int LISTING_MICROS = 100;
+
+    private record Found(SessionView session, Packets answer) {}
+
+    private final FrontEnds frontEnds;
+    private final PacedLooks looks;
+
+    public Queries(ReplicaContext replica) {
+        looks = new PacedLooks(replica);
+        frontEnds = new FrontEnds(replica, NodeRole.RISK, null, this::onQuestion);
+    }
+
+    public int poll(long nowNanos) {
+        return frontEnds.outlets().poll(nowNanos) + looks.poll(nowNanos);
+    }
+
+    public void close() {
+        frontEnds.outlets().close();
+    }
+
+    private void onQuestion(Question question) {
+        Query query = Query.decode(question.body());
+        int micros = query.templateId() == AccountQueryDecoder.TEMPLATE_ID ? ACCOUNT_MICROS : LISTING_MICROS;
+        looks.add(question, micros, core -> look(core, query), found -> {
+            SessionView session = found.session();
+            boolean holds = !session.disabled()
+                    && Credential.matches(session.credential(), query.claim().password());
+            return new UnsafeBuffer(
+                    found.answer().bytes(), 0, holds ? found.answer().length() : 0);
+        });
+    }
+
+    /** A front end asks only for a session that it has seen admitted, and sessions are for life. */
+    private static Found look(Core core, Query query) {
+        SessionView session = core.session(query.claim().sessionId());
+        Packets answer = new Packets(256);
+        RefusalReason refusal = report(core, session, query, new Reports(core, answer));
+        if (refusal == null) {
+            answer.add(new QueryAnsweredEncoder())
+                    .sequence(core.sequence())
+                    .time(core.timeNanos())
+                    .queryId(query.queryId());
+        } else {
+            answer.add(new QueryRefusedEncoder())
+                    .sequence(core.sequence())
+                    .time(core.timeNanos())
+                    .queryId(query.queryId())
+                    .reason(refusal);
+        }
+        return new Found(session, answer);
+    }
+
+    /** Returns why not, or null. */
+    private static RefusalReason report(Core core, SessionView session, Query query, Reports reports) {
+        boolean operator = session.kind() == SessionKind.Operator;
+        if (query.templateId() == AccountQueryDecoder.TEMPLATE_ID) {
+            int accountId = query.accountId() == 0 ? session.accountId() : query.accountId();
+            // Permission comes first, or the refusal would tell which accounts exist.
+            if (!operator && accountId != session.accountId()) {
+                return RefusalReason.NotPermitted;
+            }
+            AccountView account = core.account(accountId);
+            if (account == null) {
+                return RefusalReason.UnknownAccount;
+            }
+            reports.account(account);
+        } else if (query.templateId() == ReferenceQueryDecoder.TEMPLATE_ID) {
+            reports.referenceData();
+        } else if (operator) {
+            reports.venue();
+        } else {
+            return RefusalReason.NotPermitted;
+        }
+        return null;
+    }
+}

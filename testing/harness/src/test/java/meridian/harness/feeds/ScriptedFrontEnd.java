@@ -1,0 +1,69 @@
+package meridian.harness.feeds;
+
+import java.net.InetSocketAddress;
+import meridian.delivery.DeliveryStatus;
+import meridian.frontend.clearing.Clearing;
+import meridian.frontend.common.FrontEnd;
+import meridian.frontend.feeds.Feeds;
+import meridian.frontend.queries.QueryFrontEnd;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.admin.AdminRegistry;
+import meridian.protocol.RecordKind;
+
+/** A real front end of one thread, which the venue steps. */
+final class ScriptedFrontEnd {
+    final AdminRegistry admin;
+    boolean frozen;
+
+    private final ScriptedVenue venue;
+    private final ClusterConfig cluster;
+    private final NodeConfig config;
+    private FrontEnd duty;
+    private int incarnation;
+
+    ScriptedFrontEnd(ScriptedVenue venue, ClusterConfig cluster, NodeConfig config) {
+        this.venue = venue;
+        this.cluster = cluster;
+        this.config = config;
+        admin = new AdminRegistry(config, venue, false);
+        incarnation = config.id() << Short.SIZE;
+        start();
+    }
+
+    InetSocketAddress address() {
+        return config.serviceAddress();
+    }
+
+    void start() {
+        Node node = Stubs.node(cluster, config, venue, admin, ++incarnation);
+        DeliveryStatus delivery = new DeliveryStatus(admin);
+        duty = switch (config.role()) {
+            case FEEDS -> new Feeds(Feeds.port(node, delivery), venue);
+            case QUERIES -> new QueryFrontEnd(node, venue, delivery);
+            default ->
+                new Clearing(
+                        node,
+                        venue,
+                        delivery,
+                        Stubs.ingress(message ->
+                                venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity())));
+        };
+    }
+
+    void stop() {
+        duty.close();
+        duty = null;
+    }
+
+    boolean isReady() {
+        return admin.reasonsNotReady().isEmpty();
+    }
+
+    void step(long nowNanos) {
+        if (duty != null && !frozen) {
+            duty.doWork(nowNanos);
+        }
+    }
+}

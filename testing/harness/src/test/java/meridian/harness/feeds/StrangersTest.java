@@ -1,0 +1,255 @@
+package meridian.harness.feeds;
+
+import static meridian.harness.feeds.Listings.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.marketdata.MarketData;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.SubscribeEncoder;
+import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What somebody without a password, or with a single one, can take from the others. Callers have addresses of their own here. */
+class StrangersTest {
+    private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
+    private static final String HOME = "10.0.0.1";
+    private static final String ELSEWHERE = "10.0.0.2";
+
+    private final ScriptedVenue venue = new ScriptedVenue(2);
+    private LinkHandler port;
+
+    @BeforeEach
+    void openMarket() {
+        venue.openTrader(10, 0, 1_000_000_000_000L);
+        venue.openTrader(11, 0, 1_000_000_000_000L);
+        port = venue.listeners.get(
+                venue.start(NodeRole.MARKETDATA, MarketData::new).get(0));
+    }
+
+    @AfterEach
+    void close() {
+        venue.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {HOME, ELSEWHERE})
+    void idleSocketsDisplaceOnlyEachOther(String from) {
+        Caller trader = new Caller(HOME).logIn(10, PASSWORD);
+        List<Caller> idle = Stream.generate(() -> new Caller(from)).limit(5_000).toList();
+        Caller later = new Caller(HOME).logIn(11, PASSWORD);
+        venue.run(20);
+
+        assertThat(List.of(trader, later)).allMatch(Caller::isAccepted);
+        assertThat(idle).filteredOn(Caller::isOpen).hasSizeBetween(1_000, 1_024);
+        venue.run(5_100);
+        assertThat(idle).noneMatch(Caller::isOpen);
+    }
+
+    @Test
+    void heartbeatsWithoutALoginEndTheConnection() {
+        Caller stranger = new Caller(ELSEWHERE);
+        assertThat(stranger.sendUntilStopped(HEARTBEAT)).isLessThan(100);
+        assertThat(stranger.isOpen()).isFalse();
+    }
+
+    @Test
+    void aFloodAfterALoginIsReadSlowly() {
+        Caller trader = new Caller(HOME).logIn(10, PASSWORD);
+        venue.run(20);
+        int frames = 0;
+        for (int step = 0; step < 1_000; step++) {
+            frames += trader.sendUntilStopped(HEARTBEAT);
+            venue.run(1);
+        }
+        assertThat(frames).isBetween(10_000, 13_000);
+        assertThat(trader.isOpen()).isTrue();
+    }
+
+    /** The table that this replaced had 16,384 places, so one of these sessions shared the victim's. */
+    @Test
+    void wrongPasswordsHoldUpNoOtherAddressAndNoOtherSession() {
+        Caller guess = new Caller(ELSEWHERE).logIn(10, "guess");
+        venue.run(20);
+        assertThat(guess.isOpen()).isFalse();
+        Caller nextGuess = new Caller(ELSEWHERE).logIn(10, "another");
+        Caller neighbour = new Caller(ELSEWHERE).logIn(11, PASSWORD);
+        venue.run(20);
+        assertThat(neighbour.isAccepted()).isTrue();
+        assertThat(nextGuess.isOpen()).as("held for a second").isTrue();
+
+        for (int sessionId = 0; sessionId < 20_000; sessionId++) {
+            new Caller(ELSEWHERE).logIn(sessionId, "guess");
+            venue.run(sessionId % 10 == 0 ? 1 : 0);
+            if (sessionId % 1_000 == 0) {
+                Caller victim = new Caller(HOME).logIn(10, PASSWORD);
+                venue.run(30);
+                assertThat(victim.isAccepted()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aFloodOfLoginsReachesTheReplicasAtABoundedRateAndDelaysAnotherLittle() {
+        venue.replicas.forEach(replica -> replica.looks = 0);
+        Caller trader = null;
+        for (int step = 0; step < 300; step++) {
+            for (int login = 0; login < 50; login++) {
+                new Caller(ELSEWHERE).logIn(step * 50 + login, "guess");
+            }
+            trader = step == 180 ? new Caller(HOME).logIn(10, PASSWORD) : trader;
+            venue.run(1);
+        }
+        assertThat(trader.isAccepted()).isTrue();
+        assertThat(venue.replicas.stream().mapToInt(replica -> replica.looks).sum())
+                .isBetween(2_000, 3_100);
+    }
+
+    @Test
+    void oneAccountCannotTakeAllTheConnections() {
+        List<Caller> greedy = Stream.generate(() -> new Caller(HOME).logIn(10, PASSWORD))
+                .limit(40)
+                .toList();
+        Caller other = new Caller(HOME).logIn(11, PASSWORD);
+        venue.run(30);
+        assertThat(greedy).filteredOn(Caller::isAccepted).hasSize(32);
+        assertThat(other.isAccepted()).isTrue();
+    }
+
+    @Test
+    void resumesReachTheReplicasAtABoundedRateAndTakeTurns() {
+        venue.churn(20_000, 2);
+        List<Caller> greedy = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, PASSWORD))
+                .limit(32)
+                .toList();
+        Caller trader = new Caller(HOME).logIn(11, PASSWORD);
+        venue.run(30);
+        for (int instrumentId = 3; instrumentId < 1_000; instrumentId++) {
+            for (Caller caller : greedy) {
+                caller.subscribe(instrumentId, 1);
+            }
+        }
+        venue.run(100);
+        long last = venue.core.lastNumber(Channel.FEED, 1);
+        trader.subscribe(1, last - 99);
+        venue.run(100);
+
+        assertThat(trader.messages).isEqualTo(1 + 100);
+        assertThat(venue.replicas.stream().mapToInt(replica -> replica.replays).sum())
+                .isBetween(400, 810);
+    }
+
+    /** A client whose socket is only this object, and which reads at once. */
+    private final class Caller implements Link {
+        private final InetSocketAddress address;
+        private Object attachment;
+        private boolean open = true;
+        private boolean paused;
+        private boolean accepted;
+        private int messages;
+
+        Caller(String host) {
+            address = new InetSocketAddress(host, 1);
+            port.onOpen(this);
+        }
+
+        Caller logIn(int sessionId, String password) {
+            write(new LoginRequest(Integer.toString(sessionId), password, "", 0).encode());
+            return this;
+        }
+
+        void subscribe(int instrumentId, long from) {
+            UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + Envelope.HEADER_BYTES + SubscribeEncoder.BLOCK_LENGTH]);
+            packet.putByte(0, Soup.UNSEQUENCED_DATA);
+            new SubscribeEncoder()
+                    .wrapAndApplyHeader(packet, 1, new MessageHeaderEncoder())
+                    .instrumentId((short) instrumentId)
+                    .view(BookView.Orders)
+                    .fromNumber(from);
+            write(packet);
+        }
+
+        int sendUntilStopped(DirectBuffer packet) {
+            int sent = 0;
+            for (; open && !paused && sent < 1_000_000; sent++) {
+                write(packet);
+            }
+            return sent;
+        }
+
+        boolean isAccepted() {
+            return accepted && open;
+        }
+
+        private void write(DirectBuffer packet) {
+            port.onFrame(this, packet, 0, packet.capacity());
+        }
+
+        @Override
+        public void send(DirectBuffer frame, int offset, int length) {
+            accepted |= frame.getByte(offset) == Soup.LOGIN_ACCEPTED;
+            messages += frame.getByte(offset) == Soup.SEQUENCED_DATA ? 1 : 0;
+        }
+
+        @Override
+        public void close() {
+            if (open) {
+                open = false;
+                venue.beforeNextStep.add(() -> port.onClose(this, "closed by this side"));
+            }
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public long queuedBytes() {
+            return 0;
+        }
+
+        @Override
+        public void pauseReading(boolean pause) {
+            paused = pause;
+        }
+
+        @Override
+        public long unreadBytes() {
+            return 0;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return open;
+        }
+
+        @Override
+        public InetSocketAddress remoteAddress() {
+            return address;
+        }
+
+        @Override
+        public void attach(Object attached) {
+            attachment = attached;
+        }
+
+        @Override
+        public Object attachment() {
+            return attachment;
+        }
+    }
+}
