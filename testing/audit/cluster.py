@@ -14,7 +14,8 @@ from pathlib import Path
 import wire
 
 ROLES = {"sequencer": 3, "relay": 2, "matching": 3, "gateway": 3, "risk": 2, "marketdata": 2, "dropcopy": 2,
-         "snapshotter": 2}
+         "snapshotter": 2, "orders": 3, "feeds": 2, "clearing": 2}
+FRONT_ENDS = {"gateway": "orders", "marketdata": "feeds", "dropcopy": "clearing"}
 # Small enough that a short run compacts logs, takes snapshots and replays from the archive.
 SETTINGS = {"initial_rules": 1, "segment_mb": 1, "snapshot_every_messages": 20_000, "recent_output_mb": 8,
             "warm_up_ms": 0}
@@ -166,6 +167,11 @@ class Cluster:
 
     def named(self, names):
         return [self.nodes[name] for name in names.split()]
+
+    def with_front_ends(self, names):
+        """These nodes, and beside each replica that feeds front ends, the front end with the same number."""
+        pairs = (name.split("-") for name in names.split())
+        return self.named(names) + [self.nodes[f"{FRONT_ENDS[role]}-{number}"] for role, number in pairs if role in FRONT_ENDS]
 
     def of(self, role):
         return [node for node in self.nodes.values() if node.role == role]

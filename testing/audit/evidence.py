@@ -36,7 +36,7 @@ class Connection:
         return f"session {self.session} at {self.node}"
 
     def on_sent(self, _, packet):
-        if self.role == "dropcopy":
+        if self.role == "clearing":
             return
         if packet[:1] == b"L":
             self.asked = int(packet[-20:])
@@ -44,7 +44,7 @@ class Connection:
             self.sent.append(wire.decode(packet[1:]))
 
     def on_received(self, nanos, packet):
-        if self.role == "dropcopy":
+        if self.role == "clearing":
             self.received.append(Timed(nanos, packet))
         elif packet[:1] == b"S":
             self.received.append(Timed(nanos, wire.decode(packet[1:])))
@@ -80,7 +80,7 @@ class Evidence:
     def responses(self):
         """(session, number): the response, as it first arrived."""
         first = {}
-        for connection in self.at("gateway"):
+        for connection in self.at("orders"):
             for number, timed in enumerate(connection.received, connection.first):
                 first.setdefault((connection.session, number), timed)
         return first
@@ -110,7 +110,7 @@ def read_record(path):
             notes.append(json.loads(data) | {"nanos": nanos})
         else:
             connection = connections[key]
-            split = fix.split if connection.role == "dropcopy" else wire.split_soup
+            split = fix.split if connection.role == "clearing" else wire.split_soup
             packets, unread[key, kind] = split(unread[key, kind] + data)
             for packet in packets:
                 (connection.on_sent if kind == record.SENT else connection.on_received)(nanos, packet)

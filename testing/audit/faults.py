@@ -13,6 +13,7 @@ class Faults:
     def __init__(self, cluster, activate, evidence):
         self.cluster, self.activate, self.evidence = cluster, activate, evidence
         self.note, self.named, self.commands = cluster.recorder.note, cluster.named, []
+        self.with_front_ends = cluster.with_front_ends
 
     def run(self):
         for act in (self.copy_disks, self.kill, self.freeze, self.switch_rules, self.wipe, self.corrupt,
@@ -37,23 +38,24 @@ class Faults:
             node.copy_disk()
 
     def kill(self):
-        with frozen(self.named("marketdata-1 risk-1 snapshotter-1")):
-            with dead([self.cluster.leader(), *self.named("gateway-1 dropcopy-1 matching-2 relay-2")]):
+        with frozen(self.with_front_ends("marketdata-1 risk-1 snapshotter-1")):
+            with dead([self.cluster.leader(), *self.with_front_ends("gateway-1 dropcopy-1 matching-2 relay-2")]):
                 time.sleep(FAULT_SECONDS)
 
     def freeze(self):
-        with self.found_out(self.named("matching-1"), "corrupt"), isolated(self.named("relay-1 marketdata-2 risk-2")):
-            with frozen([self.cluster.leader(), *self.named("gateway-2 dropcopy-2")]):
+        cut_off = self.with_front_ends("relay-1 marketdata-2 risk-2")
+        with self.found_out(self.named("matching-1"), "corrupt"), isolated(cut_off):
+            with frozen([self.cluster.leader(), *self.with_front_ends("gateway-2 dropcopy-2")]):
                 time.sleep(FAULT_SECONDS)
 
     def switch_rules(self):
         with self.found_out(self.named("matching-2"), "switch_offset", "by=1"), frozen(self.named("relay-2")):
-            with isolated([self.cluster.leader(), *self.named("gateway-3 dropcopy-1 snapshotter-1")]):
+            with isolated([self.cluster.leader(), *self.with_front_ends("gateway-3 dropcopy-1 snapshotter-1")]):
                 self.ask_hashes("--at", self.activate(2))
                 time.sleep(FAULT_SECONDS)
 
     def wipe(self):
-        others = self.named("relay-2 matching-3 gateway-1 marketdata-1 dropcopy-2 risk-2 snapshotter-1")
+        others = self.with_front_ends("relay-2 matching-3 gateway-1 marketdata-1 dropcopy-2 risk-2 snapshotter-1")
         with dead([self.cluster.leader(), *others]) as nodes:
             for node in nodes:
                 node.wipe()

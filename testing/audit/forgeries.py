@@ -45,14 +45,14 @@ def dropped(_):
 def answer_without_a_majority(evidence):
     window = evidence.noted("no_majority")[0]
     held = next(evidence.outcomes[key] for key, intent in evidence.intents.items() if intent.nanos > window["since"])
-    return doctor(evidence, "gateway", lambda timed: timed is held, lambda _: [Timed(window["nanos"] - 1, held.message)])
+    return doctor(evidence, "orders", lambda timed: timed is held, lambda _: [Timed(window["nanos"] - 1, held.message)])
 
 
 def reject_a_filled_order(evidence):
     accepted = next(evidence.outcomes[session, fill.orderRef] for (session, _), (_, fill) in evidence.responses.items()
                     if type(fill) is wire.OrderFilled)
     rejected = wire.Rejected(*accepted.message[:3], wire.REJECT["RateLimit"], 0)
-    return doctor(evidence, "gateway", lambda timed: timed is accepted, lambda _: [Timed(accepted.nanos, rejected)])
+    return doctor(evidence, "orders", lambda timed: timed is accepted, lambda _: [Timed(accepted.nanos, rejected)])
 
 
 def shed_a(kind):
@@ -81,24 +81,24 @@ FORGERIES = (
     (promises.sequenced_exactly_once, "wrongly shed", shed_a(wire.CancelOrder)),
     (promises.the_rejected_never_execute, "shedding ignored", shed_a(wire.NewOrder)),
     (promises.one_outcome_each, "login not final",
-     lambda real: doctor(real, "gateway", a(wire.LoggedIn), with_fields(nextClientOrderId=2))),
+     lambda real: doctor(real, "orders", a(wire.LoggedIn), with_fields(nextClientOrderId=2))),
     (promises.hashes_agree, "hashes differ",
      lambda real: replace(real, hashes=splice(real.hashes, 0, [real.hashes[0]._replace(value="0" * 16)]))),
     (promises.the_wrong_are_fenced, "not fenced", lambda real: without_notes(real, "fences")),
     (promises.responses_match_the_replay, "wrong response",
-     lambda real: doctor(real, "gateway", a(wire.OrderFilled), with_fields(fee=-1))),
+     lambda real: doctor(real, "orders", a(wire.OrderFilled), with_fields(fee=-1))),
     (promises.responses_match_the_replay, "wrong response",
-     lambda real: doctor(real, "gateway", a(wire.OrderAccepted), lambda timed: [timed, timed])),
-    (promises.feeds_match_the_replay, "wrong feed", lambda real: doctor(real, "marketdata", a(wire.BookOrderAdded), dropped)),
-    (promises.drop_copy_matches_the_replay, "drop copy out of order", lambda real: doctor(real, "dropcopy", a_report, dropped)),
+     lambda real: doctor(real, "orders", a(wire.OrderAccepted), lambda timed: [timed, timed])),
+    (promises.feeds_match_the_replay, "wrong feed", lambda real: doctor(real, "feeds", a(wire.BookOrderAdded), dropped)),
+    (promises.drop_copy_matches_the_replay, "drop copy out of order", lambda real: doctor(real, "clearing", a_report, dropped)),
     (promises.drop_copy_matches_the_replay, "wrong report",
-     lambda real: doctor(real, "dropcopy", a_report, mispriced)),
+     lambda real: doctor(real, "clearing", a_report, mispriced)),
     (promises.all_tell_of_the_same_trades, "trades differ",
-     lambda real: doctor(real, "marketdata", a(wire.BookTrade), with_fields(price=1))),
+     lambda real: doctor(real, "feeds", a(wire.BookTrade), with_fields(price=1))),
     (promises.answered_in_time, "late", lambda real: doctor(
-        real, "gateway", a(wire.OrderAccepted), lambda timed: [timed._replace(nanos=timed.nanos + 2 * 10**9)])),
+        real, "orders", a(wire.OrderAccepted), lambda timed: [timed._replace(nanos=timed.nanos + 2 * 10**9)])),
     (promises.the_rejected_never_execute, "executed unaccepted", reject_a_filled_order),
     (promises.rules_switch_at_one_number, "wrong rules",
-     lambda real: doctor(real, "gateway", a(wire.OrderReplaced), with_fields(keptPlace=1))),
-    (promises.venue_time_is_sane, "wild time", lambda real: doctor(real, "gateway", a(wire.Done), with_fields(time=0))),
+     lambda real: doctor(real, "orders", a(wire.OrderReplaced), with_fields(keptPlace=1))),
+    (promises.venue_time_is_sane, "wild time", lambda real: doctor(real, "orders", a(wire.Done), with_fields(time=0))),
 )

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 import fix
 import wire
 from clients import INSTRUMENTS
-from cluster import ROLES
+from cluster import FRONT_ENDS, ROLES
 
 PROMISED_WAIT_NANOS = 2 * 10**9
 CLOCK_SLACK_NANOS = 10**9
@@ -75,7 +75,8 @@ def hashes_agree(evidence):
     for at, answers in values.items():
         if len(set(answers.values())) > 1:
             yield "hashes differ", f"at {at}: {answers}"
-    replicas_and_replay = sum(ROLES.values()) - ROLES["sequencer"] - ROLES["relay"] + 1
+    without_a_core = ("sequencer", "relay", *FRONT_ENDS.values())
+    replicas_and_replay = sum(count for role, count in ROLES.items() if role not in without_a_core) + 1
     if len(values[evidence.drained]) != replicas_and_replay:
         yield "hashes missing", f"only {list(values[evidence.drained])} answered at the end"
 
@@ -95,7 +96,7 @@ def the_wrong_are_fenced(evidence):
 
 
 def responses_match_the_replay(evidence):
-    for connection in evidence.at("gateway"):
+    for connection in evidence.at("orders"):
         if connection.received and connection.first != connection.asked:
             yield "wrong start", f"{connection} asked for {connection.asked} and got {connection.first}"
         truth = evidence.streams.get(("responses", connection.session), [])
@@ -113,7 +114,7 @@ def responses_match_the_replay(evidence):
 
 def feeds_match_the_replay(evidence):
     reached = Counter()
-    for connection in evidence.at("marketdata"):
+    for connection in evidence.at("feeds"):
         expected = {request.instrumentId: request.fromNumber for request in connection.sent}
         for _, update in connection.received:
             if type(update) is wire.SubscriptionRefused:
@@ -134,7 +135,7 @@ def feeds_match_the_replay(evidence):
 def drop_copy_matches_the_replay(evidence):
     truth = [output for (channel, _), stream in evidence.streams.items() if channel == "clearing" for output in stream]
     reported = set()
-    for connection in evidence.at("dropcopy"):
+    for connection in evidence.at("clearing"):
         expected = 0
         for _, tags in connection.received:
             number = fix.number(tags)
@@ -157,9 +158,9 @@ def drop_copy_matches_the_replay(evidence):
 def all_tell_of_the_same_trades(evidence):
     """Without the replay, which runs the same core as the replicas do."""
     printed = {(trade.executionId, side, trade.price, trade.quantity)
-               for connection in evidence.at("marketdata") for _, trade in connection.received
+               for connection in evidence.at("feeds") for _, trade in connection.received
                if type(trade) is wire.BookTrade and trade.sequence <= evidence.drained for side in (1, 2)}
-    reports = [fix.read_report(tags) for connection in evidence.at("dropcopy") for _, tags in connection.received
+    reports = [fix.read_report(tags) for connection in evidence.at("clearing") for _, tags in connection.received
                if fix.is_report(tags)]
     cleared = {(int(report.exec_id.split("-")[0]), report.side, report.price, report.quantity)
                for report in reports if report.sequence <= evidence.drained}
@@ -216,7 +217,7 @@ def switches(evidence):
 
 def rules_switch_at_one_number(evidence):
     points = switches(evidence)
-    announced = {(update.sequence, update.rules, update.instrumentId) for connection in evidence.at("marketdata")
+    announced = {(update.sequence, update.rules, update.instrumentId) for connection in evidence.at("feeds")
                  for _, update in connection.received if type(update) is wire.InstrumentUpdate}
     for sequence, rules in points:
         for instrument in INSTRUMENTS:
@@ -265,7 +266,7 @@ def the_run_had_substance(evidence):
         "an iceberg cancelled by the rollback": any(
             type(each) is wire.OrderCancelled and each.reason == wire.CANCEL["RulesChanged"] for each in responses),
         "a fill": any(type(each) is wire.OrderFilled for each in responses),
-        "a request sent twice": sum(len(each.sent) for each in evidence.at("gateway")) > len(evidence.intents),
+        "a request sent twice": sum(len(each.sent) for each in evidence.at("orders")) > len(evidence.intents),
     }
     for what, happened in wanted.items():
         if not happened:

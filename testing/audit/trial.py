@@ -39,13 +39,13 @@ class Trial:
     async def trade(self):
         self.loop = asyncio.get_running_loop()
         self.loop.set_exception_handler(lambda _, context: self.recorder.note("stuck", why=repr(context)))
-        gateways = self.cluster.of("gateway")
+        gateways = self.cluster.of("orders")
         self.operator = Session(self.recorder, gateways, OPERATOR)
         self.open_the_venue()
         await self.until("the venue to open", lambda: len(self.operator.pending))
         self.traders = [Trader(self.recorder, gateways, session, self.chance) for session in self.session_ids]
-        self.readers = [ClearingFirm(self.recorder, self.cluster.of("dropcopy"), CLEARING)]
-        self.readers += [Subscriber(self.recorder, self.cluster.of("marketdata"), FIRST_TRADER + n, n) for n in (0, 1)]
+        self.readers = [ClearingFirm(self.recorder, self.cluster.of("clearing"), CLEARING)]
+        self.readers += [Subscriber(self.recorder, self.cluster.of("feeds"), FIRST_TRADER + n, n) for n in (0, 1)]
         await self.until("the logins", lambda: sum(not trader.live for trader in self.traders))
         load = asyncio.create_task(self.offer_load())
         try:
@@ -98,7 +98,7 @@ class Trial:
         # History must still read the same, from nodes that have all been restarted since they made it.
         for trader in self.traders[1:20]:
             trader.move(rewind=trader.next_response)
-        self.readers.append(Subscriber(self.recorder, self.cluster.of("marketdata"), FIRST_TRADER + 2, 0, INSTRUMENTS[:1]))
+        self.readers.append(Subscriber(self.recorder, self.cluster.of("feeds"), FIRST_TRADER + 2, 0, INSTRUMENTS[:1]))
         hashes = self.cluster.command(self.directory / "hashes-final.txt", "hashes", "--at", last, "--replay")
         progress = None
         while progress != (progress := [reader.progress() for reader in self.readers]):

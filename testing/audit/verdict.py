@@ -38,11 +38,11 @@ def describe(evidence):
     def received(role):
         return f"{sum(len(connection.received) for connection in evidence.at(role)):,}"
 
-    copies = sum(len(connection.sent) for connection in evidence.at("gateway")) - len(evidence.intents)
+    copies = sum(len(connection.sent) for connection in evidence.at("orders")) - len(evidence.intents)
     faults = Counter(note["what"] for note in evidence.noted(*FAULTS) if note.get("query") not in ("on=false", "offset_s=0"))
-    print(f"{len(evidence.intents):,} requests and {copies:,} copies over {len(evidence.at('gateway')):,} connections;",
+    print(f"{len(evidence.intents):,} requests and {copies:,} copies over {len(evidence.at('orders')):,} connections;",
           f"{len(evidence.records):,} records")
-    print(f"{received('gateway')} responses, {received('marketdata')} market data and {received('dropcopy')} FIX messages;",
+    print(f"{received('orders')} responses, {received('feeds')} market data and {received('clearing')} FIX messages;",
           f"{len(evidence.hashes)} hashes")
     print("Faults:", ", ".join(f"{count} {fault}" for fault, count in faults.items()))
     print(f"Longest wait with a majority: {max(promises.waits(evidence), default=[0])[0] / 1e9:.2f} s")
