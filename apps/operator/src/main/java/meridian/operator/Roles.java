@@ -1,6 +1,10 @@
 package meridian.operator;
 
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import meridian.dropcopy.DropCopy;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
@@ -22,7 +26,7 @@ public final class Roles {
     public static void start(LiveNode node, boolean newCluster) throws IOException {
         NodeRole role = node.config().role();
         // The other roles can serve without a disk.
-        if (!role.isReplica() || role == NodeRole.SNAPSHOTTER) {
+        if (!role.isReplica() || node.config().has(NodeRole.SNAPSHOTTER)) {
             node.diskRoom().await();
         }
         switch (role) {
@@ -31,18 +35,25 @@ public final class Roles {
                 SequencerWarmUp.start(node, newCluster);
             }
             case RELAY -> Relay.start(node);
-            default -> Replica.start(node, factory(role), WarmUp.start(node, factory(role)));
+            default -> {
+                Set<NodeRole> roles = node.config().roles();
+                Replica.start(node, factories(roles), WarmUp.start(node, factories(roles)), UnaryOperator.identity());
+            }
         }
     }
 
-    /** A new one each time, since a factory belongs to one node. */
-    public static RoleFactory factory(NodeRole replicaRole) {
-        return switch (replicaRole) {
-            case GATEWAY -> new Gateway();
-            case RISK -> new Risk();
-            case MARKETDATA -> new MarketData();
-            case DROPCOPY -> new DropCopy();
-            default -> RoleFactory.NONE;
-        };
+    /** For those of a replica's roles that serve somebody. New ones each time, since a factory belongs to one node. */
+    public static Map<NodeRole, RoleFactory> factories(Set<NodeRole> replicaRoles) {
+        Map<NodeRole, RoleFactory> factories = new EnumMap<>(NodeRole.class);
+        for (NodeRole role : replicaRoles) {
+            switch (role) {
+                case GATEWAY -> factories.put(role, new Gateway());
+                case RISK -> factories.put(role, new Risk());
+                case MARKETDATA -> factories.put(role, new MarketData());
+                case DROPCOPY -> factories.put(role, new DropCopy());
+                default -> {}
+            }
+        }
+        return factories;
     }
 }

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which processors each kind of thread may run on, as in {@code -Dmeridian.processors=replica=2/clients=3-6/others=7}. An order passes
+ * Which processors each kind of thread may run on, as in {@code -Dmeridian.processors=core=2/clients=3-6/others=7}. An order passes
  * through a dozen threads, and on a busy machine Linux queues them behind other work while processors idle (journal/037).
  * Java 17 cannot set a thread's affinity, so {@code taskset} does; where that fails, threads run anywhere.
  */
@@ -35,12 +35,12 @@ public final class Processors {
         return new Processors(System.getProperty(PROPERTY, ""));
     }
 
-    /** @param seats such as {@code replica=2/clients=3-6}; empty to leave every thread alone */
+    /** @param seats such as {@code core=2/clients=3-6}; empty to leave every thread alone */
     public Processors(String seats) {
         for (String seat : seats.isEmpty() ? new String[0] : seats.split("/")) {
             Matcher parts = SEAT.matcher(seat);
             if (!parts.matches()) {
-                throw new ConfigException(PROPERTY + " has \"" + seat + "\"; write it like replica=2/clients=3-6");
+                throw new ConfigException(PROPERTY + " has \"" + seat + "\"; write it like core=2/clients=3-6");
             }
             listsByThread.put(parts.group(1), parts.group(2));
         }

@@ -36,9 +36,9 @@ class ProcessorsTest {
 
     @Test
     void aMistakeIsRefusedWithAnExample() {
-        assertThatThrownBy(() -> new Processors("replica=2,clients=3"))
+        assertThatThrownBy(() -> new Processors("core=2,clients=3"))
                 .isInstanceOf(ConfigException.class)
-                .hasMessageContaining("replica=2/clients=3-6");
+                .hasMessageContaining("core=2/clients=3-6");
     }
 
     private static <T> T onNewThread(Callable<T> body) throws Exception {

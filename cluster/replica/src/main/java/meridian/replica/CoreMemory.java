@@ -45,14 +45,10 @@ final class CoreMemory {
     }
 
     /** For when nothing else that is large is in use: no scratch venue, and no earlier core. */
-    void poll(long nowNanos, Core core) {
-        if (stateBytes != core.stateBytes()) {
-            stateBytes = core.stateBytes();
-        }
-        if (openOrders != core.openOrders() || capacity != core.capacity()) {
-            openOrders = core.openOrders();
-            capacity = core.capacity();
-        }
+    void poll(long nowNanos, CoreSummary core) {
+        stateBytes = core.stateBytes();
+        openOrders = core.openOrders();
+        capacity = core.capacity();
         keeper.poll(nowNanos, stateBytes);
     }
 }

@@ -13,7 +13,6 @@ final class Fencing {
     private record Dispute(long firstUncertified, long sequence, long chain) {}
 
     private final Node node;
-    private final ChainHistory chains;
     private final Announcer announcer;
     private final ReplicaStatus status;
     private final Mailbox mailbox;
@@ -23,29 +22,22 @@ final class Fencing {
     private CompletableFuture<Void> evidence = CompletableFuture.completedFuture(null);
     private long lastFailureAt = -1;
 
-    Fencing(
-            Node node,
-            PeerClient peers,
-            ChainHistory chains,
-            Announcer announcer,
-            ReplicaStatus status,
-            Mailbox mailbox) {
+    Fencing(Node node, PeerClient peers, Announcer announcer, ReplicaStatus status, Mailbox mailbox) {
         this.node = node;
-        this.chains = chains;
         this.announcer = announcer;
         this.status = status;
         this.mailbox = mailbox;
-        inquest = new Inquest(node, peers, chains);
+        inquest = new Inquest(node, peers);
     }
 
     /**
      * Runs {@code rebuild} on the replica's thread while the evidence is being saved, unless it halts the node instead.
-     * It first waits for any earlier evidence, so that there are never more than two cores in memory.
+     * It first waits for any earlier evidence, so that there are never more than two cores in memory. The core's thread
+     * must have stopped following.
      */
     void fence(Follower fenced, String reason, List<Integer> accusers, Runnable rebuild) {
-        status.enter(ReplicaState.FENCED);
         long detectedMillis = epochMillis();
-        inquest.firstDivergence(fenced.certifier().certified(), accusers)
+        inquest.firstDivergence(fenced.chains(), fenced.certifier().certified(), accusers)
                 .thenApply(first -> {
                     announcer.fence(first);
                     status.fenced(first, reason, detectedMillis);
@@ -67,16 +59,17 @@ final class Fencing {
     }
 
     /** Remembers our newest hash, to be held against the replay's. */
-    void noteDispute(long firstUncertified) {
-        undecided = new Dispute(firstUncertified, chains.newest(), chains.at(chains.newest()));
+    void noteDispute(Follower stopped) {
+        ChainHistory chains = stopped.chains();
+        undecided = new Dispute(stopped.certifier().certified() + 1, chains.newest(), chains.at(chains.newest()));
     }
 
     /** A wrong core is gone by now, but operators must still hear that this machine's memory failed. */
-    void settleDispute(long applied) {
-        if (undecided == null || applied < undecided.sequence()) {
+    void settleDispute(ChainHistory chains) {
+        if (undecided == null || chains.newest() < undecided.sequence()) {
             return;
         }
-        if (chains.has(undecided.sequence()) && chains.at(undecided.sequence()) != undecided.chain()) {
+        if (chains.atOr(undecided.sequence(), undecided.chain()) != undecided.chain()) {
             announcer.fence(undecided.firstUncertified());
             status.fenced(undecided.firstUncertified(), "its own replay disagreed with it", epochMillis());
         }

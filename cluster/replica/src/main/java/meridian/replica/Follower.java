@@ -1,67 +1,102 @@
 package meridian.replica;
 
+import java.util.function.IntPredicate;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.ReadAhead;
 import meridian.core.UnknownRulesException;
+import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
-import meridian.replica.output.RecentOutput;
+import meridian.replica.host.Standing;
 import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One life of a replica's core, from the snapshot it started at until it is given up. */
+/**
+ * One life of a replica's core, from the snapshot it started at until it is given up. It is for the core's thread, apart from
+ * the methods at the end.
+ */
 final class Follower implements RecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final int RECORDS_PER_CYCLE = 256;
+    private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
 
     private final Core core;
+    private final int nodeId;
     private final StreamTail tail;
     private final ChainHistory chains;
-    private final RecentOutput recent;
+    private final CoreOutput output;
+    private final Standing standing;
     private final Certifier certifier;
     private final ReadAhead readAhead;
     private final Foresight foresight;
     private final ScrubPace scrubPace = new ScrubPace();
-    private final boolean stopsAtMarkers;
+    private final IntPredicate savesMarkerOf;
     private boolean atMarker;
     private boolean mayCutShort;
     private boolean cutShort;
     private long requests;
-    private long indexPrices;
+    private boolean traded;
 
-    Follower(Core core, StreamTail tail, ChainHistory chains, RecentOutput recent, boolean stopsAtMarkers) {
+    private volatile long tradedAtNanos;
+    private volatile CoreSummary summary;
+    private volatile boolean lentOut;
+
+    /** @param savesMarkerOf whether to stop at a snapshot marker that this node put into the sequence */
+    Follower(Core core, int nodeId, StreamTail tail, CoreOutput output, IntPredicate savesMarkerOf, long nowNanos) {
         this.core = core;
+        this.nodeId = nodeId;
         this.readAhead = core.readingAhead(this);
         this.tail = tail;
-        this.chains = chains;
-        this.recent = recent;
-        this.stopsAtMarkers = stopsAtMarkers;
+        this.output = output;
+        this.savesMarkerOf = savesMarkerOf;
         foresight = new Foresight(core, this);
-        chains.restart(core.sequence(), core.chain());
+        chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
+        standing = new Standing(core.sequence(), core.timeNanos());
         certifier = new Certifier(chains, core.control().witnesses());
+        summary = CoreSummary.of(core, nodeId, 0);
+        tradedAtNanos = nowNanos;
+    }
+
+    void begin() {
         tail.seek(core.sequence() + 1);
     }
 
-    int apply() {
-        if (atMarker) {
-            return 0;
-        }
-        recent.startCycle();
+    int apply(long nowNanos) {
         mayCutShort = !foresight.wanted();
-        int records = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_CYCLE);
-        readAhead.flush();
+        int records;
+        try {
+            records = tail.poll(mayCutShort ? readAhead : foresight, RECORDS_PER_CYCLE);
+            readAhead.flush();
+        } catch (UnknownRulesException | DamagedStateException e) {
+            publish(nowNanos); // For the search for the first wrong number.
+            throw e;
+        }
+        if (records > 0) {
+            publish(nowNanos);
+        }
         if (cutShort) {
             cutShort = false;
             tail.seek(core.sequence() + 1);
         }
         return records;
+    }
+
+    /** The chain comes last: once it is out, its records may be certified at any moment. */
+    void publish(long nowNanos) {
+        if (traded) {
+            traded = false;
+            tradedAtNanos = nowNanos;
+        }
+        output.endCycle();
+        standing.onApplied(core.sequence(), core.timeNanos());
+        chains.publish();
     }
 
     @Override
@@ -73,10 +108,7 @@ final class Follower implements RecordHandler {
             DirectBuffer payload,
             int offset,
             int length) {
-        if (atMarker) {
-            return;
-        }
-        if (mayCutShort && recent.hasEnoughForOneCycle()) {
+        if (atMarker || (mayCutShort && output.hasEnoughForOneCycle())) {
             cutShort = true;
             return;
         }
@@ -92,12 +124,16 @@ final class Follower implements RecordHandler {
         chains.add(sequence, core.chain());
         if (kind == RecordKind.REQUEST) {
             requests++;
-            indexPrices += isIndexPrice(payload, offset, length) ? 1 : 0;
+            // Prices tick whether or not anybody is trading, and no trader waits for their outcomes.
+            traded |= !isIndexPrice(payload, offset, length);
         }
         if (core.control().witnessesJustChanged()) {
             certifier.witnessesChanged(sequence, core.control().witnesses());
         }
-        atMarker = stopsAtMarkers && core.control().isAtMarker();
+        if (core.control().isAtMarker()) {
+            output.onMarker(sequence);
+            atMarker = savesMarkerOf.test(writerId);
+        }
     }
 
     private static boolean isIndexPrice(DirectBuffer request, int offset, int length) {
@@ -106,42 +142,65 @@ final class Follower implements RecordHandler {
 
     /** Finds damage in state that no message touches, a little at a time. */
     void scrub(long nowNanos) {
-        if (!atMarker && scrubPace.isDue(nowNanos)) {
+        if (scrubPace.isDue(nowNanos)) {
             core.scrub(scrubPace.step(nowNanos, core.records()));
         }
     }
 
-    /** While this holds, the follower leaves the core alone, so another thread may save it. */
-    boolean atMarker() {
-        return atMarker;
+    void summarise() {
+        if (summary.sequence() != core.sequence()) {
+            summary = CoreSummary.of(core, nodeId, requests);
+        }
     }
 
-    void passMarker() {
+    /** If it returns true, this thread must leave the core alone for as long as it {@link #isLentOut}. */
+    boolean lendOutIfAtMarker() {
+        if (!atMarker) {
+            return false;
+        }
         atMarker = false;
-        tail.seek(core.sequence() + 1);
+        summarise();
+        lentOut = true;
+        return true;
+    }
+
+    /** Another thread may use it while it {@link #isLentOut}, and once the core's thread has stopped following. */
+    Core core() {
+        return core;
+    }
+
+    /** Whether the core has stopped at a marker, for another thread to save it. */
+    boolean isLentOut() {
+        return lentOut;
+    }
+
+    void giveBack() {
+        lentOut = false;
     }
 
     long applied() {
         return chains.newest();
     }
 
-    long behind() {
-        return Math.max(0, tail.head() - applied());
+    /** How long no request has come, other than index prices. */
+    long quietNanos(long nowNanos) {
+        return nowNanos - tradedAtNanos;
     }
 
-    long requests() {
-        return requests;
+    /** At most a few milliseconds old. */
+    CoreSummary summary() {
+        return summary;
     }
 
-    /** Prices tick whether or not anybody is trading, and no trader waits for their outcomes. */
-    long requestsBesidesPrices() {
-        return requests - indexPrices;
+    ChainHistory chains() {
+        return chains;
     }
 
-    Core core() {
-        return core;
+    Standing standing() {
+        return standing;
     }
 
+    /** For the replica's thread. */
     Certifier certifier() {
         return certifier;
     }

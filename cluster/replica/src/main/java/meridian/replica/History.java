@@ -7,7 +7,7 @@ import meridian.protocol.OutputHandler;
 public interface History {
     /**
      * Reads consecutive messages of one stream, starting at {@code from}: at most {@code limit}, and perhaps fewer than
-     * exist. The reader is called on the replica's thread, either before this returns or later, and always ends with
+     * exist. The reader is called on the role's thread, either before this returns or later, and always ends with
      * {@code onEnd} or {@code onGone}.
      */
     void read(Channel channel, int key, long from, int limit, Reader reader);

@@ -31,12 +31,10 @@ final class Inquest {
 
     private final Node node;
     private final PeerClient peers;
-    private final ChainHistory chains;
 
-    Inquest(Node node, PeerClient peers, ChainHistory chains) {
+    Inquest(Node node, PeerClient peers) {
         this.node = node;
         this.peers = peers;
-        this.chains = chains;
     }
 
     /**
@@ -44,19 +42,20 @@ final class Inquest {
      * had changed no outcome yet, and the answer is the first number not applied. If they cannot say, it is the first
      * that was not certified.
      */
-    CompletableFuture<Long> firstDivergence(long certified, List<Integer> accusers) {
+    CompletableFuture<Long> firstDivergence(ChainHistory chains, long certified, List<Integer> accusers) {
         long first = Math.max(certified + 1, chains.oldest());
         if (accusers.isEmpty() || first > chains.newest()) {
             return CompletableFuture.completedFuture(chains.newest() + 1);
         }
         return search(
+                chains,
                 first,
                 accusers.stream()
                         .flatMap(id -> node.cluster().node(id).stream())
                         .toList());
     }
 
-    private CompletableFuture<Long> search(long first, List<NodeConfig> witnesses) {
+    private CompletableFuture<Long> search(ChainHistory chains, long first, List<NodeConfig> witnesses) {
         if (witnesses.isEmpty()) {
             return CompletableFuture.completedFuture(first);
         }
@@ -69,6 +68,7 @@ final class Inquest {
                         }
                     }
                     return search(
+                            chains,
                             first + theirs.length,
                             theirs.length > 0 ? witnesses : witnesses.subList(1, witnesses.size()));
                 });

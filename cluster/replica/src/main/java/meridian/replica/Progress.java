@@ -2,7 +2,7 @@ package meridian.replica;
 
 import java.util.concurrent.TimeUnit;
 
-/** How this replica is getting on: whether it is close to the head, being certified, and busy. */
+/** How this replica is getting on: whether it is close to the head and being certified. */
 final class Progress {
     /** About a tenth of a second at peak. At low rates it is {@link RecentHead} that decides. */
     private static final long CLOSE_BEHIND = 30_000;
@@ -17,8 +17,6 @@ final class Progress {
     private long certified;
     private long certifiedAtNanos;
     private long settledAtNanos;
-    private long requests;
-    private long requestAtNanos;
     private long windowStartNanos;
     private long windowStartBehind;
     private long secondsToCatchUp = -1;
@@ -26,7 +24,6 @@ final class Progress {
     Progress(long nowNanos, Follower follower) {
         certified = follower.applied();
         settledAtNanos = nowNanos;
-        requestAtNanos = nowNanos;
         windowStartNanos = nowNanos;
     }
 
@@ -40,14 +37,10 @@ final class Progress {
         } else if (certified == follower.applied()) {
             settledAtNanos = nowNanos;
         }
-        if (follower.requestsBesidesPrices() != requests) {
-            requests = follower.requestsBesidesPrices();
-            requestAtNanos = nowNanos;
-        }
         long closeEnough = Math.max(head - CLOSE_BEHIND, recentHead.sample(nowNanos, head));
         closeBehind = head > 0 && certified >= closeEnough;
         reachedHead |= head > 0 && follower.applied() >= closeEnough;
-        estimate(nowNanos, follower.behind());
+        estimate(nowNanos, Math.max(0, head - follower.applied()));
     }
 
     /** Once true, it stays true: a witness that fell silent whenever it was behind would halt the venue under load. */
@@ -67,11 +60,6 @@ final class Progress {
     /** Ticks keep even an idle venue's sequence moving, so this grows only in a replica that is out of touch. */
     long sinceCertifiedNanos(long nowNanos) {
         return everCertified ? nowNanos - certifiedAtNanos : 0;
-    }
-
-    /** How long no request has come, other than index prices. */
-    long quietNanos(long nowNanos) {
-        return nowNanos - requestAtNanos;
     }
 
     /** -1 while the gap is not closing. */

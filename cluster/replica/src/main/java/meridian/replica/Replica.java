@@ -1,26 +1,27 @@
 package meridian.replica;
 
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.UnknownRulesException;
 import meridian.platform.Duty;
-import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
-import meridian.protocol.OutputHandler;
-import meridian.replica.certify.Attester;
-import meridian.replica.certify.Certifier;
-import meridian.replica.certify.ChainHistory;
-import meridian.replica.output.RecentOutput;
-import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.host.RoleHost;
+import meridian.replica.host.RoleLine;
+import meridian.replica.host.Standing;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
 import meridian.replica.snapshot.LaterSnapshot;
@@ -37,129 +38,154 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the core over the sequence and lets a role publish what the witnesses agree with. It loads a snapshot, catches
- * up, serves, and, if it is ever found wrong, goes silent and starts over.
+ * A core and a set of roles, which publish what the witnesses agree with. The core has a thread ({@link CoreThread}), and so has
+ * each role ({@link RoleHost}). This duty is the third kind, the replica's own thread: it attests and certifies, loads a
+ * snapshot, says when the roles may serve, and, if the core is ever found wrong, silences them and starts over.
  */
 public final class Replica implements Duty {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-    private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
-    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long SNAPSHOTTER_START_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** With nothing to certify. The core's thread wakes this one when there is. */
+    private static final long SETTLED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final String SUPERSEDED = "a later start of this gateway is running";
 
     private final Node node;
-    private final SlabSupply slabSupply;
-    private final CoreMemory memory;
+    private final Future<?> warmUp;
     private final long startNanos;
-    private final Network network;
-    private final StreamTail tail;
+    private final StreamTail records; // For the core's thread.
+    private final StreamTail relays; // For attestations.
     private final Ingress ingress;
-    private final RoleFactory roles;
     private final Mailbox mailbox;
+    private final CoreOutput output;
+    private final CoreThread coreThread;
+    private final List<RoleHost> roles = new ArrayList<>();
+    private final boolean servesOrders;
+    private final CoreMemory memory;
     private final PeerClient peers;
     private final Announcer announcer;
     private final TwinWatch twinWatch;
     private final ReplicaStatus status;
-    private final ChainHistory chains = new ChainHistory(CHAINS_KEPT);
-    private final RecentOutput recent;
     private final SnapshotLoader loader;
     private final Fencing fencing;
     private final Snapshotting snapshotting; // Snapshotters only.
-    private final SnapshotKeeper standIn; // Risk replicas only.
+    private final SnapshotKeeper standIn; // Only those that hold copies while a snapshotter is away.
 
-    private Follower follower; // None while loading or fenced.
-    private Progress progress;
+    private Follower follower; // None while loading or fenced, like the next two.
+    private Agreement agreement;
     private LaterSnapshot laterSnapshot;
-    private Attester attester; // Matching replicas only.
-    private Serving serving; // Only while live.
-    private DamagedStateException damageFoundByRole;
-    private Future<?> warmUp = CompletableFuture.completedFuture(null);
     private boolean wantsCore = true;
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
-    private long nextStatusNanos;
+    private long nextUpkeepNanos;
     private volatile boolean standingDown;
-    private long idleNanos = IdlePace.OFF_PATH_NANOS;
+    private long idleNanos = SETTLED_NAP_NANOS;
 
-    public static void start(Node node, RoleFactory roles) {
-        start(node, roles, CompletableFuture.completedFuture(null));
+    public static void start(Node node, Map<NodeRole, RoleFactory> roles) {
+        start(node, roles, CompletableFuture.completedFuture(null), UnaryOperator.identity());
     }
 
-    /** It loads, catches up and attests at once, but opens its role only after the warm-up. */
-    public static void start(Node node, RoleFactory roles, Future<?> warmUp) {
+    /**
+     * @param roles what to run for each of the node's roles that serves somebody
+     * @param warmUp the replica loads, catches up and attests at once, but opens its roles only after this
+     * @param intercept lets a test come between the stream and the core
+     */
+    public static void start(
+            Node node, Map<NodeRole, RoleFactory> roles, Future<?> warmUp, UnaryOperator<StreamTail> intercept) {
         Network network = node.newNetwork();
-        Replica replica =
-                new Replica(node, network, new RelayTail(node, network), new SequencerClient(node, network), roles);
-        replica.warmUp = warmUp;
+        Network coreNetwork = node.newNetwork();
+        StreamTail records = intercept.apply(new RelayTail(node, coreNetwork));
+        boolean servesOrders = roles.values().stream().anyMatch(RoleFactory::onOrderPath);
+        Replica replica = new Replica(node, network, coreNetwork, records, servesOrders, warmUp);
+        CoreThread coreThread = replica.coreThread;
+        Map<NodeRole, RoleFactory> inOrder = new EnumMap<>(NodeRole.class);
+        inOrder.putAll(roles);
+        inOrder.forEach((role, factory) -> {
+            Network own = factory.readsCore() ? coreNetwork : node.newNetwork();
+            RoleHost host = new RoleHost(node, role, factory, own, coreThread::wakeUp);
+            replica.roles.add(host);
+            if (factory.readsCore()) {
+                host.lendCore(() -> coreThread.following().core());
+                coreThread.guests.add(host);
+            } else {
+                node.run(role.label(), own, host);
+            }
+        });
+        ReplicaActions.registerFaults(
+                node.admin(),
+                coreThread.mailbox(),
+                () -> replica.running(coreThread.following()).core(),
+                replica.roles);
+        node.run("core", coreNetwork, coreThread);
         node.run("replica", network, replica);
     }
 
-    public Replica(Node node, Network network, StreamTail tail, Ingress ingress, RoleFactory roles) {
+    private Replica(
+            Node node,
+            Network network,
+            Network coreNetwork,
+            StreamTail records,
+            boolean servesOrders,
+            Future<?> warmUp) {
         this.node = node;
-        this.slabSupply = new SlabSupply(node.background());
-        this.memory = new CoreMemory(node);
-        this.network = network;
-        this.tail = tail;
-        this.ingress = ingress;
-        this.roles = roles;
+        this.records = records;
+        this.servesOrders = servesOrders;
+        this.warmUp = warmUp;
+        relays = new RelayTail(node, network);
+        ingress = new SequencerClient(node, network);
         mailbox = new Mailbox(network);
+        output = new CoreOutput((int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));
+        coreThread = new CoreThread(node, coreNetwork, records, output, network);
+        memory = new CoreMemory(node);
         peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
         twinWatch = new TwinWatch(node.incarnation());
         node.admin().readiness("twin", () -> standingDown ? Optional.of(SUPERSEDED) : Optional.empty());
         status = new ReplicaStatus(node);
-        recent = new RecentOutput(roles.channels(), (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB));
-        fencing = new Fencing(node, peers, chains, announcer, status, mailbox);
+        fencing = new Fencing(node, peers, announcer, status, mailbox);
         SnapshotStore store = new SnapshotStore(node.config().directory().resolve("snapshots"));
         store.deleteDrafts();
         SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
         loader = new SnapshotLoader(node, store, sources);
-        snapshotting = is(NodeRole.SNAPSHOTTER)
+        snapshotting = has(NodeRole.SNAPSHOTTER)
                 ? new Snapshotting(node, store, sources, ingress, announcer, peers, mailbox)
                 : null;
-        standIn = is(SnapshotSources.STAND_INS) ? new SnapshotKeeper(node, store, sources, ingress) : null;
+        standIn = snapshotting == null && has(SnapshotSources.STAND_INS)
+                ? new SnapshotKeeper(node, store, sources, ingress)
+                : null;
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
-        nextStatusNanos = nextLoadNanos;
-        Optional<ArchivedFiles> archive = Optional.ofNullable(snapshotting).map(Snapshotting::archivedFiles);
+        nextUpkeepNanos = startNanos;
         network.listen(
                 node.config().peerAddress(),
                 Wire.PEER,
-                new PeerServer(store, this::freshSnapshot, archive, chains, node.background(), mailbox));
-        ReplicaActions.register(node.admin(), mailbox, this::runningFollower, chains, recent, announcer);
+                new PeerServer(
+                        store,
+                        this::freshSnapshot,
+                        Optional.ofNullable(snapshotting).map(Snapshotting::archivedFiles),
+                        () -> running(follower).chains(),
+                        node.background(),
+                        mailbox));
+        ReplicaActions.register(node.admin(), mailbox, () -> running(follower), announcer);
     }
 
     @Override
     public int doWork(long nowNanos) {
         int work = mailbox.poll();
+        idleNanos = SETTLED_NAP_NANOS;
         if (follower != null) {
-            work += followOrFence(nowNanos);
+            superviseOrFence(nowNanos);
         } else if (wantsCore && nowNanos - nextLoadNanos >= 0) {
             load(nowNanos);
         }
         peers.expire(nowNanos);
-        if (!is(NodeRole.GATEWAY) || (follower != null && !standingDown)) {
+        if (!has(NodeRole.GATEWAY) || (follower != null && !standingDown)) {
             // A gateway without a core has dropped its clients; its silence lets the others end their sessions.
             announcer.stayAlive(nowNanos);
         }
         return work + ingress.poll(nowNanos);
-    }
-
-    /** A gateway that stands down keeps running: a supervisor would only restart it, as the later of the two. */
-    private void lookForTwin() {
-        Core core = follower.core();
-        if (twinWatch.findsTwin(core.control().node(node.config().id()), core.timeNanos())) {
-            node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
-        }
-        standingDown = is(NodeRole.GATEWAY) && twinWatch.isSuperseded();
-        if (standingDown && serving != null) {
-            node.admin().event("stopped_serving", follower.applied(), SUPERSEDED);
-            stopServing();
-            status.enter(ReplicaState.CATCHING_UP);
-        }
     }
 
     @Override
@@ -169,23 +195,21 @@ public final class Replica implements Duty {
 
     @Override
     public void close() {
-        stopServing();
         ingress.close();
-        tail.close();
+        relays.close();
     }
 
-    private int followOrFence(long nowNanos) {
+    private void superviseOrFence(long nowNanos) {
         try {
-            if (damageFoundByRole != null) {
-                throw damageFoundByRole;
+            if (follower.standing().failure() != null && !isSaving()) {
+                throw follower.standing().failure();
             }
-            return follow(nowNanos);
+            supervise(nowNanos);
         } catch (UnknownRulesException e) {
             stopOrAwaitSnapshot(e, nowNanos);
         } catch (DamagedStateException e) {
             fence(e.getMessage(), List.of());
         }
-        return 1;
     }
 
     /**
@@ -196,108 +220,100 @@ public final class Replica implements Duty {
         if (startedWithoutSnapshot
                 && nowNanos - startNanos < SNAPSHOTTER_START_NANOS
                 && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty()) {
-            rebuild(unknown.getMessage() + "; looking for a snapshot from after a rollback");
+            rebuild(unknown.getMessage() + "; looking for a snapshot from after a rollback", stopped -> {});
         } else {
-            giveUpCore();
-            node.halt(unknown.getMessage());
+            giveUpCore(ReplicaState.LOADING, stopped -> node.halt(unknown.getMessage()));
         }
     }
 
-    private int follow(long nowNanos) {
-        Certifier certifier = follower.certifier();
-        boolean witness = attester != null && certifier.isWitness(node.config().id());
-        // Stopping gives the witnesses time. If they are ahead, their next word lies further on,
-        // and only going on helps.
-        boolean holdsBack = serving != null && recent.halfFullOfHeldOutput() && !certifier.witnessesAreAhead();
-        int work = holdsBack ? 0 : follower.apply();
-        if (warmUp.isDone() && !fencing.savingEvidence()) {
-            memory.poll(nowNanos, follower.core()); // Before the role opens, where possible: it may pause.
+    private void supervise(long nowNanos) {
+        long head = Math.max(relays.head(), coreThread.head());
+        agreement.poll(nowNanos, head);
+        coreThread.setPace(servesOrders || agreement.isWitness(), agreement.mayWaitForWitnesses());
+        if (agreement.awaitsWitnesses()) {
+            idleNanos = IdlePace.napNanos(servesOrders, follower.quietNanos(nowNanos));
         }
-        if (attester != null && progress.reachedHead()) {
-            attester.poll(nowNanos, witness);
+        if (snapshotting != null
+                && snapshotting.poll(nowNanos, follower, agreement.progress().current(nowNanos))) {
+            coreThread.wakeUp();
         }
-        if (serving == null) {
-            certifier.adoptNewestWitnesses();
+        if (nowNanos - nextUpkeepNanos >= 0) {
+            nextUpkeepNanos = nowNanos + UPKEEP_NANOS;
+            upkeep(nowNanos, head);
         }
-        tail.pollAttestations(certifier);
-        certifier.advance();
-        progress.update(nowNanos, follower, tail.head());
-        work += serve(nowNanos);
+    }
 
-        idleNanos = IdlePace.napNanos(witness || roles.onOrderPath(), progress.quietNanos(nowNanos));
-        follower.scrub(nowNanos);
-        slabSupply.poll(follower.core());
-        if (snapshotting != null) {
-            snapshotting.poll(nowNanos, follower, progress.current(nowNanos));
-        } else if (standIn != null) {
+    private void upkeep(long nowNanos, long head) {
+        boolean warm = warmUp.isDone();
+        if (warm && !fencing.savingEvidence()) {
+            memory.poll(nowNanos, follower.summary()); // Before the roles open, where possible: it may pause.
+        }
+        if (standIn != null) {
             standIn.poll(nowNanos, follower.applied(), Long.MAX_VALUE);
         }
-        if (nowNanos - nextStatusNanos >= 0) {
-            nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;
-            status.update(nowNanos, follower, progress, chains);
-            lookForTwin();
-            if (!skipAhead(nowNanos)) {
-                review(nowNanos, witness);
-            }
+        lookForTwin();
+        decideWhetherLive(nowNanos, warm);
+        status.update(nowNanos, follower, agreement.progress(), head);
+        if (!skipAhead(nowNanos, head) && !isSaving()) {
+            review(nowNanos);
         }
-        return work;
+    }
+
+    /** A gateway that stands down keeps running: a supervisor would only restart it, as the later of the two. */
+    private void lookForTwin() {
+        CoreSummary core = follower.summary();
+        if (twinWatch.findsTwin(core.announced(), core.timeNanos())) {
+            node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
+        }
+        standingDown = has(NodeRole.GATEWAY) && twinWatch.isSuperseded();
+    }
+
+    private void decideWhetherLive(long nowNanos, boolean warm) {
+        Standing standing = follower.standing();
+        // Waiting is no use when the witnesses have fallen silent, or are no longer the witnesses.
+        boolean stuck = (coreThread.isHalfFullOfUncertifiedOutput()
+                        || follower.certifier().changePending())
+                && agreement.isStalled(nowNanos);
+        if (!standing.live()) {
+            standing.setLive(warm && !standingDown && agreement.progress().current(nowNanos));
+        } else if (standingDown || stuck) {
+            String reason = standingDown ? SUPERSEDED : "output could not be certified in time";
+            node.admin().event("stopped_serving", follower.applied(), reason);
+            standing.setLive(false);
+        }
+        ReplicaState state =
+                standing.live() && agreement.allRolesServe() ? ReplicaState.LIVE : ReplicaState.CATCHING_UP;
+        if (status.enter(state) && state == ReplicaState.LIVE) {
+            node.admin().event("live", standing.certified(), "caught up and agreeing");
+        }
     }
 
     /** A snapshotter never skips: its archive would lack the output between. */
-    private boolean skipAhead(long nowNanos) {
-        boolean maySkip = serving == null && snapshotting == null && !fencing.savingEvidence();
-        Core later = laterSnapshot.poll(nowNanos, follower.applied(), maySkip ? follower.behind() : 0);
+    private boolean skipAhead(long nowNanos, long head) {
+        boolean maySkip = !follower.standing().live() && snapshotting == null && !fencing.savingEvidence();
+        long applied = follower.applied();
+        Core later = laterSnapshot.poll(nowNanos, applied, maySkip ? Math.max(0, head - applied) : 0);
         if (later != null) {
-            node.admin().event("skipped_ahead", giveUpCore().applied(), "to the snapshot at " + later.sequence());
-            followFrom(later);
+            node.admin().event("skipped_ahead", applied, "to the snapshot at " + later.sequence());
+            giveUpCore(ReplicaState.CATCHING_UP, stopped -> followFrom(later));
         }
         return later != null;
     }
 
-    private int serve(long nowNanos) {
-        Certifier certifier = follower.certifier();
-        if (serving == null) {
-            recent.release(certifier.certified(), OutputHandler.NOBODY);
-            if (warmUp.isDone()
-                    && !standingDown
-                    && progress.current(nowNanos)
-                    && certifier.certified() >= recent.lostThrough()) {
-                Network guarded = new GuardedNetwork(network, damage -> damageFoundByRole = damage);
-                serving = new Serving(node, guarded, ingress, follower, recent, roles);
-                status.enter(ReplicaState.LIVE);
-                node.admin().event("live", certifier.certified(), "caught up and agreeing");
-            }
-            return 0;
-        }
-        // Waiting is no use when the witnesses have fallen silent, or are no longer the witnesses.
-        boolean stuck = (recent.halfFullOfHeldOutput() || certifier.changePending())
-                && progress.stalledNanos(nowNanos) > STALL_NANOS;
-        if (stuck || recent.lostThrough() > serving.certified()) {
-            node.admin().event("stopped_serving", follower.applied(), "output could not be certified in time");
-            stopServing();
-            status.enter(ReplicaState.CATCHING_UP);
-            return 1;
-        }
-        return serving.poll(nowNanos, progress.current(nowNanos));
-    }
-
     /** The checks that can end this core's life. None is urgent: a wrong core's output is never certified anyway. */
-    private void review(long nowNanos, boolean witness) {
-        if (snapshotting != null && snapshotting.saving()) {
-            return;
-        }
-        fencing.settleDispute(follower.applied());
+    private void review(long nowNanos) {
+        fencing.settleDispute(follower.chains());
         List<Integer> accusers = follower.certifier().majorityAgainst();
+        long oldest = coreThread.oldest();
         if (!accusers.isEmpty()) {
             fence("witnesses " + accusers + " agree on another hash", accusers);
-        } else if (witness && follower.certifier().disputed() && progress.stalledNanos(nowNanos) > STALL_NANOS) {
-            fencing.noteDispute(follower.certifier().certified() + 1);
-            rebuild("the witnesses differ and none has a majority; replaying settles it");
-        } else if (tail.oldest() > follower.applied() + 1) {
-            rebuild("the stream now starts at " + tail.oldest() + "; a snapshot is needed");
-        } else if (attester != null
-                && progress.reachedHead()
-                && !follower.core().control().started()) {
+        } else if (agreement.isWitness() && follower.certifier().disputed() && agreement.isStalled(nowNanos)) {
+            rebuild("the witnesses differ and none has a majority; replaying settles it", fencing::noteDispute);
+        } else if (oldest > follower.applied() + 1) {
+            rebuild("the stream now starts at " + oldest + "; a snapshot is needed", stopped -> {});
+        } else if (has(NodeRole.MATCHING)
+                && agreement.progress().reachedHead()
+                && !follower.summary().started()) {
             announcer.proposeGenesis(nowNanos);
         }
     }
@@ -306,61 +322,62 @@ public final class Replica implements Duty {
         wantsCore = false;
         nextLoadNanos = nowNanos + RELOAD_PAUSE_NANOS;
         status.enter(ReplicaState.LOADING);
-        CompletableFuture<Core> loading = snapshotting == null
-                ? loader.load(recent, tail.oldest(), Long.MAX_VALUE)
-                : loader.load(snapshotting, tail.oldest(), snapshotting.latestStart());
-        loading.whenComplete((core, failure) -> mailbox.execute(() -> {
-            if (failure != null) {
-                node.halt(failure.getCause().getMessage());
-                return;
-            }
-            followFrom(core);
-        }));
+        long latestStart = snapshotting == null ? Long.MAX_VALUE : snapshotting.latestStart();
+        loader.load(output, coreThread.oldest(), latestStart)
+                .whenComplete((core, failure) -> mailbox.execute(() -> {
+                    if (failure == null) {
+                        followFrom(core);
+                    } else {
+                        node.halt(failure.getCause().getMessage());
+                    }
+                }));
     }
 
     private void followFrom(Core core) {
-        LOG.info("following from {}", core.sequence());
-        startedWithoutSnapshot = core.sequence() == 0;
-        recent.restartAfter(core.sequence());
-        if (snapshotting != null) {
-            snapshotting.begin(core);
-        }
-        follower = new Follower(core, tail, chains, recent, snapshotting != null);
-        progress = new Progress(node.clock().nanoTime(), follower);
-        laterSnapshot = new LaterSnapshot(loader, recent, node.clock().nanoTime());
-        attester = is(NodeRole.MATCHING) ? new Attester(tail, chains) : null;
+        long sequence = core.sequence();
+        long nowNanos = node.clock().nanoTime();
+        LOG.info("following from {}", sequence);
+        startedWithoutSnapshot = sequence == 0;
+        follower = new Follower(core, node.config().id(), records, output, proposer -> snapshotting != null, nowNanos);
+        List<RoleLine> lines =
+                roles.stream().map(role -> role.attach(follower.standing())).toList();
+        agreement = new Agreement(node, relays, follower, lines);
+        laterSnapshot = new LaterSnapshot(loader, output, nowNanos);
         status.enter(ReplicaState.CATCHING_UP);
+        coreThread.follow(follower, lines, snapshotting == null ? null : snapshotting.begin(sequence));
     }
 
     private void fence(String reason, List<Integer> accusers) {
-        fencing.fence(giveUpCore(), reason, accusers, () -> wantsCore = true);
+        giveUpCore(ReplicaState.FENCED, stopped -> fencing.fence(stopped, reason, accusers, () -> wantsCore = true));
     }
 
-    private void rebuild(String reason) {
-        node.admin().event("rebuild", giveUpCore().applied(), reason);
-        status.enter(ReplicaState.LOADING);
-        wantsCore = true;
+    private void rebuild(String reason, Consumer<Follower> whenStopped) {
+        node.admin().event("rebuild", follower.applied(), reason);
+        giveUpCore(ReplicaState.LOADING, whenStopped.andThen(stopped -> wantsCore = true));
     }
 
-    private Follower giveUpCore() {
-        stopServing();
-        if (snapshotting != null) {
-            snapshotting.abandon();
-        }
+    /** Closes the roles, and goes on once the core's thread has let go. It does not wait for the roles' threads. */
+    private void giveUpCore(ReplicaState state, Consumer<Follower> whenStopped) {
         Follower givenUp = follower;
+        givenUp.standing().setLive(false);
+        roles.forEach(RoleHost::detach);
         follower = null;
+        agreement = null;
         laterSnapshot = null;
-        memory.onGivenUp(givenUp.core());
-        damageFoundByRole = null;
-        idleNanos = IdlePace.OFF_PATH_NANOS;
-        return givenUp;
+        status.enter(state);
+        coreThread
+                .stop()
+                .thenRun(() -> mailbox.execute(() -> {
+                    if (snapshotting != null) {
+                        snapshotting.abandon();
+                    }
+                    memory.onGivenUp(givenUp.core());
+                    whenStopped.accept(givenUp);
+                }));
     }
 
-    private void stopServing() {
-        if (serving != null) {
-            serving.close();
-            serving = null;
-        }
+    private boolean isSaving() {
+        return snapshotting != null && snapshotting.saving();
     }
 
     private CompletableFuture<Long> freshSnapshot() {
@@ -369,14 +386,14 @@ public final class Replica implements Duty {
                 : snapshotting.freshSnapshot(node.clock().nanoTime());
     }
 
-    private Follower runningFollower() {
-        if (follower == null) {
+    private Follower running(Follower orNull) {
+        if (orNull == null) {
             throw new IllegalStateException(node.config().name() + " is rebuilding");
         }
-        return follower;
+        return orNull;
     }
 
-    private boolean is(NodeRole role) {
+    private boolean has(NodeRole role) {
         return node.config().has(role);
     }
 }

@@ -1,67 +1,81 @@
 package meridian.replica;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import meridian.core.Core;
 import meridian.platform.Admin;
 import meridian.protocol.Channel;
-import meridian.replica.certify.ChainHistory;
-import meridian.replica.output.RecentOutput;
+import meridian.replica.host.RoleHost;
 
-/** A replica's admin actions and injected faults. Each runs on the replica's thread while the caller waits. */
+/** A replica's admin actions and injected faults. Each runs on the thread that owns what it touches, while the caller waits. */
 final class ReplicaActions {
     private static final long PATIENCE_SECONDS = 10;
 
     private ReplicaActions() {}
 
-    static void register(
-            Admin admin,
-            Executor replicaThread,
-            Supplier<Follower> follower,
-            ChainHistory chains,
-            RecentOutput recent,
-            Announcer announcer) {
-        Function<Function<Map<String, String>, Object>, Admin.Action> onReplicaThread = action -> parameters -> {
-            try {
-                return CompletableFuture.supplyAsync(() -> action.apply(parameters), replicaThread)
-                        .get(PATIENCE_SECONDS, TimeUnit.SECONDS);
-            } catch (ExecutionException e) {
-                throw new IllegalStateException(e.getCause().getMessage(), e.getCause());
+    static void register(Admin admin, Executor replicaThread, Supplier<Follower> follower, Announcer announcer) {
+        admin.action(
+                "hash",
+                parameters -> on(replicaThread, () -> {
+                    long certified = follower.get().certifier().certified();
+                    long at = number(parameters, "at", certified);
+                    String chain = ReplicaStatus.hex(follower.get().chains().at(at));
+                    return Map.of("sequence", at, "chain", chain, "certified", at <= certified);
+                }));
+        admin.action(
+                "snapshot",
+                parameters -> on(replicaThread, () -> {
+                    long previous = follower.get().summary().lastMarker();
+                    announcer.markSnapshot(previous);
+                    return Map.of("previous_marker", previous);
+                }));
+    }
+
+    static void registerFaults(Admin admin, Executor coreThread, Supplier<Core> core, List<RoleHost> roles) {
+        admin.fault(
+                "corrupt",
+                parameters -> Map.of(
+                        "damaged",
+                        "output".equals(parameters.get("what"))
+                                ? corruptResponse(roles, (int) number(parameters, "session", 1))
+                                : on(coreThread, () -> corrupt(core.get(), parameters))));
+        admin.fault(
+                "switch_offset",
+                parameters -> on(coreThread, () -> {
+                    int by = (int) number(parameters, "by", 1);
+                    core.get().misplaceNextSwitch(by);
+                    return Map.of("by", by);
+                }));
+    }
+
+    private static String corrupt(Core core, Map<String, String> parameters) {
+        return parameters.containsKey("record")
+                ? core.corrupt(parameters.get("record"), parameters.get("field"))
+                : core.corrupt(number(parameters, "seed", core.sequence()));
+    }
+
+    private static String corruptResponse(List<RoleHost> roles, int session)
+            throws InterruptedException, TimeoutException {
+        for (RoleHost role : roles) {
+            if (role.keeps(Channel.RESPONSE) && on(role.mailbox(), () -> role.corrupt(Channel.RESPONSE, session))) {
+                return "the newest response of session " + session;
             }
-        };
-        admin.action("hash", onReplicaThread.apply(parameters -> {
-            long certified = follower.get().certifier().certified();
-            long at = number(parameters, "at", certified);
-            return Map.of("sequence", at, "chain", ReplicaStatus.hex(chains.at(at)), "certified", at <= certified);
-        }));
-        admin.action("snapshot", onReplicaThread.apply(parameters -> {
-            long previous = follower.get().core().control().lastMarker();
-            announcer.markSnapshot(previous);
-            return Map.of("previous_marker", previous);
-        }));
-        admin.fault("corrupt", onReplicaThread.apply(parameters -> {
-            if (parameters.containsKey("record")) {
-                return Map.of(
-                        "damaged", follower.get().core().corrupt(parameters.get("record"), parameters.get("field")));
-            }
-            if (!"output".equals(parameters.get("what"))) {
-                return Map.of("damaged", follower.get().core().corrupt(number(parameters, "seed", chains.newest())));
-            }
-            int session = (int) number(parameters, "session", 1);
-            if (!recent.corrupt(Channel.RESPONSE, session)) {
-                throw new IllegalStateException("no response of session " + session + " is in memory");
-            }
-            return Map.of("damaged", "the newest response of session " + session);
-        }));
-        admin.fault("switch_offset", onReplicaThread.apply(parameters -> {
-            int by = (int) number(parameters, "by", 1);
-            follower.get().core().misplaceNextSwitch(by);
-            return Map.of("by", by);
-        }));
+        }
+        throw new IllegalStateException("no response of session " + session + " is in memory");
+    }
+
+    private static <T> T on(Executor thread, Supplier<T> action) throws InterruptedException, TimeoutException {
+        try {
+            return CompletableFuture.supplyAsync(action, thread).get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause().getMessage(), e.getCause());
+        }
     }
 
     private static long number(Map<String, String> parameters, String name, long otherwise) {

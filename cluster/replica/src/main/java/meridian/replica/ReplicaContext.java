@@ -7,18 +7,18 @@ import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.stream.ingress.Ingress;
 
-/** What a replica offers its role. For the replica's thread only, except {@link #node()}. */
+/** What a replica offers its role. For the role's thread only, except {@link #node()}. */
 public interface ReplicaContext {
     Node node();
 
-    /** Polled by the replica's thread. */
+    /** Polled by the role's thread. */
     Network network();
 
-    /** Polled by the replica's thread. */
+    /** Polled by the role's thread. */
     Ingress ingress();
 
     /**
-     * To be read, never changed. It runs ahead of what is certified, so an answer taken from it must be held until {@link
+     * Only if {@link RoleFactory#readsCore}. To be read, never changed. It runs ahead of what is certified, so an answer taken from it must be held until {@link
      * #certified()} reaches the {@code core().sequence()} at which it was read. Let a {@code DamagedStateException}
      * propagate: it fences the replica.
      */

@@ -9,10 +9,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import meridian.core.Core;
-import meridian.core.view.ControlView;
 import meridian.platform.Admin;
 import meridian.platform.Node;
-import meridian.replica.certify.ChainHistory;
 
 /** What a replica shows on its admin port. The replica's thread writes it and the port's threads read it. */
 final class ReplicaStatus {
@@ -74,21 +72,25 @@ final class ReplicaStatus {
         return HexFormat.of().toHexDigits(chain);
     }
 
-    void enter(ReplicaState newState) {
+    /** Returns whether that is a change. */
+    boolean enter(ReplicaState newState) {
+        boolean changed = state != newState;
         state = newState;
+        return changed;
     }
 
-    void update(long nowNanos, Follower follower, Progress progress, ChainHistory chains) {
-        long newHead = follower.applied() + follower.behind();
+    void update(long nowNanos, Follower follower, Progress progress, long knownHead) {
+        CoreSummary core = follower.summary();
+        long newHead = Math.max(knownHead, core.sequence());
         headMovedNanos = newHead == head ? headMovedNanos : nowNanos;
-        appliedMovedNanos = follower.applied() == applied ? appliedMovedNanos : nowNanos;
-        applied = follower.applied();
-        appliedTimeNanos = follower.core().timeNanos();
+        appliedMovedNanos = core.sequence() == applied ? appliedMovedNanos : nowNanos;
+        applied = core.sequence();
+        appliedTimeNanos = core.timeNanos();
         head = newHead;
-        starved = applied > 0 && !follower.atMarker() && nowNanos - appliedMovedNanos > STILL_NANOS;
-        certified = follower.certifier().certified();
-        certifiedChain = chains.has(certified) ? chains.at(certified) : 0;
-        requests = follower.requests();
+        starved = applied > 0 && !follower.isLentOut() && nowNanos - appliedMovedNanos > STILL_NANOS;
+        certified = Math.min(applied, follower.certifier().certified());
+        certifiedChain = follower.chains().atOr(certified, 0);
+        requests = core.requests();
         witnesses = follower.certifier().witnesses();
         secondsToCatchUp = progress.secondsToCatchUp();
 
@@ -97,13 +99,12 @@ final class ReplicaStatus {
             uncertified = alarm;
             admin.event(alarm ? "no_majority" : "majority_back", certified, "witnesses " + Arrays.toString(witnesses));
         }
-        outOfTouch = !follower.atMarker() && progress.sinceCertifiedNanos(nowNanos) > ALARM_NANOS;
-        ControlView control = follower.core().control();
-        if (control.lastSwitchSequence() > lastSwitch && state == ReplicaState.LIVE) {
-            admin.event("switch", control.lastSwitchSequence(), "to rules " + control.lastSwitchRules());
+        outOfTouch = !follower.isLentOut() && progress.sinceCertifiedNanos(nowNanos) > ALARM_NANOS;
+        if (core.lastSwitch() > lastSwitch && state == ReplicaState.LIVE) {
+            admin.event("switch", core.lastSwitch(), "to rules " + core.rules());
         }
-        lastSwitch = control.lastSwitchSequence();
-        rules = lastSwitch == 0 ? control.rules() : control.lastSwitchRules();
+        lastSwitch = core.lastSwitch();
+        rules = core.rules();
     }
 
     /**
@@ -112,7 +113,7 @@ final class ReplicaStatus {
      */
     private boolean lacksWitnesses(long nowNanos, Follower follower, Progress progress) {
         return progress.reachedHead()
-                && !follower.atMarker()
+                && !follower.isLentOut()
                 && progress.stalledNanos(nowNanos) > ALARM_NANOS
                 && !follower.certifier().witnessesAreAhead()
                 && (uncertified || nowNanos - headMovedNanos < STILL_NANOS);

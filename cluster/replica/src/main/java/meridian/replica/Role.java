@@ -5,9 +5,9 @@ import meridian.protocol.OutputHandler;
 import org.agrona.DirectBuffer;
 
 /**
- * What a replica does with the core's output. All calls come on the replica's thread, which the role must never block.
- * A role is opened once its replica has caught up and agrees with the witnesses, and is closed if the replica is fenced;
- * a rebuilt replica opens a new one.
+ * What a replica does with the core's output. All calls come on the role's own thread, which it must never block. A role
+ * is opened once its replica has caught up and agrees with the witnesses. It is closed if the replica is fenced, or if it falls
+ * behind by more output than its memory holds; a new one is then opened.
  */
 public interface Role extends OutputHandler, AutoCloseable {
     /**
@@ -20,6 +20,11 @@ public interface Role extends OutputHandler, AutoCloseable {
 
     /** Once in each duty cycle, after that cycle's output: the time to flush. Returns the work done. */
     int poll(long nowNanos);
+
+    /** How long its timers can wait. Output, answers and sockets have it polled sooner. */
+    default long idleNanos() {
+        return 10_000_000;
+    }
 
     /** Drops every client and stops listening, without sending anything more. */
     @Override

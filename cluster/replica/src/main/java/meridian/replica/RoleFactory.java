@@ -5,32 +5,16 @@ import meridian.protocol.Channel;
 
 /** Describes a role to the replica that will run it. */
 public interface RoleFactory {
-    /** For a replica that serves no clients. */
-    RoleFactory NONE = new RoleFactory() {
-        @Override
-        public Set<Channel> channels() {
-            return Set.of();
-        }
-
-        @Override
-        public Role open(ReplicaContext replica) {
-            return new Role() {
-                @Override
-                public int poll(long nowNanos) {
-                    return 0;
-                }
-
-                @Override
-                public void close() {}
-            };
-        }
-    };
-
     /** The channels whose output the role wants, and that the replica keeps recent history of. */
     Set<Channel> channels();
 
     /** Whether orders wait for this role, so that it is worth waking often. */
     default boolean onOrderPath() {
+        return false;
+    }
+
+    /** For a role that still calls {@link ReplicaContext#core}, and must therefore run on the core's thread. */
+    default boolean readsCore() {
         return false;
     }
 

@@ -3,12 +3,9 @@ package meridian.replica;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.platform.Node;
 import meridian.platform.Setting;
-import meridian.protocol.Channel;
-import meridian.protocol.OutputHandler;
 import meridian.replica.archive.ArchiveRefill;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.archive.OutputArchive;
@@ -21,10 +18,9 @@ import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.replica.snapshot.SnapshotWriter;
 import meridian.stream.ingress.Ingress;
-import org.agrona.DirectBuffer;
 
 /** A snapshotter's own duty: asks for markers, saves the state at them, and archives all output. Nobody waits for it. */
-final class Snapshotting implements OutputHandler {
+final class Snapshotting {
     private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A snapshot that the peer has and we have only just passed is probably on its way from our own core. */
@@ -76,37 +72,35 @@ final class Snapshotting implements OutputHandler {
         return onDemand.ask(nowNanos);
     }
 
-    void begin(Core core) {
-        coreStart = core.sequence();
-        outputs = archive.writerAfter(core.sequence());
+    /** Returns where the core's thread is to put all output after this number. */
+    ArchiveWriter begin(long sequence) {
+        coreStart = sequence;
+        outputs = archive.writerAfter(sequence);
+        return outputs;
     }
 
-    @Override
-    public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        outputs.onOutput(channel, key, number, message, offset, length);
-    }
-
-    void poll(long nowNanos, Follower follower, boolean current) {
-        outputs.advance(follower.applied(), follower.certifier().certified());
+    /** Returns whether the core has just been given back to its thread. */
+    boolean poll(long nowNanos, Follower follower, boolean current) {
         writer.publishThrough(follower.certifier().certified());
         refill.poll(nowNanos, coreStart);
-        onDemand.update(nowNanos, current || saving(), follower.applied(), Math.max(coreStart, writer.published()));
-        if (follower.atMarker()) {
-            saveAndPass(follower);
-            return;
+        onDemand.update(
+                nowNanos, current || saving(), follower.summary().sequence(), Math.max(coreStart, writer.published()));
+        if (follower.isLentOut()) {
+            return saveAndGiveBack(follower);
         }
-        Core core = follower.core();
-        long marker = core.control().lastMarker();
-        long sinceMarkerNanos = core.timeNanos() - core.control().lastMarkerTimeNanos();
-        boolean due = schedule.isDue(follower.applied() - marker, sinceMarkerNanos)
+        CoreSummary core = follower.summary();
+        long marker = core.lastMarker();
+        long sinceMarkerNanos = core.timeNanos() - core.lastMarkerTimeNanos();
+        boolean due = schedule.isDue(core.sequence() - marker, sinceMarkerNanos)
                 || onDemand.wantsMarker(marker)
                 || keeper.wantsMarker(marker);
-        if (due && core.control().started() && nowNanos - nextAskNanos >= 0) {
+        if (due && core.started() && nowNanos - nextAskNanos >= 0) {
             nextAskNanos = nowNanos + ASK_AGAIN_NANOS;
             announcer.markSnapshot(marker);
         }
         long ownThrough = sinceMarkerNanos > OWN_COPY_GRACE_NANOS ? marker : marker - 1;
         keeper.poll(nowNanos, follower.applied(), ownThrough);
+        return false;
     }
 
     /** Whether another thread is reading the core. */
@@ -121,9 +115,8 @@ final class Snapshotting implements OutputHandler {
         outputs.close();
     }
 
-    private void saveAndPass(Follower follower) {
+    private boolean saveAndGiveBack(Follower follower) {
         if (writing == null) {
-            outputs.cut(follower.applied());
             writing = writer.write(follower.core());
         } else if (writing.isDone()) {
             Throwable damage = writing.handle((done, failure) -> failure).join();
@@ -131,7 +124,9 @@ final class Snapshotting implements OutputHandler {
             if (damage != null) {
                 throw new DamagedStateException("found while saving a snapshot: " + damage.getCause());
             }
-            follower.passMarker();
+            follower.giveBack();
+            return true;
         }
+        return false;
     }
 }

@@ -2,6 +2,7 @@ package meridian.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import meridian.core.Core;
 import meridian.protocol.Channel;
@@ -12,7 +13,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
-import meridian.replica.certify.ChainHistory;
+import meridian.replica.output.OutputRing;
 import meridian.replica.output.RecentOutput;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -24,17 +25,20 @@ class FollowerTest {
 
     @Test
     void aGatewayAndAWitnessBothEndACycleAtAnEighthOfTheRingAndSkipNothing() {
-        RecentOutput recent = new RecentOutput(Set.of(Channel.RESPONSE), RING_BYTES);
-        Follower gateway = follower(recent);
-        Follower witness = follower(new RecentOutput(Set.of(), RING_BYTES));
+        OutputRing ring = new OutputRing(Set.of(Channel.RESPONSE), RING_BYTES, 0);
+        RecentOutput recent = new RecentOutput(ring);
+        Follower gateway = follower(List.of(ring));
+        Follower witness = follower(List.of());
 
         int responses = 0;
-        while (gateway.apply() > 0) {
-            witness.apply();
-            int released = recent.release(witness.applied(), OutputHandler.NOBODY);
+        while (gateway.apply(0) > 0) {
+            witness.apply(0);
+            int[] released = {0};
+            recent.release(
+                    witness.applied(), RECORDS, (channel, key, number, message, offset, length) -> released[0]++);
             assertThat(witness.applied()).isEqualTo(gateway.applied());
-            assertThat(released).isLessThanOrEqualTo(RING_BYTES / 8 / LEAST_RESPONSE_BYTES + 1);
-            responses += released;
+            assertThat(released[0]).isLessThanOrEqualTo(RING_BYTES / 8 / LEAST_RESPONSE_BYTES + 1);
+            responses += released[0];
         }
 
         Core atOnce = new Core(OutputHandler.NOBODY);
@@ -43,8 +47,10 @@ class FollowerTest {
         assertThat(responses).isEqualTo(RECORDS - 1);
     }
 
-    private static Follower follower(RecentOutput recent) {
-        return new Follower(new Core(recent), new Orders(), new ChainHistory(1 << 12), recent, false);
+    private static Follower follower(List<OutputRing> rings) {
+        CoreOutput output = new CoreOutput(RING_BYTES);
+        output.connect(rings, null);
+        return new Follower(new Core(output), 1, new Orders(), output, proposer -> false, 0);
     }
 
     /** The genesis, and then orders that are each rejected. */

@@ -3,7 +3,6 @@ package meridian.replica;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
 import meridian.core.Core;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
@@ -12,8 +11,6 @@ import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
-import meridian.replica.certify.ChainHistory;
-import meridian.replica.output.RecentOutput;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +21,6 @@ class ProgressTest {
     private static final short WITNESS = 1;
 
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
-    private final ChainHistory chains = new ChainHistory(1 << 16);
     private Follower follower;
     private Progress progress;
     private long nowNanos;
@@ -37,7 +33,7 @@ class ProgressTest {
                 .rules((short) 1)
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
-        follower = new Follower(core, new SilentTail(), chains, new RecentOutput(Set.of(), 0), false);
+        follower = new Follower(core, 1, new SilentTail(), CoreOutput.toNobody(), proposer -> false, nowNanos);
         progress = new Progress(nowNanos, follower);
     }
 
@@ -72,17 +68,17 @@ class ProgressTest {
     void anOrderEndsALullAndAnIndexPriceDoesNot() {
         run(100, 1);
         request(new IndexPriceEncoder());
-        assertThat(progress.quietNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(100));
+        assertThat(follower.quietNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(100));
 
         request(new NewOrderEncoder());
-        assertThat(progress.quietNanos(nowNanos)).isZero();
+        assertThat(follower.quietNanos(nowNanos)).isZero();
     }
 
     private void request(MessageEncoderFlyweight message) {
         Envelope.begin(message, new MessageHeaderEncoder(), payload, 0);
         int length = Envelope.HEADER_BYTES + message.sbeBlockLength();
         follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.REQUEST, 1, payload, 0, length);
-        progress.update(nowNanos, follower, head);
+        follower.publish(nowNanos);
     }
 
     private void run(int millis, int appliedEachMilli) {
@@ -91,8 +87,11 @@ class ProgressTest {
             head += 2;
             for (int count = 0; count < appliedEachMilli && follower.applied() < head; count++) {
                 follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.TICK, 0, payload, 0, 0);
+                follower.publish(nowNanos);
             }
-            follower.certifier().onAttestation(WITNESS, follower.applied(), chains.at(follower.applied()));
+            follower.certifier()
+                    .onAttestation(
+                            WITNESS, follower.applied(), follower.chains().at(follower.applied()));
             follower.certifier().advance();
             progress.update(nowNanos, follower, head);
         }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.Set;
 import meridian.core.Core;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -14,8 +13,6 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
-import meridian.replica.certify.ChainHistory;
-import meridian.replica.output.RecentOutput;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,7 +24,6 @@ class ReplicaStatusTest {
     private static final short WITNESS = 1;
 
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[128]);
-    private final ChainHistory chains = new ChainHistory(1 << 16);
     private LiveNode node;
     private Follower follower;
     private Progress progress;
@@ -44,13 +40,7 @@ class ReplicaStatusTest {
                 .rules((short) 1)
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
-        SilentTail tail = new SilentTail() {
-            @Override
-            public long head() {
-                return head;
-            }
-        };
-        follower = new Follower(core, tail, chains, new RecentOutput(Set.of(), 0), false);
+        follower = new Follower(core, 1, new SilentTail(), CoreOutput.toNobody(), proposer -> false, nowNanos);
         progress = new Progress(nowNanos, follower);
         status = new ReplicaStatus(node);
         status.enter(ReplicaState.LIVE);
@@ -102,11 +92,13 @@ class ReplicaStatusTest {
     private void applyANewRecord() {
         head++;
         follower.onRecord(follower.applied() + 1, nowNanos, RecordKind.TICK, 0, payload, 0, 0);
+        follower.publish(nowNanos);
     }
 
     private void keepUp() {
         applyANewRecord();
-        follower.certifier().onAttestation(WITNESS, follower.applied(), chains.at(follower.applied()));
+        follower.certifier()
+                .onAttestation(WITNESS, follower.applied(), follower.chains().at(follower.applied()));
     }
 
     private void run(int millis, Runnable eachMilli) {
@@ -115,7 +107,8 @@ class ReplicaStatusTest {
             eachMilli.run();
             follower.certifier().advance();
             progress.update(nowNanos, follower, head);
-            status.update(nowNanos, follower, progress, chains);
+            follower.summarise();
+            status.update(nowNanos, follower, progress, head);
         }
     }
 }

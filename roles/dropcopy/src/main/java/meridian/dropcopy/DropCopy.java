@@ -17,6 +17,11 @@ public final class DropCopy implements RoleFactory {
     }
 
     @Override
+    public boolean readsCore() {
+        return true;
+    }
+
+    @Override
     public Role open(ReplicaContext replica) {
         long incarnation = replica.node().incarnation();
         return new Acceptor(replica, () -> incarnation << Integer.SIZE | Integer.toUnsignedLong(++reservations));

@@ -37,6 +37,11 @@ public final class Gateway implements RoleFactory {
     }
 
     @Override
+    public boolean readsCore() {
+        return true;
+    }
+
+    @Override
     public Role open(ReplicaContext replica) {
         if (desks.isEmpty()) {
             openDesks(replica.node());

@@ -14,6 +14,11 @@ public final class MarketData implements RoleFactory {
     }
 
     @Override
+    public boolean readsCore() {
+        return true;
+    }
+
+    @Override
     public Role open(ReplicaContext replica) {
         return new Publisher(replica);
     }

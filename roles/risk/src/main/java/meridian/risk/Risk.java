@@ -21,6 +21,11 @@ public final class Risk implements RoleFactory {
     }
 
     @Override
+    public boolean readsCore() {
+        return true;
+    }
+
+    @Override
     public Role open(ReplicaContext replica) {
         return new RiskRole(
                 new ClientServer(replica, Wire.SOUP, MAX_CLIENTS, MAX_PER_ACCOUNT, QueryConnection::new),

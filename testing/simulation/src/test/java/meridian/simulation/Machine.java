@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import meridian.dropcopy.DropCopy;
 import meridian.gateway.Gateway;
@@ -14,7 +16,6 @@ import meridian.marketdata.MarketData;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.platform.net.Network;
 import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
 import meridian.sequencer.consensus.SimulatedConsensus;
@@ -22,9 +23,7 @@ import meridian.simulator.Host;
 import meridian.simulator.SimulatedAdmin;
 import meridian.simulator.SimulatedNode;
 import meridian.simulator.SimulatedProcess;
-import meridian.stream.RelayTail;
 import meridian.stream.StreamTail;
-import meridian.stream.ingress.SequencerClient;
 import meridian.stream.relay.Relay;
 
 /** One node of the cluster through all its lives, with its disk and its place on the network. */
@@ -103,20 +102,21 @@ final class Machine implements AutoCloseable {
             switch (config.role()) {
                 case SEQUENCER -> SimulatedConsensus.start(node, venue.log);
                 case RELAY -> Relay.start(node);
-                case GATEWAY -> startReplica(node, new Gateway());
-                case MARKETDATA -> startReplica(node, new MarketData());
-                case DROPCOPY -> startReplica(node, new DropCopy());
-                default -> startReplica(node, RoleFactory.NONE);
+                default -> startReplica(node);
             }
         } catch (IOException | RuntimeException e) {
             throw new Violation(config.name() + " cannot start: " + e, e);
         }
     }
 
-    private void startReplica(Node node, RoleFactory roles) {
-        Network network = node.newNetwork();
-        StreamTail tail = new MisreadTail(node, pace.apply(new RelayTail(node, network)));
-        node.run("replica", network, new Replica(node, network, tail, new SequencerClient(node, network), roles));
+    private void startReplica(Node node) {
+        Map<NodeRole, RoleFactory> roles = new EnumMap<>(Map.of(
+                NodeRole.GATEWAY, new Gateway(),
+                NodeRole.MARKETDATA, new MarketData(),
+                NodeRole.DROPCOPY, new DropCopy()));
+        roles.keySet().retainAll(config.roles());
+        Replica.start(
+                node, roles, CompletableFuture.completedFuture(null), tail -> new MisreadTail(node, pace.apply(tail)));
     }
 
     /** Rare paths that announce themselves with no event, so that the test can tell that its seeds reach them. */

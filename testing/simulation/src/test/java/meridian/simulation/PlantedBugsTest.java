@@ -24,9 +24,9 @@ class PlantedBugsTest {
     private enum Bug {
         OUTPUT_BEFORE_CERTIFICATION(
                 "cluster/replica",
-                "replica/Serving",
-                "recent.release(newlyCertified",
-                "recent.release(Long.MAX_VALUE",
+                "replica/host/RoleHost",
+                "long certified = line.standing().certified();",
+                "long certified = line.standing().applied();",
                 "is not"),
         ONE_WITNESS_IS_ENOUGH(
                 "cluster/replica", "replica/certify/Certifier", "votes >= majority()", "votes >= 1", "wrong chain"),

@@ -13,11 +13,12 @@ import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.sbe.BookView;
 import org.agrona.DirectBuffer;
 
-/** The clients of the role that is warming up, on the real client library and loopback sockets. */
+/** The clients of the roles that are warming up, on the real client library and loopback sockets. */
 final class ScratchClients implements Duty {
     static final int SESSIONS = 128;
 
@@ -38,8 +39,14 @@ final class ScratchClients implements Duty {
     private long turns;
 
     ScratchClients(NodeConfig server, Network network, Clock clock, String password) {
-        List<InetSocketAddress> address = List.of(server.serviceAddress());
-        switch (server.role()) {
+        for (NodeRole role : server.servedRoles()) {
+            connect(role, List.of(server.serviceAddress(role)), network, clock, password);
+        }
+    }
+
+    private void connect(
+            NodeRole role, List<InetSocketAddress> address, Network network, Clock clock, String password) {
+        switch (role) {
             case GATEWAY -> {
                 for (int id = ScratchMarket.FIRST_TRADER; sessions.size() < SESSIONS; id++) {
                     sessions.add(new Session(network, clock, new SessionConfig(address, id, password), new Counter()));

@@ -5,8 +5,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import meridian.operator.local.Directories;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -33,12 +35,12 @@ public final class ScratchCluster implements AutoCloseable {
     private final ScratchVenue venue;
 
     /** The venue has nothing but its first operator. */
-    public ScratchCluster(NodeRole role, RoleFactory roles) throws IOException {
+    public ScratchCluster(Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories) throws IOException {
         try {
-            ClusterConfig cluster = layOut(role, directory);
+            ClusterConfig cluster = layOut(roles, directory);
             upstream = embed(cluster, "scratch-venue");
             replica = embed(cluster, "scratch-replica");
-            Replica.start(replica, roles);
+            Replica.start(replica, factories);
             Network network = upstream.newNetwork();
             venue = new ScratchVenue(upstream, network, market);
             upstream.run("venue", network, venue);
@@ -93,13 +95,16 @@ public final class ScratchCluster implements AutoCloseable {
         Directories.delete(directory);
     }
 
-    /** A snapshotter rehearses as a matching replica, since its own part is writing to the disk. */
-    private static ClusterConfig layOut(NodeRole role, Path directory) throws IOException {
+    /** The snapshotter's part is writing to the disk, and is not rehearsed. */
+    private static ClusterConfig layOut(Set<NodeRole> roles, Path directory) throws IOException {
         SpareAddress spare = SpareAddress.find();
         String host = spare.host();
         int port = spare.port();
-        NodeRole rehearsed = role == NodeRole.SNAPSHOTTER ? NodeRole.MATCHING : role;
-        int id = role == NodeRole.MATCHING ? ScratchMarket.WITNESSES[0] : OTHER_REPLICA_ID;
+        Set<NodeRole> rehearsed = EnumSet.copyOf(roles);
+        if (rehearsed.remove(NodeRole.SNAPSHOTTER) && rehearsed.isEmpty()) {
+            rehearsed.add(NodeRole.MATCHING);
+        }
+        int id = roles.contains(NodeRole.MATCHING) ? ScratchMarket.WITNESSES[0] : OTHER_REPLICA_ID;
         int venuePort = port - NodeConfig.PORTS;
         List<NodeConfig> nodes = List.of(
                 new NodeConfig(id, "scratch-replica", rehearsed, host, port, directory.resolve("replica")),

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
@@ -22,7 +21,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.soup.OrderEntry;
-import meridian.replica.output.RecentOutput;
+import meridian.replica.CoreOutput;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.ingress.Batch;
@@ -45,7 +44,9 @@ final class ScratchVenue implements Duty, LinkHandler, ScratchMarket.Sequence {
     private final Node node;
     private final ScratchMarket market;
     private final ScratchRelay relay;
-    private final Core core = new Core(new RecentOutput(Set.of(), 0));
+    /** With the class of handler that a replica's core has, so that the compiler sees only that one. */
+    private final Core core = new Core(CoreOutput.toNobody());
+
     private final BlockBuilder block = new BlockBuilder().begin(1, Block.INITIAL_DIGEST);
     private final IngressFrames frames = new IngressFrames();
     private final Map<Link, Long> committedBatches = new HashMap<>();

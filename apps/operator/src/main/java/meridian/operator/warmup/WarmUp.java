@@ -2,7 +2,9 @@ package meridian.operator.warmup;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import meridian.operator.cluster.Await;
@@ -14,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a starting replica's code compiled before any client depends on it, by running a second replica of the same role
+ * Has a starting replica's code compiled before any client depends on it, by running a second replica with the same roles
  * in a {@link ScratchCluster}.
  */
 public final class WarmUp {
@@ -29,13 +31,13 @@ public final class WarmUp {
     private static final int LONGEST_OVERRUN = 3;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
 
-    /** @param received what the role's clients got */
+    /** @param received what the roles' clients got */
     record Result(long requests, long received) {}
 
     private WarmUp() {}
 
     /** Returns at once. The result never fails: a node that could not warm up is slow at first, but right. */
-    public static CompletableFuture<?> start(Node node, RoleFactory roles) {
+    public static CompletableFuture<?> start(Node node, Map<NodeRole, RoleFactory> factories) {
         Duration duration = durationFor(node);
         if (duration.isZero()) {
             return CompletableFuture.completedFuture(null);
@@ -45,7 +47,7 @@ public final class WarmUp {
         node.onStop(() -> over.complete(null));
         node.background().execute(() -> {
             try {
-                Result result = run(node.config().role(), roles, duration, over::isDone);
+                Result result = run(node.config().roles(), factories, duration, over::isDone);
                 LOG.info("warmed up with {} requests and {} messages to clients", result.requests(), result.received());
             } catch (IOException | RuntimeException e) {
                 LOG.warn("could not warm up", e);
@@ -63,10 +65,11 @@ public final class WarmUp {
                 : Duration.ofMillis(node.cluster().get(Setting.WARM_UP_MS));
     }
 
-    static Result run(NodeRole role, RoleFactory roles, Duration duration, BooleanSupplier stopping)
+    static Result run(
+            Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories, Duration duration, BooleanSupplier stopping)
             throws IOException {
         long startNanos = System.nanoTime();
-        try (ScratchCluster cluster = new ScratchCluster(role, roles)) {
+        try (ScratchCluster cluster = new ScratchCluster(roles, factories)) {
             ScratchClients clients = null;
             long requests = 0;
             for (long spent = 0;

@@ -32,7 +32,8 @@ class WarmUpTest {
     void aRolesClientsAreServedFromTheScratchVenue(NodeRole role) throws IOException {
         assumeTrue(System.getProperty("os.name").equals("Linux"));
 
-        WarmUp.Result result = WarmUp.run(role, Roles.factory(role), Duration.ofMillis(2_500), () -> false);
+        WarmUp.Result result =
+                WarmUp.run(Set.of(role), Roles.factories(Set.of(role)), Duration.ofMillis(2_500), () -> false);
 
         assertThat(result.received()).isPositive();
     }

@@ -3,6 +3,7 @@ package meridian.replica.archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -15,12 +16,16 @@ import org.agrona.DirectBuffer;
 
 /**
  * Takes one core's output as it is made, even during a replay that nobody has certified yet, and writes it out in the
- * background. A chunk is published only once the witnesses agree with this core through its end. If the disk falls a
- * whole batch behind, the caller does the writing itself: nobody waits for a snapshotter.
+ * background. A chunk is published only once the witnesses agree with this core through its end. The core's thread
+ * only copies each message into a batch, and never waits here.
  */
 public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     /** Every output message has its record's number first, after the SBE header. */
     private static final int SEQUENCE_OFFSET = 8;
+
+    private static final int MOST_UNWRITTEN_BATCHES = 8;
+
+    private record Unwritten(Chunk chunk, OutputBatch batch) {}
 
     private final ChunkStore store;
     private final Executor background;
@@ -28,6 +33,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private final int batchBytes;
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private final Queue<Chunk> uncertified = new ConcurrentLinkedQueue<>();
+    private final Queue<Unwritten> unwritten = new ConcurrentLinkedQueue<>();
+    private final Queue<OutputBatch> spares = new ConcurrentLinkedQueue<>();
     private OutputBatch filling = new OutputBatch();
     private long cutSequence;
     private long outputSequence;
@@ -35,9 +42,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
 
     // Guarded by this.
     private final ChunkWriter files = new ChunkWriter();
-    private OutputBatch spare = new OutputBatch();
-    private volatile Chunk unwritten;
-    private boolean closed;
+    private volatile boolean closed;
 
     ArchiveWriter(
             ChunkStore store, long afterSequence, int batchBytes, Executor background, BooleanSupplier cutWanted) {
@@ -64,13 +69,18 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     /** Call it in every duty cycle, between records. */
     public void advance(long appliedSequence, long certifiedSequence) {
         certified = certifiedSequence;
-        if (cutWanted.getAsBoolean()) {
+        if (unwritten.isEmpty() && cutWanted.getAsBoolean()) {
             cut(appliedSequence);
         }
         Chunk oldest = uncertified.peek();
-        if (unwritten != null || oldest != null && oldest.throughSequence() <= certifiedSequence) {
+        if (!unwritten.isEmpty() || oldest != null && oldest.throughSequence() <= certifiedSequence) {
             schedule();
         }
+    }
+
+    /** False while the disk is several batches behind. The archive may have no gap, so the core must then pause. */
+    public boolean hasRoom() {
+        return unwritten.size() < MOST_UNWRITTEN_BATCHES;
     }
 
     /** Ends the chunk after this record. Done at each snapshot, it lets a restart resume from that snapshot. */
@@ -78,13 +88,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         if (throughSequence <= cutSequence) {
             return;
         }
-        synchronized (this) {
-            writeOut();
-            OutputBatch full = filling;
-            filling = spare;
-            spare = full;
-            unwritten = new Chunk(cutSequence, throughSequence, 0);
-        }
+        unwritten.add(new Unwritten(new Chunk(cutSequence, throughSequence, 0), filling));
+        filling = Objects.requireNonNullElseGet(spares.poll(), OutputBatch::new);
         cutSequence = throughSequence;
         schedule();
     }
@@ -92,7 +97,9 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private void schedule() {
         if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
             background.execute(() -> {
-                writeOut();
+                do {
+                    writeOut();
+                } while (!unwritten.isEmpty() && !closed);
                 scheduled.set(false);
             });
         }
@@ -103,10 +110,12 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             return;
         }
         try {
-            if (unwritten != null) {
-                long bytes = files.write(store.placeFor(unwritten), spare);
-                uncertified.add(new Chunk(unwritten.afterSequence(), unwritten.throughSequence(), bytes));
-                unwritten = null;
+            Unwritten next = unwritten.peek();
+            if (next != null) {
+                Chunk chunk = next.chunk();
+                long bytes = files.write(store.placeFor(chunk), next.batch());
+                uncertified.add(new Chunk(chunk.afterSequence(), chunk.throughSequence(), bytes));
+                spares.add(unwritten.remove().batch());
             }
             while (!uncertified.isEmpty() && uncertified.peek().throughSequence() <= certified) {
                 Chunk chunk = uncertified.remove();

@@ -28,13 +28,21 @@ public final class Attester {
     public void poll(long nowNanos, boolean witness) {
         long newest = chains.newest();
         long checkpoint = newest - newest % CHECKPOINT;
-        if (witness && checkpoint > attested && checkpoint < newest && chains.has(checkpoint)) {
-            tail.attest(checkpoint, chains.at(checkpoint));
+        if (witness && checkpoint > attested && checkpoint < newest) {
+            attest(checkpoint);
         }
         if ((witness && newest != attested) || attested == 0 || nowNanos - attestedAtNanos >= REPEAT_NANOS) {
-            tail.attest(newest, chains.at(newest));
+            attest(newest);
             attested = newest;
             attestedAtNanos = nowNanos;
+        }
+    }
+
+    /** If this thread has been kept waiting, the core may have gone so far that the value is gone. */
+    private void attest(long sequence) {
+        long chain = chains.atOr(sequence, 0);
+        if (chains.has(sequence)) {
+            tail.attest(sequence, chain);
         }
     }
 }

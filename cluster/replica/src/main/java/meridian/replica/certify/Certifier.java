@@ -1,9 +1,9 @@
 package meridian.replica.certify;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import meridian.stream.StreamTail;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -14,7 +14,7 @@ public final class Certifier implements StreamTail.AttestationHandler {
 
     private final ChainHistory own;
     private final Int2ObjectHashMap<Testimony> testimonies = new Int2ObjectHashMap<>();
-    private final Queue<Change> changes = new ArrayDeque<>();
+    private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
     private int[] witnesses;
     private long certified;
 
@@ -33,6 +33,8 @@ public final class Certifier implements StreamTail.AttestationHandler {
     /**
      * The new set takes over once the old one has certified the change. Otherwise a replica whose list of witnesses was
      * the very thing damaged could choose who judges it.
+     *
+     * <p>This alone is for the core's thread, which must call it before it publishes that number's chain value.
      */
     public void witnessesChanged(long sequence, int[] newWitnesses) {
         changes.add(new Change(sequence, newWitnesses));

@@ -56,10 +56,11 @@ final class Testimony {
     }
 
     private void compare(long sequence, long chain, ChainHistory own) {
+        long ours = own.atOr(sequence, 0);
         if (sequence <= agreedThrough || !own.has(sequence)) {
             return;
         }
-        if (own.at(sequence) == chain) {
+        if (ours == chain) {
             agreedThrough = sequence;
             if (!dissents.isEmpty()) {
                 dissents.clear();

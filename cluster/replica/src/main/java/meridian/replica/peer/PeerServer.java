@@ -31,7 +31,7 @@ public final class PeerServer implements LinkHandler {
     private final SnapshotStore snapshots;
     private final Supplier<CompletableFuture<Long>> freshSnapshot;
     private final Optional<ArchivedFiles> archive;
-    private final ChainHistory chains;
+    private final Supplier<ChainHistory> chains;
     private final Executor background;
     private final Executor replicaThread;
     /** Otherwise each snapshot that is fetched would leave its size in garbage. */
@@ -41,7 +41,7 @@ public final class PeerServer implements LinkHandler {
             SnapshotStore snapshots,
             Supplier<CompletableFuture<Long>> freshSnapshot,
             Optional<ArchivedFiles> archive,
-            ChainHistory chains,
+            Supplier<ChainHistory> chains,
             Executor background,
             Executor replicaThread) {
         this.snapshots = snapshots;
@@ -87,9 +87,10 @@ public final class PeerServer implements LinkHandler {
     public void onClose(Link link, String reason) {}
 
     private long[] chains(long first, long last) {
-        return LongStream.rangeClosed(first, Math.min(last, chains.newest()))
+        ChainHistory kept = chains.get();
+        return LongStream.rangeClosed(first, Math.min(last, kept.newest()))
                 .limit(MAX_CHAINS)
-                .map(chains::at)
+                .map(kept::at)
                 .toArray();
     }
 

@@ -8,7 +8,7 @@ class CertifierTest {
     private static final long WRONG = -1;
     private static final long WRONG_OTHERWISE = -2;
 
-    private final ChainHistory own = new ChainHistory(1 << 12);
+    private final ChainHistory own = new ChainHistory(1 << 12, 0, 0);
     private final Certifier certifier = new Certifier(own, new int[] {1, 2, 3});
 
     @Test
@@ -115,6 +115,7 @@ class CertifierTest {
     private void applyThrough(long last) {
         for (long sequence = own.newest() + 1; sequence <= last; sequence++) {
             own.add(sequence, sequence * 31);
+            own.publish();
         }
     }
 

@@ -14,7 +14,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class RecentOutputTest {
-    private final RecentOutput recent = new RecentOutput(Set.of(Channel.RESPONSE), 1 << 18);
+    private static final int ALL = Integer.MAX_VALUE;
+
+    private final OutputRing ring = new OutputRing(Set.of(Channel.RESPONSE), 1 << 18, 0);
+    private final RecentOutput recent = new RecentOutput(ring);
     private final List<String> seen = new ArrayList<>();
     private final OutputHandler reader = (channel, key, number, message, offset, length) ->
             seen.add(describe(key, number, message.getLong(offset + 8), length));
@@ -25,7 +28,7 @@ class RecentOutputTest {
         emit(8, 1, 10, 41);
         emit(7, 2, 11, 42);
 
-        recent.release(10, reader);
+        recent.release(10, ALL, reader);
 
         assertThat(seen).containsExactly(describe(7, 1, 10, 40), describe(8, 1, 10, 41));
     }
@@ -34,7 +37,7 @@ class RecentOutputTest {
     void historyNeverShowsWhatIsStillHeld() {
         emit(7, 1, 10, 40);
         emit(7, 2, 11, 40);
-        recent.release(10, reader);
+        recent.release(10, ALL, reader);
         seen.clear();
 
         assertThat(recent.read(Channel.RESPONSE, 7, 1, 100, reader)).isEqualTo(RecentOutput.ANSWERED);
@@ -42,13 +45,49 @@ class RecentOutputTest {
     }
 
     @Test
-    void saysSoWhenHeldOutputIsOverwritten() {
+    void aFullRingKeepsWhatIsHeldAndSaysWhatItDropped() {
         for (long number = 1; number <= 10_000; number++) {
             emit(7, number, number, 40);
         }
-        recent.release(Long.MAX_VALUE, reader);
+        recent.release(10_000, ALL, reader);
 
-        assertThat(recent.lostThrough()).isPositive().isEqualTo(10_000 - seen.size());
+        assertThat(ring.lostThrough()).isEqualTo(10_000);
+        assertThat(seen).hasSizeBetween(3_000, 4_000).endsWith(describe(7, seen.size(), seen.size(), 40));
+    }
+
+    @Test
+    void historyNeverCrossesALoss() {
+        for (long number = 1; number <= 10_000; number++) {
+            emit(7, number, number, 40);
+        }
+        recent.skip(10_000);
+        emit(7, 10_001, 10_001, 40);
+        recent.skip(10_001);
+
+        assertThat(recent.read(Channel.RESPONSE, 7, 3_000, 10_000, reader)).isEqualTo(10_001);
+        assertThat(ring.forgottenThrough()).isEqualTo(10_000);
+        assertThat(seen).isEmpty();
+    }
+
+    @Test
+    void aLimitedReleaseEndsWithARecord() {
+        emit(7, 1, 10, 40);
+        emit(7, 2, 10, 40);
+        emit(7, 3, 13, 40);
+
+        assertThat(recent.release(20, 1, reader)).isEqualTo(12);
+        assertThat(seen).hasSize(2);
+        assertThat(recent.release(20, 1, reader)).isEqualTo(20);
+    }
+
+    @Test
+    void onlyUncertifiedOutputMakesItHalfFull() {
+        for (long number = 1; number <= 3_000; number++) {
+            emit(7, number, number, 40);
+        }
+
+        assertThat(ring.isHalfFullAfter(500)).isTrue();
+        assertThat(ring.isHalfFullAfter(2_000)).isFalse();
     }
 
     @Test
@@ -56,19 +95,10 @@ class RecentOutputTest {
         emit(7, 1, 10, 43);
         recent.corrupt(Channel.RESPONSE, 7);
 
-        assertThatThrownBy(() -> recent.release(10, reader)).isInstanceOf(DamagedStateException.class);
+        assertThatThrownBy(() -> recent.release(10, ALL, reader)).isInstanceOf(DamagedStateException.class);
         assertThatThrownBy(() -> recent.read(Channel.RESPONSE, 7, 1, 1, reader))
                 .isInstanceOf(DamagedStateException.class);
         assertThat(seen).isEmpty();
-    }
-
-    @Test
-    void nothingOfAnAbandonedCoreSurvivesARestart() {
-        emit(7, 1, 10, 40);
-        recent.restartAfter(5);
-
-        assertThat(recent.release(10, reader)).isZero();
-        assertThat(recent.read(Channel.RESPONSE, 7, 1, 1, reader)).isNotEqualTo(RecentOutput.ANSWERED);
     }
 
     @Test
@@ -83,7 +113,7 @@ class RecentOutputTest {
             int length = 24 + random.nextInt(90);
             stream.add(describe(key, stream.size() + 1, sequence, length));
             emit(key, stream.size(), sequence, length);
-            recent.release(sequence, reader);
+            recent.release(sequence, ALL, reader);
             seen.clear();
 
             int from = Math.max(1, stream.size() - random.nextInt(3_000));
@@ -103,7 +133,8 @@ class RecentOutputTest {
     private void emit(int key, long number, long sequence, int length) {
         UnsafeBuffer message = new UnsafeBuffer(new byte[length]);
         message.putLong(8, sequence);
-        recent.onOutput(Channel.RESPONSE, key, number, message, 0, length);
+        ring.onOutput(Channel.RESPONSE, key, number, message, 0, length);
+        ring.publish();
     }
 
     private static String describe(int key, long number, long sequence, int length) {

@@ -59,7 +59,7 @@ final class Seating {
             seating.seatsByNode.put(
                     node.name(),
                     node.isReplica()
-                            ? "replica=" + own.getOrDefault(node, rest) + "/clients=" + sockets + "/others=" + rest
+                            ? "core=" + own.getOrDefault(node, rest) + "/clients=" + sockets + "/others=" + rest
                             : "others=" + sequencing);
         }
         return seating;

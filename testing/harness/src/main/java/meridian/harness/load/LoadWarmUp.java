@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import meridian.client.OperatorClient;
 import meridian.client.SessionConfig;
 import meridian.harness.traffic.Market;
@@ -42,7 +43,8 @@ final class LoadWarmUp {
     static Measurements perform() throws IOException {
         Passwords passwords = Passwords.random();
         Path recording = Files.createTempFile("meridian-", ".recording");
-        try (ScratchCluster venue = new ScratchCluster(NodeRole.GATEWAY, Roles.factory(NodeRole.GATEWAY));
+        try (ScratchCluster venue =
+                        new ScratchCluster(Set.of(NodeRole.GATEWAY), Roles.factories(Set.of(NodeRole.GATEWAY)));
                 Network network = new NettyNetwork();
                 Recorder recorder = new Recorder(recording)) {
             InetSocketAddress gateway = venue.serviceAddress();

@@ -19,9 +19,9 @@ class SeatingTest {
         Seating seating = Seating.of(processorsFrom100(16), cluster, 3, 2);
 
         assertThat(seats(seating, "gateway-2"))
-                .isEqualTo("replica=101/clients=105,106,107/others=107,108,109,110,111,112");
-        assertThat(seats(seating, "matching-3")).startsWith("replica=104/");
-        assertThat(seats(seating, "risk-1")).startsWith("replica=107,108,109,110,111,112/");
+                .isEqualTo("core=101/clients=105,106,107/others=107,108,109,110,111,112");
+        assertThat(seats(seating, "matching-3")).startsWith("core=104/");
+        assertThat(seats(seating, "risk-1")).startsWith("core=107,108,109,110,111,112/");
         assertThat(seats(seating, "relay-1")).isEqualTo("others=113,114,115");
         assertThat(seating.flagsForLoad()).containsExactly("-Dmeridian.processors=load=105,106,107");
     }

@@ -1,4 +1,4 @@
-package meridian.replica;
+package meridian.replica.host;
 
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -36,7 +36,7 @@ final class GuardedNetwork implements Network {
 
     @Override
     public int poll(long maxWaitNanos) {
-        throw new UnsupportedOperationException("the replica polls its network");
+        throw new UnsupportedOperationException("the role's thread polls its network");
     }
 
     @Override

@@ -1,0 +1,97 @@
+package meridian.replica;
+
+import java.util.Arrays;
+import java.util.List;
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+import meridian.replica.archive.ArchiveWriter;
+import meridian.replica.output.OutputRing;
+import org.agrona.DirectBuffer;
+
+/** Where the core's thread puts each message: in the ring of each role that wants its channel, and in the archive's batch. */
+public final class CoreOutput implements OutputHandler {
+    private static final int CYCLES_PER_RING = 8;
+    /** What a ring adds to each message. */
+    private static final int OVERHEAD_BYTES = 32;
+
+    private final int bytesPerCycle;
+    private OutputRing[] rings;
+    private OutputRing[][] ringsByChannel;
+    private ArchiveWriter archive; // Snapshotters only.
+    private long cycleBytes;
+
+    CoreOutput(int ringBytes) {
+        bytesPerCycle = Integer.highestOneBit(ringBytes) / CYCLES_PER_RING;
+        connect(List.of(), null);
+    }
+
+    public static CoreOutput toNobody() {
+        return new CoreOutput(0);
+    }
+
+    /** Each core has rings and a writer of its own. */
+    void connect(List<OutputRing> newRings, ArchiveWriter newArchive) {
+        rings = newRings.toArray(OutputRing[]::new);
+        ringsByChannel = Arrays.stream(Channel.values())
+                .map(channel -> newRings.stream()
+                        .filter(ring -> ring.channels().contains(channel))
+                        .toArray(OutputRing[]::new))
+                .toArray(OutputRing[][]::new);
+        archive = newArchive;
+    }
+
+    @Override
+    public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        toRoles(channel, key, number, message, offset, length);
+        if (archive != null) {
+            archive.onOutput(channel, key, number, message, offset, length);
+        }
+    }
+
+    void toRoles(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        cycleBytes += OVERHEAD_BYTES + length;
+        for (OutputRing ring : ringsByChannel[channel.ordinal()]) {
+            ring.onOutput(channel, key, number, message, offset, length);
+        }
+    }
+
+    /**
+     * Output is certified only between cycles, ours and the witnesses', so neither may make nearly a ringful in one. That is
+     * why output counts whether or not a role here wants it.
+     */
+    boolean hasEnoughForOneCycle() {
+        return cycleBytes > bytesPerCycle;
+    }
+
+    void endCycle() {
+        cycleBytes = 0;
+        for (OutputRing ring : rings) {
+            ring.publish();
+        }
+    }
+
+    boolean isHalfFullAfter(long sequence) {
+        for (OutputRing ring : rings) {
+            if (ring.isHalfFullAfter(sequence)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A restart can then resume from the snapshot at this marker, whoever saves it. */
+    void onMarker(long sequence) {
+        if (archive != null) {
+            archive.cut(sequence);
+        }
+    }
+
+    /** Returns whether the archive can take more. Call it in every cycle, between records. */
+    boolean advanceArchive(long applied, long certified) {
+        if (archive == null) {
+            return true;
+        }
+        archive.advance(applied, certified);
+        return archive.hasRoom();
+    }
+}

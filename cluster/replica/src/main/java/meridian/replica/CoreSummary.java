@@ -1,0 +1,42 @@
+package meridian.replica;
+
+import meridian.core.Core;
+import meridian.core.view.ControlView;
+import meridian.core.view.NodeView;
+
+/**
+ * What the replica's thread needs to know of the core, which it may not touch, as of one record.
+ *
+ * @param announced who last announced itself under this node's ID; null if nobody
+ */
+record CoreSummary(
+        long sequence,
+        long timeNanos,
+        long requests,
+        boolean started,
+        int rules,
+        long lastSwitch,
+        long lastMarker,
+        long lastMarkerTimeNanos,
+        NodeView announced,
+        long stateBytes,
+        int openOrders,
+        int capacity) {
+
+    static CoreSummary of(Core core, int nodeId, long requests) {
+        ControlView control = core.control();
+        return new CoreSummary(
+                core.sequence(),
+                core.timeNanos(),
+                requests,
+                control.started(),
+                control.lastSwitchSequence() == 0 ? control.rules() : control.lastSwitchRules(),
+                control.lastSwitchSequence(),
+                control.lastMarker(),
+                control.lastMarkerTimeNanos(),
+                control.node(nodeId),
+                core.stateBytes(),
+                core.openOrders(),
+                core.capacity());
+    }
+}

@@ -1,0 +1,182 @@
+package meridian.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import meridian.core.DamagedStateException;
+import meridian.core.UnknownRulesException;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.replica.archive.ArchiveWriter;
+import meridian.replica.host.RoleHost;
+import meridian.replica.host.RoleLine;
+import meridian.replica.host.Standing;
+import meridian.stream.StreamTail;
+
+/** The thread that owns the core. It applies records, takes the roles' short looks, scrubs, and does nothing else. */
+final class CoreThread implements Duty {
+    private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long STOPPED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final StreamTail tail;
+    private final CoreOutput output;
+    private final Network network;
+    private final Network replicaThread;
+    private final Mailbox mailbox;
+    private final SlabSupply slabSupply;
+    private final LookBudget lookBudget;
+    final List<RoleHost> guests = new ArrayList<>();
+
+    private Follower follower; // None while the replica is loading or fenced.
+    private RoleLine[] lines = {};
+    private long nextUpkeepNanos;
+    private long idleNanos = STOPPED_NAP_NANOS;
+
+    private volatile long head;
+    private volatile long oldest;
+    private volatile boolean halfFull;
+    private volatile boolean mayHoldBack;
+    private volatile boolean onOrderPath;
+
+    CoreThread(Node node, Network network, StreamTail tail, CoreOutput output, Network replicaThread) {
+        this.tail = tail;
+        this.output = output;
+        this.network = network;
+        this.replicaThread = replicaThread;
+        mailbox = new Mailbox(network);
+        slabSupply = new SlabSupply(node.background());
+        lookBudget = new LookBudget(node.clock());
+        nextUpkeepNanos = node.clock().nanoTime();
+        oldest = tail.oldest();
+    }
+
+    /** For the replica's thread, which must not touch the core again before {@link #stop} has completed. */
+    void follow(Follower next, List<RoleLine> nextLines, ArchiveWriter archive) {
+        mailbox.execute(() -> {
+            output.connect(nextLines.stream().map(RoleLine::ring).toList(), archive);
+            follower = next;
+            lines = nextLines.toArray(RoleLine[]::new);
+            follower.begin();
+        });
+    }
+
+    CompletableFuture<Void> stop() {
+        return CompletableFuture.runAsync(this::dropCore, mailbox);
+    }
+
+    /**
+     * For the replica's thread.
+     *
+     * @param waitsForWitnesses whether to pause while half of a ring is uncertified, rather than overfill it
+     */
+    void setPace(boolean ordersWait, boolean waitsForWitnesses) {
+        if (onOrderPath != ordersWait || mayHoldBack != waitsForWitnesses) {
+            onOrderPath = ordersWait;
+            mayHoldBack = waitsForWitnesses;
+            wakeUp();
+        }
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        int work = mailbox.poll();
+        idleNanos = STOPPED_NAP_NANOS;
+        boolean upkeepDue = nowNanos - nextUpkeepNanos >= 0;
+        if (follower != null) {
+            try {
+                work += follow(nowNanos, upkeepDue);
+            } catch (UnknownRulesException | DamagedStateException e) {
+                follower.standing().fail(e);
+                replicaThread.wakeUp();
+                dropCore();
+            }
+        }
+        if (upkeepDue) {
+            nextUpkeepNanos = nowNanos + UPKEEP_NANOS;
+            head = tail.head();
+            oldest = tail.oldest();
+        }
+        for (RoleHost guest : guests) {
+            work += follower != null && follower.isLentOut() ? 0 : guest.doWork(nowNanos);
+        }
+        return work;
+    }
+
+    private int follow(long nowNanos, boolean upkeepDue) {
+        Standing standing = follower.standing();
+        boolean archiveHasRoom = output.advanceArchive(follower.applied(), standing.certified());
+        if (follower.isLentOut()) {
+            return 0;
+        }
+        if (halfFull != output.isHalfFullAfter(standing.certified())) {
+            halfFull = !halfFull;
+        }
+        int records = archiveHasRoom && !(halfFull && mayHoldBack) ? follower.apply(nowNanos) : 0;
+        if (records > 0) {
+            replicaThread.wakeUp();
+            for (RoleLine line : lines) {
+                line.onApplied();
+            }
+        }
+        int looks = lookBudget.takeLooks(lines, follower.core(), records > 0);
+        follower.scrub(nowNanos);
+        slabSupply.poll(follower.core());
+        if (upkeepDue) {
+            follower.summarise();
+        }
+        idleNanos = IdlePace.napNanos(onOrderPath, follower.quietNanos(nowNanos));
+        if (follower.lendOutIfAtMarker()) {
+            replicaThread.wakeUp();
+        }
+        return records + looks;
+    }
+
+    private void dropCore() {
+        guests.forEach(RoleHost::dropLine);
+        follower = null;
+        lines = new RoleLine[0];
+        halfFull = false;
+        output.connect(List.of(), null);
+    }
+
+    @Override
+    public long idleNanos() {
+        return idleNanos;
+    }
+
+    @Override
+    public void close() {
+        guests.forEach(RoleHost::close);
+        tail.close();
+    }
+
+    /** Runs tasks on this thread, where they may call {@link #following}. */
+    Mailbox mailbox() {
+        return mailbox;
+    }
+
+    /** Null if there is no core. */
+    Follower following() {
+        return follower;
+    }
+
+    void wakeUp() {
+        network.wakeUp();
+    }
+
+    /** The newest number known to exist, a moment ago. */
+    long head() {
+        return head;
+    }
+
+    /** The oldest number that can still be read, a moment ago. */
+    long oldest() {
+        return oldest;
+    }
+
+    boolean isHalfFullOfUncertifiedOutput() {
+        return halfFull;
+    }
+}

@@ -1,0 +1,185 @@
+package meridian.replica.host;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import meridian.core.Core;
+import meridian.core.DamagedStateException;
+import meridian.platform.Duty;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.net.Network;
+import meridian.protocol.Channel;
+import meridian.replica.Mailbox;
+import meridian.replica.RoleFactory;
+import meridian.replica.output.OutputRing;
+import meridian.replica.output.RecentOutput;
+import meridian.stream.ingress.Ingress;
+import meridian.stream.ingress.SequencerClient;
+
+/**
+ * One role's thread. It opens the role while the replica is live, and closes it when the replica is not, or when the role has
+ * fallen so far behind that output was lost. Nobody waits for it.
+ */
+public final class RoleHost implements Duty {
+    private static final long CLOSED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A busy role that no order waits for takes its output in batches, at this pace, instead of being woken for each. */
+    private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Node node;
+    private final NodeRole name;
+    private final RoleFactory factory;
+    private final Network network;
+    private final Runnable wakeCore;
+    private final Mailbox mailbox;
+    private Ingress ingress; // Most roles never need one.
+
+    private RoleLine line; // None while the replica has no core.
+    private RecentOutput recent;
+    private Serving serving; // None while the role is closed.
+    private long skippedThrough;
+    private boolean batching;
+    /** Only for a role that {@link RoleFactory#readsCore}. */
+    Supplier<Core> core;
+
+    public RoleHost(Node node, NodeRole name, RoleFactory factory, Network network, Runnable wakeCore) {
+        this.node = node;
+        this.name = name;
+        this.factory = factory;
+        this.network = network;
+        this.wakeCore = wakeCore;
+        mailbox = new Mailbox(network);
+    }
+
+    public void lendCore(Supplier<Core> lent) {
+        core = lent;
+    }
+
+    /** For the replica's thread. The role is to serve from this core, which has yet to apply anything. */
+    public RoleLine attach(Standing standing) {
+        int ringBytes = (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB);
+        long start = standing.applied();
+        RoleLine attached = new RoleLine(standing, new OutputRing(factory.channels(), ringBytes, start), network);
+        mailbox.execute(() -> {
+            closeRole();
+            line = attached;
+            recent = new RecentOutput(attached.ring());
+            skippedThrough = start;
+        });
+        return attached;
+    }
+
+    /** For the replica's thread. */
+    public void detach() {
+        mailbox.execute(this::dropLine);
+    }
+
+    /** Runs tasks on the role's thread. */
+    public Mailbox mailbox() {
+        return mailbox;
+    }
+
+    public boolean keeps(Channel channel) {
+        return factory.channels().contains(channel);
+    }
+
+    /** Fault injection, on the role's thread. False if no message of that stream is in memory. */
+    public boolean corrupt(Channel channel, int key) {
+        return recent != null && recent.corrupt(channel, key);
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        int work = mailbox.poll();
+        try {
+            if (line != null) {
+                work += serving == null ? skipOrOpen(nowNanos) : serve(nowNanos);
+            }
+        } catch (DamagedStateException e) {
+            line.standing().fail(e);
+            dropLine();
+        }
+        return ingress == null ? work : work + ingress.poll(nowNanos);
+    }
+
+    @Override
+    public long idleNanos() {
+        if (serving == null) {
+            return line != null && line.standing().live() ? BATCH_NANOS : CLOSED_NAP_NANOS;
+        }
+        return batching ? Math.min(BATCH_NANOS, serving.idleNanos()) : serving.idleNanos();
+    }
+
+    /** The role opens at the end of a record that is certified, and after which no output has been lost. */
+    private int skipOrOpen(long nowNanos) {
+        Standing standing = line.standing();
+        if (!standing.live() || line.ring().lostThrough() > skippedThrough) {
+            skippedThrough = standing.applied();
+            recent.skip(skippedThrough);
+            return 0;
+        }
+        if (standing.certified() < skippedThrough) {
+            return 0;
+        }
+        recent.skip(skippedThrough);
+        serving = new Serving(this, line, recent, skippedThrough, nowNanos);
+        serving.open(factory);
+        return 1;
+    }
+
+    private int serve(long nowNanos) {
+        batching = !factory.onOrderPath() && serving.isBusy(nowNanos);
+        line.setWantsWaking(!batching);
+        // In this order, so that a loss in any record that is certified has been seen.
+        long certified = line.standing().certified();
+        if (line.ring().lostThrough() > serving.certified()) {
+            String reason = name.label() + ": more output has waited for it than its memory holds";
+            node.admin().event("stopped_serving", serving.certified(), reason);
+        } else if (line.standing().live()) {
+            return serving.poll(nowNanos, certified);
+        }
+        skippedThrough = serving.certified();
+        closeRole();
+        return 1;
+    }
+
+    public void dropLine() {
+        closeRole();
+        line = null;
+        recent = null;
+    }
+
+    private void closeRole() {
+        if (serving != null) {
+            serving.close();
+            serving = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        closeRole();
+        if (ingress != null) {
+            ingress.close();
+        }
+    }
+
+    Node node() {
+        return node;
+    }
+
+    Network network() {
+        return network;
+    }
+
+    Ingress ingress() {
+        if (ingress == null) {
+            ingress = new SequencerClient(node, network);
+        }
+        return ingress;
+    }
+
+    void wakeCore() {
+        wakeCore.run();
+    }
+}

@@ -1,0 +1,85 @@
+package meridian.replica.host;
+
+import meridian.core.Core;
+import meridian.platform.net.Network;
+import meridian.replica.output.OutputRing;
+
+/** All that passes between one core and one role: output one way, looks both ways, and the means to wake the role's thread. */
+public final class RoleLine {
+    private final Standing standing;
+    private final OutputRing ring;
+    private final Network roleThread;
+    /** Null while the role is closed. Each opening has its own, so no role gets its predecessor's answers. */
+    private volatile Looks<Core> looks;
+
+    private volatile long openedAfter;
+    private volatile boolean wantsWaking = true;
+
+    RoleLine(Standing standing, OutputRing ring, Network roleThread) {
+        this.standing = standing;
+        this.ring = ring;
+        this.roleThread = roleThread;
+    }
+
+    public OutputRing ring() {
+        return ring;
+    }
+
+    /** For the core's thread, like {@link #takeOneLook} and {@link #onApplied}. */
+    public boolean hasLooks() {
+        Looks<Core> open = looks;
+        return open != null && open.hasQuestions();
+    }
+
+    /** False if none was waiting. */
+    public boolean takeOneLook(Core core) {
+        Looks<Core> open = looks;
+        if (open == null || !open.takeOne(core, core.sequence(), core.timeNanos())) {
+            return false;
+        }
+        if (standing.certified() >= core.sequence()) {
+            roleThread.wakeUp();
+        }
+        return true;
+    }
+
+    /** A role that is closed has output to skip whether or not any is certified. */
+    public void onApplied() {
+        if (ring.isFillingUp() && looks == null) {
+            roleThread.wakeUp();
+        }
+    }
+
+    /** For the replica's thread, once more has been certified. */
+    public void onCertified() {
+        Looks<Core> open = looks;
+        if (wantsWaking && open != null && (ring.hasUntaken() || open.nextAnswer() != null)) {
+            roleThread.wakeUp();
+        }
+    }
+
+    /** For any thread. Whether the role is open, and has missed nothing. */
+    public boolean isServing() {
+        return looks != null && ring.lostThrough() <= openedAfter;
+    }
+
+    /** The role's thread must say so before it reads how far the output is certified, or it could miss the news. */
+    void setWantsWaking(boolean wanted) {
+        if (wantsWaking != wanted) {
+            wantsWaking = wanted;
+        }
+    }
+
+    void onOpened(long afterSequence, Looks<Core> itsLooks) {
+        openedAfter = afterSequence;
+        looks = itsLooks;
+    }
+
+    void onClosed() {
+        looks = null;
+    }
+
+    Standing standing() {
+        return standing;
+    }
+}

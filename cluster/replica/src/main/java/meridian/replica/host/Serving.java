@@ -1,0 +1,201 @@
+package meridian.replica.host;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.core.Core;
+import meridian.platform.Node;
+import meridian.platform.net.Network;
+import meridian.protocol.Channel;
+import meridian.replica.History;
+import meridian.replica.ReplicaContext;
+import meridian.replica.Role;
+import meridian.replica.RoleFactory;
+import meridian.replica.archive.ArchiveClient;
+import meridian.replica.output.RecentOutput;
+import meridian.stream.ingress.Ingress;
+
+/** A role while it is open, and the replica as that role sees it. */
+final class Serving implements ReplicaContext, History, AutoCloseable {
+    /** A role that has a backlog still gets to flush, and to look at its sockets. */
+    private static final int MESSAGES_PER_CYCLE = 4096;
+
+    private static final int ANSWERS_PER_CYCLE = 1024;
+    private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long LONGEST_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final RoleHost host;
+    private final RoleLine line;
+    private final Standing standing;
+    private final RecentOutput recent;
+    private final Network network;
+    private final Looks<Core> looks = new Looks<>();
+    private ArchiveClient archive;
+    private Role role;
+
+    private long certified;
+    private long outputAtNanos;
+    private long caughtUpAtNanos;
+    private boolean current = true;
+    private long venueNanos;
+    // Becomes the venue time once its record has been reached.
+    private long sampledSequence;
+    private long sampledNanos;
+
+    Serving(RoleHost host, RoleLine line, RecentOutput recent, long afterSequence, long nowNanos) {
+        this.host = host;
+        this.line = line;
+        this.recent = recent;
+        standing = line.standing();
+        network = new GuardedNetwork(host.network(), standing::fail);
+        certified = afterSequence;
+        outputAtNanos = nowNanos - BUSY_NANOS;
+        caughtUpAtNanos = nowNanos;
+        venueNanos = standing.appliedNanos();
+    }
+
+    void open(RoleFactory factory) {
+        archive = factory.channels().isEmpty() ? null : new ArchiveClient(host.node(), network);
+        role = factory.open(this);
+        line.onOpened(certified, looks);
+        host.wakeCore();
+    }
+
+    int poll(long nowNanos, long newlyCertified) {
+        long releasedBytes = recent.releasedBytes();
+        int work = releaseAndAnswer(newlyCertified);
+        if (recent.releasedBytes() != releasedBytes) {
+            outputAtNanos = nowNanos;
+        }
+        if (certified == newlyCertified) {
+            caughtUpAtNanos = nowNanos;
+        } else {
+            work++;
+        }
+        current = standing.current() && nowNanos - caughtUpAtNanos < LONGEST_BACKLOG_NANOS;
+        followVenueTime();
+        work += archive == null ? 0 : archive.poll(nowNanos);
+        return work + role.poll(nowNanos);
+    }
+
+    /** Returns the number of answers. */
+    private int releaseAndAnswer(long newlyCertified) {
+        int answered = 0;
+        while (answered < ANSWERS_PER_CYCLE) {
+            Looks.Answer answer = looks.nextAnswer();
+            boolean due = answer != null && answer.sequence() <= newlyCertified;
+            certified = recent.release(due ? answer.sequence() : newlyCertified, MESSAGES_PER_CYCLE, role);
+            if (!due || certified < answer.sequence()) {
+                break;
+            }
+            venueNanos = Math.max(venueNanos, answer.timeNanos());
+            looks.deliverNextAnswer();
+            answered++;
+        }
+        return answered;
+    }
+
+    private void followVenueTime() {
+        if (certified >= sampledSequence) {
+            venueNanos = Math.max(venueNanos, sampledNanos);
+            sampledNanos = standing.appliedNanos();
+            sampledSequence = standing.applied();
+        }
+        if (certified >= sampledSequence) {
+            venueNanos = Math.max(venueNanos, sampledNanos);
+        }
+    }
+
+    boolean isBusy(long nowNanos) {
+        return nowNanos - outputAtNanos < BUSY_NANOS;
+    }
+
+    long idleNanos() {
+        return role.idleNanos();
+    }
+
+    @Override
+    public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        looks.ask(look, answer);
+        host.wakeCore();
+    }
+
+    @Override
+    public void read(Channel channel, int key, long from, int limit, Reader reader) {
+        long heldFrom = recent.read(channel, key, from, limit, reader);
+        if (heldFrom == Long.MAX_VALUE) {
+            // Memory has nothing of this stream, so only the core knows where it ends.
+            ask(core -> core.lastNumber(channel, key) + 1, next -> {
+                long nowHeldFrom =
+                        from >= next ? RecentOutput.ANSWERED : recent.read(channel, key, from, limit, reader);
+                readRest(channel, key, from, limit, Math.min(nowHeldFrom, next), reader);
+            });
+        } else {
+            readRest(channel, key, from, limit, heldFrom, reader);
+        }
+    }
+
+    /** The archive may be ahead of this replica, so it is asked only for what memory lacks. */
+    private void readRest(Channel channel, int key, long from, int limit, long heldFrom, Reader reader) {
+        if (heldFrom == RecentOutput.ANSWERED) {
+            reader.onEnd();
+        } else {
+            int lacking = (int) Math.min(limit, heldFrom - from);
+            archive.read(channel, key, from, lacking, line.ring().forgottenThrough(), heldFrom, reader);
+        }
+    }
+
+    @Override
+    public Node node() {
+        return host.node();
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public Ingress ingress() {
+        return host.ingress();
+    }
+
+    @Override
+    public Core core() {
+        if (host.core == null) {
+            throw new IllegalStateException("only a role whose factory says readsCore() may touch the core");
+        }
+        return host.core.get();
+    }
+
+    @Override
+    public long venueNanos() {
+        return venueNanos;
+    }
+
+    @Override
+    public long certified() {
+        return certified;
+    }
+
+    @Override
+    public boolean current() {
+        return current;
+    }
+
+    @Override
+    public History history() {
+        return this;
+    }
+
+    @Override
+    public void close() {
+        line.onClosed();
+        if (role != null) {
+            role.close();
+        }
+        if (archive != null) {
+            archive.close();
+        }
+    }
+}

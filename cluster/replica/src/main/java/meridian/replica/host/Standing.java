@@ -1,0 +1,72 @@
+package meridian.replica.host;
+
+/**
+ * How far one core has got, for all of the replica's threads. Each field has one writer. Whoever reads a number here also sees
+ * the output, the losses and the answers of all records up to it. It does not refer to the core, so a role that has stalled
+ * keeps no abandoned core in memory.
+ */
+public final class Standing {
+    private volatile long applied;
+    private volatile long appliedNanos;
+    private volatile long certified;
+    private volatile boolean live;
+    private volatile boolean current;
+    private volatile RuntimeException failure;
+
+    public Standing(long sequence, long timeNanos) {
+        applied = sequence;
+        appliedNanos = timeNanos;
+        certified = sequence;
+    }
+
+    /** For the core's thread. */
+    public void onApplied(long sequence, long timeNanos) {
+        applied = sequence;
+        appliedNanos = timeNanos;
+    }
+
+    /** For the replica's thread. */
+    public void onCertified(long sequence, boolean isCurrent) {
+        current = isCurrent;
+        certified = sequence;
+    }
+
+    /** For the replica's thread. */
+    public void setLive(boolean isLive) {
+        live = isLive;
+    }
+
+    /** For any thread that finds that this core cannot go on. */
+    public synchronized void fail(RuntimeException cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+    }
+
+    public long applied() {
+        return applied;
+    }
+
+    /** The venue time of a record that is no later than what {@link #applied} says next. */
+    long appliedNanos() {
+        return appliedNanos;
+    }
+
+    public long certified() {
+        return certified;
+    }
+
+    /** Whether the roles may be open. */
+    public boolean live() {
+        return live && failure == null;
+    }
+
+    boolean current() {
+        return current;
+    }
+
+    /** Null while all is well. */
+    public RuntimeException failure() {
+        return failure;
+    }
+}

@@ -1,0 +1,197 @@
+package meridian.replica.output;
+
+import static meridian.replica.output.Entries.CHECKSUM;
+import static meridian.replica.output.Entries.LENGTH;
+import static meridian.replica.output.Entries.MESSAGE;
+import static meridian.replica.output.Entries.NUMBER;
+
+import java.lang.invoke.VarHandle;
+import java.util.Set;
+import meridian.core.DamagedStateException;
+import meridian.platform.Miniature;
+import meridian.platform.memory.SparseMemory;
+import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Carries one core's output to one role's thread, which reads it through {@link RecentOutput}. Positions count bytes for ever.
+ *
+ * <ul>
+ *   <li>The writer never waits. It never overwrites what the reader has yet to take: if there is no other room, it drops the
+ *       message, and raises {@link #lostThrough} before it publishes anything later.
+ *   <li>What has been taken stays as history until its room is needed. The tail moves past an entry before any of its bytes
+ *       change, so a reader that copies one and then finds it still {@link #holds held} has a true copy.
+ * </ul>
+ *
+ * <p>The core's rows push everything else out of the cache, so adding a message reads nothing but the message
+ * ({@code journal/023}).
+ */
+public final class OutputRing implements OutputHandler {
+    /** Room is made a page at a time, from a note of where each page's entries end, without reading them. */
+    private static final int PAGE_BYTES = Miniature.size(16 << 10, Entries.MAX_BYTES);
+
+    private static final int MOST_FETCHED_AHEAD_BYTES = 32 << 10;
+
+    private final Set<Channel> channels;
+    private final SparseMemory memory;
+    private final UnsafeBuffer ring;
+    private final int capacity;
+    private final long[] pageEnds;
+    private final long[] pageLastSequences;
+
+    private long head;
+    private long fetched;
+    private long fetchedSum; // Only keeps the compiler from dropping the loads.
+
+    private volatile long published;
+    private volatile long tail;
+    private volatile long forgottenThrough;
+    private volatile long lostThrough;
+    private volatile long taken; // The only one that the reader writes.
+
+    /** For the output of a core that has applied this much. */
+    public OutputRing(Set<Channel> channels, int capacityBytes, long afterSequence) {
+        this.channels = channels;
+        capacity = channels.isEmpty() ? PAGE_BYTES : Integer.highestOneBit(capacityBytes);
+        // An entry that starts near the end runs on into the slack, so none is ever split.
+        memory = new SparseMemory(capacity + Entries.MAX_BYTES);
+        ring = memory.buffer();
+        pageEnds = new long[capacity / PAGE_BYTES];
+        pageLastSequences = new long[capacity / PAGE_BYTES];
+        // Starting a lap in puts position 0, which an index has for a stream that it has never seen, behind the tail.
+        head = capacity;
+        published = head;
+        tail = head;
+        taken = head;
+        forgottenThrough = afterSequence;
+    }
+
+    public Set<Channel> channels() {
+        return channels;
+    }
+
+    @Override
+    public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+        long end = head + Entries.sizeOf(length);
+        // The head stays out of the tail's page, whose note is still needed.
+        while (end - tail > capacity - PAGE_BYTES) {
+            if (!forgetOldestPage()) {
+                lostThrough = sequenceOf(message, offset);
+                return;
+            }
+        }
+        int at = index(head);
+        long lengthAndStream = length | (long) Entries.stream(channel, key) << Integer.SIZE;
+        ring.putLong(at + LENGTH, lengthAndStream);
+        ring.putLong(at + NUMBER, number);
+        ring.putLong(at + CHECKSUM, Entries.checksum(lengthAndStream, number, message, offset, length));
+        ring.putBytes(at + MESSAGE, message, offset, length);
+        if (page(end) != page(head)) {
+            pageEnds[page(head)] = end;
+            pageLastSequences[page(head)] = sequenceOf(message, offset);
+        }
+        head = end;
+    }
+
+    /** For the writer. Shows the reader what has been added, and fetches the memory that twice as much will go to. */
+    public void publish() {
+        long added = head - published;
+        if (added == 0) {
+            return;
+        }
+        published = head;
+        long sum = 0;
+        long fetchThrough = head + Math.min(2 * added, MOST_FETCHED_AHEAD_BYTES);
+        for (fetched = Math.max(fetched, head); fetched < fetchThrough; fetched += BitUtil.CACHE_LINE_LENGTH) {
+            sum += ring.getLong(index(fetched));
+        }
+        fetchedSum += sum;
+    }
+
+    /** For the writer. Whether half of the ring holds output of records after this one. */
+    public boolean isHalfFullAfter(long sequence) {
+        long middle = head - capacity / 2 - PAGE_BYTES / 2;
+        return middle >= taken && page(middle) != page(head) && pageLastSequences[page(middle)] > sequence;
+    }
+
+    /** For any thread. */
+    public boolean hasUntaken() {
+        return published > taken;
+    }
+
+    /** For any thread. */
+    public boolean isFillingUp() {
+        return published - taken > capacity / 4;
+    }
+
+    /** The last record some of whose output was dropped; 0 if none. */
+    public long lostThrough() {
+        return lostThrough;
+    }
+
+    /** What has been dropped or overwritten came from this record or an earlier one. */
+    public long forgottenThrough() {
+        return Math.max(forgottenThrough, lostThrough);
+    }
+
+    private boolean forgetOldestPage() {
+        int page = page(tail);
+        long end = pageEnds[page];
+        if (end <= tail || end > tail + PAGE_BYTES + Entries.MAX_BYTES) {
+            throw new DamagedStateException("a page of retained output ends at " + end + ", not soon after " + tail);
+        }
+        if (end > taken) {
+            return false;
+        }
+        forgottenThrough = pageLastSequences[page];
+        tail = end;
+        VarHandle.storeStoreFence();
+        return true;
+    }
+
+    long published() {
+        return published;
+    }
+
+    long taken() {
+        return taken;
+    }
+
+    void take(long throughPosition) {
+        taken = throughPosition;
+    }
+
+    /** Whether the entry here is still whole, and so was whole for all that the caller has read of it. */
+    boolean holds(long position) {
+        VarHandle.loadLoadFence();
+        return position >= tail;
+    }
+
+    void prepareMemory() {
+        memory.prepareAfter(published - capacity);
+    }
+
+    UnsafeBuffer buffer() {
+        return ring;
+    }
+
+    int capacity() {
+        return capacity;
+    }
+
+    int index(long position) {
+        return (int) position & (capacity - 1);
+    }
+
+    private int page(long position) {
+        return index(position) / PAGE_BYTES;
+    }
+
+    private static long sequenceOf(DirectBuffer message, int offset) {
+        return message.getLong(offset + MessageHeaderDecoder.ENCODED_LENGTH);
+    }
+}
