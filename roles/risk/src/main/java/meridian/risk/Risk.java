@@ -16,6 +16,11 @@ public final class Risk implements RoleFactory {
     }
 
     @Override
+    public boolean readsCore() {
+        return true;
+    }
+
+    @Override
     public Role open(ReplicaContext replica) {
         return new RiskRole(new Queries(replica), new Liquidator(replica), new VenueWatch(replica));
     }
