@@ -59,6 +59,7 @@ class AlertRulesTest {
                         NodeRole.RELAY,
                         NodeRole.MATCHING,
                         NodeRole.GATEWAY,
+                        NodeRole.ORDERS,
                         NodeRole.RISK,
                         NodeRole.SNAPSHOTTER)
                 .forEach(role -> layout.nodes(role, 1));

@@ -33,6 +33,7 @@ class ConsoleTest {
     void anOpenPageTellsTheStoryAndOutlivesItsNode(@TempDir Path directory) throws Exception {
         var layout = LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, 1)
+                .count("frontend", 1)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(NodeRole.RISK, 1)
                 .nodes(NodeRole.DROPCOPY, 0)
@@ -57,8 +58,9 @@ class ConsoleTest {
     }
 
     private void showsTheNodesAndATrade() {
-        page.await("verdict", "Trading: all 12 nodes are ready");
+        page.await("verdict", "Trading: all 13 nodes are ready");
         page.await("nodes", "matching-2\tmatching\tready\t\\d+\tagrees at [\\d,]+\t\\w+\twitness, rules 2 of 2");
+        page.await("nodes", "frontend-1\torders, feeds, queries\tready\t.*served by \\d replicas");
         page.await("asks", "60030.00\t1.00000000\t1.00000000$");
         page.await("bids", "^59970.00\t1.00000000\t1.00000000\n59940.00\t2.00000000\t3.00000000");
 
@@ -126,7 +128,7 @@ class ConsoleTest {
         page.awaitChange("trades");
 
         cluster.process("marketdata-1").kill();
-        page.await("verdict", "Trading: 11 of 12");
+        page.await("verdict", "Trading: 12 of 13");
         page.awaitChange("sequence");
         page.awaitChange("trades");
     }

@@ -82,7 +82,7 @@ class LiveUpgradeTest {
         restartRiskBeforeItsSnapshotter();
         assertThat(meridian("status"))
                 .containsPattern("risk-1 .* knows rules up to 1")
-                .contains("13 of 13 nodes are ready");
+                .contains("15 of 15 nodes are ready");
     }
 
     /** As in a cold start: it must not give up on the rolled-back rules in history before it has seen a snapshot. */

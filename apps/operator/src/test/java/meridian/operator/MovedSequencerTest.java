@@ -24,7 +24,8 @@ class MovedSequencerTest {
     void aSequencerComesBackEmptyAtAnotherAddressAndLeads(@TempDir Path directory) throws IOException {
         ClusterLayout layout =
                 new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).withKeys();
-        List.of(NodeRole.RELAY, NodeRole.MATCHING, NodeRole.GATEWAY).forEach(role -> layout.nodes(role, 1));
+        List.of(NodeRole.RELAY, NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.ORDERS)
+                .forEach(role -> layout.nodes(role, 1));
         try (LocalCluster before = LocalCluster.create(layout, node -> LAUNCH)) {
             before.form(Set.of());
             before.awaitReady(PATIENCE);

@@ -32,14 +32,14 @@ class NodeCommandTest {
         assertThat(refusal(file)).contains("make it with 'meridian keys'");
 
         Shell.run("keys", "--cluster", file.toString());
-        Files.writeString(directory.resolve("keys/nodes/gateway-a.key"), "cut short");
-        assertThat(refusal(file)).contains("gateway-a.key", "copy it to this machine again");
+        Files.writeString(directory.resolve("keys/nodes/orders-a.key"), "cut short");
+        assertThat(refusal(file)).contains("orders-a.key", "copy it to this machine again");
 
         Files.writeString(file, Files.readString(file).replace("keys = \"keys\"", ""));
         assertThat(refusal(file)).contains("would listen on 10.0.0.1 without TLS", "--insecure");
 
-        Files.writeString(file, Files.readString(file).replace("gateway-a", "gateway-z"));
-        assertThat(refusal(file)).contains("no node 'gateway-a'");
+        Files.writeString(file, Files.readString(file).replace("orders-a", "orders-z"));
+        assertThat(refusal(file)).contains("no node 'orders-a'");
 
         Files.writeString(file, Files.readString(file).replace("election_timeout_ms", "election_timeout"));
         assertThat(refusal(file)).contains("election_timeout");
@@ -75,7 +75,7 @@ class NodeCommandTest {
     }
 
     private static String refusal(Path file) throws IOException {
-        return refusal(file, "gateway-a");
+        return refusal(file, "orders-a");
     }
 
     /** Systemd must not start it again and again. */

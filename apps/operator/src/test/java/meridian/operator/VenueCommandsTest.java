@@ -36,6 +36,9 @@ class VenueCommandsTest {
                         NodeRole.RELAY,
                         NodeRole.MATCHING,
                         NodeRole.GATEWAY,
+                        NodeRole.ORDERS,
+                        NodeRole.QUERIES,
+                        NodeRole.FEEDS,
                         NodeRole.RISK,
                         NodeRole.MARKETDATA)
                 .forEach(role -> layout.nodes(role, 1));

@@ -1,6 +1,10 @@
 package meridian.delivery;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.platform.Admin;
@@ -23,12 +27,28 @@ public final class DeliveryStatus {
                         .mapToInt(pair -> pair.served().size())
                         .min()
                         .orElse(0));
-        admin.fact(
-                "served_by",
-                () -> pairs.stream()
-                        .flatMap(pair -> pair.served().stream())
-                        .distinct()
-                        .toList());
+        admin.fact("served_by", this::serversByRole);
+        admin.fact("depends_on", this::onlyServers);
+    }
+
+    private Map<String, Set<String>> serversByRole() {
+        Map<String, Set<String>> servers = new TreeMap<>();
+        for (ReplicaPair pair : pairs) {
+            servers.computeIfAbsent(pair.role().label(), role -> new TreeSet<>())
+                    .addAll(pair.served());
+        }
+        return servers;
+    }
+
+    /** The replicas that serve some thread alone, although the cluster has another for the purpose. */
+    private List<String> onlyServers() {
+        return pairs.stream()
+                .filter(ReplicaPair::hasAChoice)
+                .map(ReplicaPair::served)
+                .filter(served -> served.size() == 1)
+                .map(served -> served.get(0))
+                .distinct()
+                .toList();
     }
 
     void add(ReplicaPair pair) {

@@ -198,6 +198,14 @@ public final class ReplicaPair {
         return served;
     }
 
+    NodeRole role() {
+        return role;
+    }
+
+    boolean hasAChoice() {
+        return replicas.size() > 1;
+    }
+
     private void startAfter(long sequence) {
         started = true;
         position = sequence;

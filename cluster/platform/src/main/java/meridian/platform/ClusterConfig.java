@@ -33,14 +33,10 @@ public record ClusterConfig(
         return nodes.stream().filter(NodeConfig::isFrontEnd).toList();
     }
 
-    /**
-     * Where clients connect for a service, which may be named by its front ends' role or by its replicas'. A cluster with
-     * no front end for the service gives the replicas themselves.
-     */
+    /** Where clients connect for a service, which may be named by its front ends' role or by its replicas'. */
     public List<InetSocketAddress> serviceAddresses(NodeRole role) {
         NodeRole front = role.inFront().orElse(role);
-        NodeRole serving = nodes(front).isEmpty() ? front.behind() : front;
-        return nodes(serving).stream().map(node -> node.serviceAddress(serving)).toList();
+        return nodes(front).stream().map(node -> node.serviceAddress(front)).toList();
     }
 
     public Optional<NodeConfig> node(int id) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -62,12 +63,21 @@ public record NodeConfig(
         return roles.iterator().next();
     }
 
+    /** All its roles in one word, such as {@code risk+snapshotter}. */
+    public String rolesLabel() {
+        return roles.stream().map(NodeRole::label).collect(Collectors.joining("+"));
+    }
+
     public boolean isReplica() {
         return role().isReplica();
     }
 
     public boolean isFrontEnd() {
         return role().isFrontEnd();
+    }
+
+    public boolean carriesOrders() {
+        return roles.stream().anyMatch(NodeRole::carriesOrders);
     }
 
     /** Those of its roles that have a port of their own, in the order of those ports. */

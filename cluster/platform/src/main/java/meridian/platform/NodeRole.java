@@ -63,6 +63,14 @@ public enum NodeRole {
         return this == other || isReplica() && other.isReplica() || isFrontEnd() && other.isFrontEnd();
     }
 
+    /** Whether no order can have its outcome unless some node of this role works. */
+    public boolean carriesOrders() {
+        return switch (this) {
+            case SEQUENCER, RELAY, MATCHING, GATEWAY, ORDERS -> true;
+            default -> false;
+        };
+    }
+
     /** The role's name in cluster files and reports. */
     public String label() {
         return name().toLowerCase(Locale.ROOT);

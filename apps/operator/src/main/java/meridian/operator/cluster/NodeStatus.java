@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 
 /** What a node said about itself. A node that did not answer has a missing {@code json}, and 0 for every number. */
 public record NodeStatus(NodeConfig node, JsonNode json) {
@@ -24,10 +25,7 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
         if (answered()) {
             return json;
         }
-        var silent = JsonNodeFactory.instance
-                .objectNode()
-                .put("name", name())
-                .put("role", node.role().label());
+        var silent = JsonNodeFactory.instance.objectNode().put("name", name()).put("role", node.rolesLabel());
         silent.put("ready", false).putArray("not_ready").add(whyNotReady().orElseThrow());
         return silent;
     }
@@ -68,6 +66,13 @@ public record NodeStatus(NodeConfig node, JsonNode json) {
 
     public boolean witnesses() {
         return number("witness") == 1;
+    }
+
+    /** The replicas of this role from which a front end takes output. */
+    public List<String> servedBy(NodeRole role) {
+        List<String> names = new ArrayList<>();
+        json.path("served_by").path(role.label()).forEach(name -> names.add(name.asText()));
+        return names;
     }
 
     public boolean hasFullDisk() {

@@ -21,18 +21,6 @@ public final class Console {
             "timeline.js",
             "sessions.js");
 
-    /** Whom a page asks first: those for which no order waits. */
-    private static final List<NodeRole> PREFERENCE = List.of(
-            NodeRole.MARKETDATA,
-            NodeRole.DROPCOPY,
-            NodeRole.RISK,
-            NodeRole.SNAPSHOTTER,
-            NodeRole.RELAY,
-            NodeRole.MATCHING,
-            NodeRole.GATEWAY,
-            NodeRole.ORDERS,
-            NodeRole.SEQUENCER);
-
     private Console() {}
 
     public static void serve(ClusterConfig cluster, AdminRegistry admin) {
@@ -42,7 +30,7 @@ public final class Console {
                 "sources",
                 parameters -> byPreference(cluster).stream()
                         .map(node ->
-                                Map.of("name", node.name(), "role", node.role().label(), "url", cluster.adminUrl(node)))
+                                Map.of("name", node.name(), "role", node.rolesLabel(), "url", cluster.adminUrl(node)))
                         .toList());
         admin.publicView(
                 "targets",
@@ -61,12 +49,15 @@ public final class Console {
     private static Map<String, ?> scrapeTarget(NodeConfig node) {
         return Map.of(
                 "targets", List.of(node.adminHost() + ":" + node.port()),
-                "labels", Map.of("node", node.name(), "role", node.role().label()));
+                "labels", Map.of("node", node.name(), "role", node.rolesLabel()));
     }
 
+    /** A page first asks those for which no order waits. */
     private static List<NodeConfig> byPreference(ClusterConfig cluster) {
         return cluster.nodes().stream()
-                .sorted(Comparator.comparingInt(node -> PREFERENCE.indexOf(node.role())))
+                .sorted(Comparator.comparing(NodeConfig::carriesOrders)
+                        .thenComparing(node -> !node.has(NodeRole.MARKETDATA))
+                        .thenComparing(node -> node.has(NodeRole.SEQUENCER)))
                 .toList();
     }
 }

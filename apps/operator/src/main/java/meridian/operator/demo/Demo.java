@@ -45,7 +45,7 @@ public final class Demo {
     /** Whether every check held. */
     public boolean run() {
         out.printf(
-                "1. Starting %d processes: sequencers, relays, and replicas of every role.%n",
+                "1. Starting %d processes: sequencers, relays, replicas and front ends.%n",
                 local.config().nodes().size());
         local.form(Set.of());
         local.awaitReady(PATIENCE);

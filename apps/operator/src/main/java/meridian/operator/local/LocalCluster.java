@@ -48,13 +48,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The smallest cluster that survives the loss of any one node. */
     public static ClusterLayout standardLayout(Path directory) {
-        ClusterLayout layout = new ClusterLayout(directory);
-        for (NodeRole role : NodeRole.values()) {
-            if (!role.isFrontEnd() || role == NodeRole.ORDERS) {
-                layout.nodes(role, role == NodeRole.SEQUENCER || role == NodeRole.MATCHING ? 3 : 2);
-            }
-        }
-        return layout.nodes(Set.of(NodeRole.FEEDS, NodeRole.QUERIES, NodeRole.CLEARING), 2);
+        return Layout.SPREAD.withTwoFrontEnds(directory);
     }
 
     /** Writes the files of a new cluster, with a new operator password. Nothing runs before {@link #form}. */
@@ -204,6 +198,7 @@ public final class LocalCluster implements AutoCloseable {
     public void stop() {
         traders().stop();
         indexFeed().stop();
+        stopTogether(config().frontEnds());
         stopTogether(config().replicas());
         stopTogether(config().nodes());
     }

@@ -24,7 +24,7 @@ import meridian.platform.NodeRole;
  * Replaces a local cluster's processes one at a time, while it trades. It keeps no state of its own: the nodes say which
  * build they run, so running it again carries on from wherever it was interrupted.
  *
- * <p>Only spares go alongside another replica: matching replicas that are not witnesses, which have no vote and no clients.
+ * <p>Only spares go alongside another replica: matching replicas that are not witnesses and have no other role.
  */
 public final class RollingUpgrade {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -32,12 +32,15 @@ public final class RollingUpgrade {
     private static final long SNAPSHOT_AGE_MESSAGES = 500_000;
     /** Each takes about three cores while it starts. */
     private static final int SPARES_ALONGSIDE = 2;
-    /** A bad binary shows itself first where no order depends on it. */
+    /** A bad binary shows itself first where no order depends on it. A node goes with the last of its roles. */
     private static final List<NodeRole> ORDER = List.of(
             NodeRole.RISK,
             NodeRole.MARKETDATA,
             NodeRole.DROPCOPY,
             NodeRole.SNAPSHOTTER,
+            NodeRole.QUERIES,
+            NodeRole.FEEDS,
+            NodeRole.CLEARING,
             NodeRole.MATCHING,
             NodeRole.GATEWAY,
             NodeRole.ORDERS,
@@ -77,7 +80,7 @@ public final class RollingUpgrade {
 
     private int replaceAll() {
         List<NodeConfig> plan = plan();
-        if (plan.stream().anyMatch(node -> node.isReplica())) {
+        if (plan.stream().anyMatch(NodeConfig::isReplica)) {
             snapshotPastLastSwitch();
         }
         List<NodeConfig> waiting = new ArrayList<>(plan);
@@ -104,10 +107,14 @@ public final class RollingUpgrade {
                         || now.sequencers().contains(status))
                 .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
                 .sorted(Comparator.comparing(NodeStatus::ready)
-                        .thenComparing(status -> ORDER.indexOf(status.node().role()))
+                        .thenComparing(status -> placeInOrder(status.node()))
                         .thenComparing(NodeStatus::leads))
                 .map(NodeStatus::node)
                 .toList();
+    }
+
+    private static int placeInOrder(NodeConfig node) {
+        return node.roles().stream().mapToInt(ORDER::indexOf).max().orElseThrow();
     }
 
     /** After a rollback, an older binary can start only from a snapshot that spares it the newer rules' history. */

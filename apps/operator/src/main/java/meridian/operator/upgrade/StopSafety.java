@@ -3,6 +3,7 @@ package meridian.operator.upgrade;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,7 +19,8 @@ public record StopSafety(List<NodeStatus> statuses) {
         Predicate<NodeStatus> lost = lostWith(node);
         return whyQuorumBreaks("sequencers", sequencers(), lost)
                 .or(() -> whyQuorumBreaks("witnesses", witnesses(), lost))
-                .or(() -> whyARoleEnds(lost));
+                .or(() -> whyARoleEnds(lost))
+                .or(() -> whyAFrontEndStalls(lost));
     }
 
     /** Why it should not be stopped this moment. */
@@ -41,8 +43,9 @@ public record StopSafety(List<NodeStatus> statuses) {
         if (witnessIds.isEmpty() || !first.isReplica()) {
             return List.of(first);
         }
-        Stream<NodeConfig> spares =
-                nodes.stream().skip(1).filter(node -> node.has(NodeRole.MATCHING) && !witnessIds.contains(node.id()));
+        Stream<NodeConfig> spares = nodes.stream()
+                .skip(1)
+                .filter(node -> node.roles().equals(Set.of(NodeRole.MATCHING)) && !witnessIds.contains(node.id()));
         return Stream.concat(Stream.of(first), spares.limit(mostSpares)).toList();
     }
 
@@ -94,6 +97,18 @@ public record StopSafety(List<NodeStatus> statuses) {
                     && nodes.stream().anyMatch(lost)
                     && nodes.stream().noneMatch(lost.negate().and(NodeStatus::ready))) {
                 return Optional.of("no " + role.label() + " would be ready" + troubles(nodes, lost));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A replica that has just come back is ready a moment before the front ends have connected to it again. */
+    private Optional<String> whyAFrontEndStalls(Predicate<NodeStatus> lost) {
+        for (NodeStatus frontEnd : statuses) {
+            for (NodeStatus replica : statuses) {
+                if (lost.test(replica) && frontEnd.texts("depends_on").contains(replica.name())) {
+                    return Optional.of(frontEnd.name() + " is served by " + replica.name() + " alone");
+                }
             }
         }
         return Optional.empty();

@@ -8,10 +8,10 @@ let samples = [];
 let previous;
 
 export function showTraffic(source, survey) {
-  const gateways = survey.nodes.filter(node => 'requests' in node);
+  const frontEnds = survey.nodes.filter(node => 'requests' in node);
   // Two sources' clocks differ, so a rate needs two surveys from the same one.
   if (previous?.source === source && survey.time_ms > previous.timeMillis) {
-    const sample = measure(gateways, (survey.time_ms - previous.timeMillis) / 1000);
+    const sample = measure(frontEnds, (survey.time_ms - previous.timeMillis) / 1000);
     samples = [...samples.filter(old => sample.at - old.at < WINDOW_MS), sample];
     setText('rate', count(sample.rate));
     setText('p50', duration(sample.p50));
@@ -19,19 +19,19 @@ export function showTraffic(source, survey) {
     drawRate();
     drawLatency();
   }
-  previous = {source, timeMillis: survey.time_ms, gateways};
+  previous = {source, timeMillis: survey.time_ms, frontEnds};
 }
 
-function measure(gateways, seconds) {
-  const newRequests = gateway => {
-    const before = previous.gateways.find(old => old.name === gateway.name && old.incarnation === gateway.incarnation);
-    return before ? gateway.requests - before.requests : 0;
+function measure(frontEnds, seconds) {
+  const newRequests = node => {
+    const before = previous.frontEnds.find(old => old.name === node.name && old.incarnation === node.incarnation);
+    return before ? node.requests - before.requests : 0;
   };
-  // Percentiles cannot be averaged, so these are the slowest gateway's. With no outcome there is none.
-  const worst = key => Math.max(0, ...gateways.map(gateway => gateway[key] ?? 0)) || null;
+  // Percentiles cannot be averaged, so these are the slowest front end's. With no outcome there is none.
+  const worst = key => Math.max(0, ...frontEnds.map(frontEnd => frontEnd[key] ?? 0)) || null;
   return {
     at: performance.now(),
-    rate: gateways.reduce((sum, gateway) => sum + newRequests(gateway), 0) / seconds,
+    rate: frontEnds.reduce((sum, frontEnd) => sum + newRequests(frontEnd), 0) / seconds,
     p50: worst('latency_p50_us'),
     p99: worst('latency_p99_us'),
   };

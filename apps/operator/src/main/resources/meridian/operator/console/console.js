@@ -1,7 +1,7 @@
 import {showBook} from './book.js';
 import {showTraffic} from './charts.js';
 import {setText} from './dom.js';
-import {showNodes, showVerdict} from './nodes.js';
+import {hasRole, showNodes, showVerdict} from './nodes.js';
 import {offerSessionActions} from './sessions.js';
 import {get, Sources} from './sources.js';
 import {showTimeline} from './timeline.js';
@@ -50,6 +50,6 @@ while (!(nodes = await get('/view/sources'))) {
 const own = {name: location.host, url: ''};
 const tunnelled = !nodes.some(node => node.url === location.origin.replace('//localhost:', '//127.0.0.1:'));
 const surveyors = new Sources(tunnelled ? [own] : nodes);
-const marketData = new Sources(tunnelled ? [own] : nodes.filter(node => node.role === 'marketdata'));
+const marketData = new Sources(tunnelled ? [own] : nodes.filter(node => hasRole(node, 'marketdata')));
 every(SURVEY_INTERVAL_MS, () => showCluster(surveyors));
 every(BOOK_INTERVAL_MS, () => showBook(marketData));

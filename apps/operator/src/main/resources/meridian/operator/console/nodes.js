@@ -1,6 +1,7 @@
 import {byId, count, plural, row, setText} from './dom.js';
 
 export const answered = node => 'pid' in node;
+export const hasRole = (node, role) => node.role.split('+').includes(role);
 
 export function showNodes(nodes) {
   const head = Math.max(0, ...nodes.map(node => node.sequence ?? 0));
@@ -25,8 +26,8 @@ function verdict(nodes, leader) {
   if (!leader) {
     return ['bad', `Not trading: no sequencer leads${disks}`];
   }
-  if (!ready.some(node => node.role === 'gateway')) {
-    return ['bad', `Not trading: ${whyNoGateway(nodes)}${disks}`];
+  if (!['gateway', 'orders'].every(role => ready.some(node => hasRole(node, role)))) {
+    return ['bad', `Not trading: ${whyNoOrders(nodes, ready)}${disks}`];
   }
   return ready.length === nodes.length
     ? ['good', `Trading: all ${nodes.length} nodes are ready`]
@@ -34,15 +35,18 @@ function verdict(nodes, leader) {
 }
 
 /** The cause that lies furthest upstream. */
-function whyNoGateway(nodes) {
+function whyNoOrders(nodes, ready) {
   if (nodes.some(node => node.unvouched)) {
     return 'relays have no majority of sequencers';
   }
-  return nodes.some(node => node.uncertified) ? 'no majority of witnesses agrees' : 'no gateway is ready';
+  if (nodes.some(node => node.uncertified)) {
+    return 'no majority of witnesses agrees';
+  }
+  return ready.some(node => hasRole(node, 'gateway')) ? 'no front end takes orders' : 'no gateway replica is ready';
 }
 
 function nodeRow(node, head, leader) {
-  const role = [node.role, 'muted'];
+  const role = [node.role.replaceAll('+', ', '), 'muted'];
   if (!answered(node)) {
     return row(node.name, role, ['down', 'dot bad'], '', '', '', ['does not answer', 'bad']);
   }
@@ -50,7 +54,7 @@ function nodeRow(node, head, leader) {
     node.name,
     role,
     node.ready ? ['ready', 'dot good'] : ['not ready', 'dot warn'],
-    [count(head - (node.sequence ?? 0)), 'number'],
+    ['sequence' in node ? count(head - node.sequence) : '', 'number'],
     agreement(node),
     [node.build ?? '', 'code muted'],
     [notes(node, leader).join(', '), node === leader ? 'accent' : node.ready ? 'muted' : 'warn']);
@@ -58,7 +62,7 @@ function nodeRow(node, head, leader) {
 
 /** A replica is live only while a majority of witnesses attests its own hash. */
 function agreement(node) {
-  if (node.state === 'fenced') {
+  if (node.state === 'fenced' || node.copies_differed) {
     return ['differs', 'bad'];
   }
   if (node.uncertified || node.unvouched) {
@@ -75,6 +79,7 @@ function notes(node, leader) {
     node === leader && 'leader',
     node.witness && 'witness',
     'sessions' in node && plural(node.sessions, 'session'),
+    node.served_by && `served by ${plural(new Set(Object.values(node.served_by).flat()).size, 'replica')}`,
     node.rules && `rules ${node.rules} of ${node.rules_max}`,
     node.fences?.length && `fenced ${node.fences.length}×`,
     node.disk_full && 'disk full',

@@ -6,8 +6,8 @@ const LINES_SHOWN = 200;
 const TOGETHER_MS = 10_000;
 const NAMES_SHOWN = 2;
 const TONES = [
-  [/fence|diverged|silent|no_majority|override|damage|failed|unre|unusable|forked|dissent/, 'bad'],
-  [/throttled/, 'warn'],
+  [/fence|diverged|differ|cut_off|silent|no_majority|override|damage|failed|unre|unusable|forked|dissent/, 'bad'],
+  [/throttled|slow_link|gap/, 'warn'],
   [/election|handover|switch|members/, 'accent'],
   [/live|snapshot|restored|repaired|majority_back/, 'good'],
 ];

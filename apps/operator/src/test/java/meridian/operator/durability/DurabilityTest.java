@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.operator.Tools;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
@@ -84,7 +85,7 @@ class DurabilityTest {
         private final BiPredicate<TracedDisk, Path> neverSynced;
         private final List<TracedDisk> disks;
 
-        /** A gateway's answers. */
+        /** The answers, as a gateway replica sends them and as its front end does. */
         final Acknowledgements toClients;
 
         /** The sequencers' stream, from which every answer follows. No slow replica can hide a fault here. */
@@ -96,8 +97,10 @@ class DurabilityTest {
             disks = sequencers.stream()
                     .map(node -> new TracedDisk(node.directory()))
                     .toList();
-            NodeConfig gateway = cluster.nodes(NodeRole.GATEWAY).get(0);
-            toClients = new Acknowledgements(Set.of(gateway.serviceAddress().getPort()), disks);
+            Set<Integer> answering = Stream.of(NodeRole.GATEWAY, NodeRole.ORDERS)
+                    .map(role -> cluster.nodes(role).get(0).serviceAddress(role).getPort())
+                    .collect(Collectors.toSet());
+            toClients = new Acknowledgements(answering, disks);
             toRelays = new Acknowledgements(
                     sequencers.stream()
                             .map(node -> node.peerAddress().getPort())

@@ -70,6 +70,7 @@ public final class TracedVenue {
                         .nodes(NodeRole.RELAY, 1)
                         .nodes(NodeRole.MATCHING, 1)
                         .nodes(NodeRole.GATEWAY, 1)
+                        .count("frontend", 1)
                         .nodes(NodeRole.RISK, 1)
                         .nodes(NodeRole.SNAPSHOTTER, 0)
                         .nodes(NodeRole.MARKETDATA, 0)

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.local.Layout;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** On the three-machine cluster that ships in deploy/. */
 class StopSafetyTest {
-    private final ClusterConfig cluster = ClusterFile.read(Path.of("../../deploy/cluster.toml"));
+    private ClusterConfig cluster = ClusterFile.read(Path.of("../../deploy/cluster.toml"));
     private final Map<String, NodeStatus> statuses = new LinkedHashMap<>();
 
     @BeforeEach
@@ -42,16 +44,16 @@ class StopSafetyTest {
     }
 
     @Test
-    void theLeaderAndABusyGatewayMustBeDrained() {
+    void theLeaderAndABusyFrontEndMustBeDrained() {
         json("sequencer-a")
                 .put("leader", 1)
                 .putArray("members")
                 .add("sequencer-a")
                 .add("sequencer-b")
                 .add("sequencer-c");
-        json("gateway-b").put("sessions", 12);
+        json("orders-b").put("sessions", 12);
         assertThat(verdict("sequencer-a")).contains("it is the leader");
-        assertThat(verdict("gateway-b")).contains("it has 12 sessions");
+        assertThat(verdict("orders-b")).contains("it has 12 sessions");
     }
 
     @Test
@@ -67,8 +69,19 @@ class StopSafetyTest {
 
     @Test
     void theLastOfARoleStays() {
-        takeDown("dropcopy-c");
-        assertThat(verdict("dropcopy-a")).startsWith("no dropcopy would be ready");
+        takeDown("risk-b");
+        takeDown("feeds-c");
+
+        assertThat(verdict("risk-a")).startsWith("no risk would be ready");
+        assertThat(verdict("feeds-b")).startsWith("no feeds would be ready");
+    }
+
+    @Test
+    void aReplicaStaysUntilEveryFrontEndHasAnother() {
+        json("orders-c").putArray("depends_on").add("matching-a");
+
+        assertThat(verdict("matching-a")).isEqualTo("orders-c is served by matching-a alone");
+        assertThat(verdict("matching-b")).isEqualTo("may stop");
     }
 
     @Test
@@ -81,15 +94,24 @@ class StopSafetyTest {
 
     @Test
     void onlySparesStopAlongsideAReplica() {
+        cluster = Layout.SPREAD
+                .in(Path.of("unused"))
+                .nodes("publisher", Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
+                .basePort(1_000)
+                .build();
+        statuses.clear();
+        everyNodeIsReady();
         int witness = cluster.nodes(NodeRole.MATCHING).get(1).id();
         statuses.keySet().forEach(name -> json(name).putArray("witnesses").add(witness));
-        String[] waiting = {"dropcopy-a", "dropcopy-c", "matching-a", "matching-b", "matching-c", "gateway-a"};
+        String[] waiting = {
+            "dropcopy-1", "dropcopy-2", "matching-1", "matching-2", "matching-3", "publisher-1", "gateway-1"
+        };
 
-        assertThat(nextToStop(5, waiting)).containsExactly("dropcopy-a", "matching-a", "matching-c");
-        assertThat(nextToStop(1, waiting)).containsExactly("dropcopy-a", "matching-a");
-        assertThat(nextToStop(5, "relay-a1", "matching-a")).containsExactly("relay-a1");
+        assertThat(nextToStop(5, waiting)).containsExactly("dropcopy-1", "matching-1", "matching-3");
+        assertThat(nextToStop(1, waiting)).containsExactly("dropcopy-1", "matching-1");
+        assertThat(nextToStop(5, "relay-1", "matching-1")).containsExactly("relay-1");
         statuses.keySet().forEach(this::takeDown);
-        assertThat(nextToStop(5, waiting)).containsExactly("dropcopy-a");
+        assertThat(nextToStop(5, waiting)).containsExactly("dropcopy-1");
     }
 
     private Stream<String> nextToStop(int mostSpares, String... waiting) {

@@ -128,7 +128,7 @@ public final class AdminRegistry implements Admin {
         List<String> reasons = reasonsNotReady();
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("name", node.name());
-        status.put("role", node.role().label());
+        status.put("role", node.rolesLabel());
         status.put("ready", reasons.isEmpty());
         status.put("not_ready", reasons);
         metrics.forEach((name, metric) -> status.put(name, metric.value().getAsLong()));

@@ -87,7 +87,19 @@ public final class ClusterFile {
             nodes.forEach(earlier -> refuseClash(table, node, earlier));
             nodes.add(node);
         }
+        nodes.forEach(node -> refuseUnsuppliedRoles(top, node, nodes));
         return List.copyOf(nodes);
+    }
+
+    private static void refuseUnsuppliedRoles(TomlTable top, NodeConfig node, List<NodeConfig> all) {
+        for (NodeRole role : node.roles()) {
+            if (role.isFrontEnd() && all.stream().noneMatch(other -> other.has(role.behind()))) {
+                throw top.refusal(
+                        "node",
+                        "has no replica with the role " + role.behind().label() + ", which " + node.name()
+                                + " needs for " + role.label());
+            }
+        }
     }
 
     private static NodeConfig readNode(TomlTable table, Path base) {
@@ -97,7 +109,7 @@ public final class ClusterFile {
             throw table.refusal("name", "cannot be \"" + name + "\"; use letters, digits, '-', '_' and '.'");
         }
         Set<NodeRole> roles = readRoles(table);
-        if (table.has("client_host") && roles.stream().noneMatch(NodeRole::isServed)) {
+        if (table.has("client_host") && roles.stream().noneMatch(NodeRole::isFrontEnd)) {
             throw table.refusal(
                     "client_host",
                     "is of no use to a " + roles.iterator().next().label()

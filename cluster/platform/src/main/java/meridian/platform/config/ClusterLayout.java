@@ -59,6 +59,15 @@ public final class ClusterLayout {
         return this;
     }
 
+    /** Changes how many nodes of that name there are. */
+    public ClusterLayout count(String name, int count) {
+        if (!groups.containsKey(name)) {
+            throw new IllegalArgumentException(
+                    "this layout has no nodes named " + name + "; it has " + String.join(", ", groups.keySet()));
+        }
+        return nodes(name, groups.get(name).roles(), count);
+    }
+
     /** The five replicas of the compact layout: {@code matching-1} to {@code 3}, and {@code risk-1} and {@code 2}. */
     public ClusterLayout compactReplicas() {
         return nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.MARKETDATA, NodeRole.DROPCOPY), 3)

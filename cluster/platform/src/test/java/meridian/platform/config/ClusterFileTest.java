@@ -26,6 +26,7 @@ class ClusterFileTest {
         cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 3)
                 .nodes(NodeRole.GATEWAY, 1)
+                .nodes(NodeRole.ORDERS, 1)
                 .set(Setting.SEGMENT_MB, 8)
                 .operatorCredential("00ff")
                 .basePort(9000)
@@ -44,9 +45,9 @@ class ClusterFileTest {
         Files.writeString(file, Files.readString(file) + "admin_host = \"10.0.1.1\"\nclient_host = \"192.0.2.1\"\n");
         ClusterConfig apart = ClusterFile.read(file);
 
-        assertThat(apart.node("gateway-1").orElseThrow().addresses())
+        assertThat(apart.node("orders-1").orElseThrow().addresses())
                 .extracting(address -> address.getHostString() + ":" + address.getPort())
-                .containsExactly("10.0.1.1:9012", "127.0.0.1:9013", "192.0.2.1:9014", "127.0.0.1:9015");
+                .containsExactly("10.0.1.1:9016", "127.0.0.1:9017", "192.0.2.1:9018", "127.0.0.1:9019");
         ClusterFile.write(apart, file);
         assertThat(ClusterFile.read(file)).isEqualTo(apart);
     }
@@ -82,6 +83,8 @@ class ClusterFileTest {
             id = 4           | id = 1            | 'id' is also that of sequencer-1
             ["gateway"]      | ["gate"]          | 'roles' cannot hold "gate"; use sequencer, relay
             ["gateway"]      | ["risk", "feeds"] | 'roles' cannot hold both risk and feeds
+            ["gateway"]      | ["risk"]          | has no replica with the role gateway, which orders-1 needs
+            port = 9012      | client_host = "a" | 'client_host' is of no use to a gateway
             ["gateway"]      | "gateway"         | 'roles' is not a list of roles
             roles = ["gate   | # roles = ["gate  | number 4: 'roles' is missing
             ["sequencer"]    | ["orders","feeds"]| number 2: 'port' overlaps the ports of sequencer-1; keep them 5 apart

@@ -13,7 +13,7 @@ public final class OrderFrontEnd {
         Reception reception = new Reception(node, delivery);
         for (int number = 1; number <= reception.deskCount(); number++) {
             Network network = node.newNetwork();
-            node.run("clients-" + number, network, reception.openDesk(network, new SequencerClient(node, network)));
+            node.run("orders-" + number, network, reception.openDesk(network, new SequencerClient(node, network)));
         }
     }
 }

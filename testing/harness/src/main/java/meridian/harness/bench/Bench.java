@@ -18,12 +18,14 @@ import meridian.harness.traffic.Market;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Workload;
 import meridian.harness.workload.WorkloadFile;
+import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.console.Console;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
 import meridian.platform.NodeConfig;
-import meridian.platform.Setting;
+import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
 import org.slf4j.LoggerFactory;
@@ -36,10 +38,11 @@ public final class Bench {
     private final BenchOptions options;
     private final PrintStream out;
     private final Sizing sizing;
-    private Seating seating = Seating.ANYWHERE;
 
     public Bench(Workload workload, BenchOptions options, PrintStream out) {
-        Setup.requireKnownLayout(options.layout);
+        if (options.layout == Layout.COMPACT && workload.replicas() > 0) {
+            throw new OperatorException("a workload with 'replicas' needs the spread layout");
+        }
         this.workload = workload;
         this.options = options;
         this.out = out;
@@ -54,11 +57,10 @@ public final class Bench {
             int shares = options.loadProcesses == 0
                     ? sizing.loadShares()
                     : Math.min(options.loadProcesses, workload.sessions());
-            List<String> loadFlags = new ArrayList<>(sizing.compilerFlags());
             Path clusterFile = options.cluster;
             Testbed testbed;
             if (clusterFile == null) {
-                LocalCluster local = startCluster(workspace, shares, loadFlags);
+                LocalCluster local = startCluster(workspace);
                 clusterFile = local.clusterFile();
                 testbed = new Testbed(local.cluster(), local);
             } else {
@@ -73,45 +75,40 @@ public final class Bench {
                     sizing.audienceShares(),
                     sizing.sharesPerLoadProcess(shares),
                     options.loadPort,
-                    loadFlags,
+                    sizing.compilerFlags(),
                     sizing.needsWarmUp(),
                     workspace.evidence(),
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
             Report report = new Run(
                             workload, workspace, testbed, load, new DeclaredOutages(options.outages), this::progress)
-                    .perform(
-                            operatorPassword,
-                            Setup.of(options.layout, testbed.cluster().config(), this::unusualFlags));
+                    .perform(operatorPassword, Setup.of(testbed.cluster().config(), this::unusualFlags));
             publish(report, workspace);
             return report;
         }
     }
 
-    /** @param loadFlags is given the load's own seats */
-    private LocalCluster startCluster(Workspace workspace, int loadShares, List<String> loadFlags) {
-        int gateways = options.gateways == 0 ? sizing.gateways() : options.gateways;
-        ClusterLayout layout = sizing.layout(workspace.directory(), gateways).basePort(options.basePort);
-        if (options.tuned) {
-            layout.set(Setting.GATEWAY_DESKS, sizing.desksPerGateway(gateways));
+    private LocalCluster startCluster(Workspace workspace) {
+        ClusterLayout cluster = sizing.cluster(layout(), workspace.directory()).basePort(options.basePort);
+        if (options.gateways != 0) {
+            cluster.nodes(NodeRole.ORDERS, options.gateways);
         }
-        options.settings.forEach(layout::set);
+        options.settings.forEach(cluster::set);
         if (options.tls) {
-            layout.withKeys();
+            cluster.withKeys();
         }
-        if (options.tuned) {
-            seating = sizing.seating(layout.build(), loadShares + sizing.audienceShares());
-        }
-        if (seating != Seating.ANYWHERE && !options.settings.containsKey(Setting.ENTRY_INTERVAL_US)) {
-            layout.set(Setting.ENTRY_INTERVAL_US, Seating.ENTRY_INTERVAL_MICROS);
-        }
-        loadFlags.addAll(seating.flagsForLoad());
-        LocalCluster local = workspace.hosts(LocalCluster.create(layout, node -> sizing.launch(node, seating)));
-        progress("starting " + local.config().nodes().size() + " nodes"
-                + (seating == Seating.ANYWHERE ? "" : ", with the processors divided among them"));
+        LocalCluster local = workspace.hosts(LocalCluster.create(cluster, sizing::launch));
+        progress("starting " + local.config().nodes().size() + " nodes");
         local.form(Set.of());
         local.awaitReady(START_PATIENCE);
         return local;
+    }
+
+    private Layout layout() {
+        if (options.layout != null) {
+            return options.layout;
+        }
+        return workload.replicas() > 0 ? Layout.SPREAD : Layout.SPREAD;
     }
 
     private List<String> unusualFlags(NodeConfig node) {
@@ -119,7 +116,7 @@ public final class Bench {
         if (options.cluster == null) {
             flags.addAll(List.of(
                     System.getenv().getOrDefault("MERIDIAN_JVM_FLAGS", "").split("\\s+")));
-            flags.addAll(sizing.launch(node, seating).jvmFlags());
+            flags.addAll(sizing.launch(node).jvmFlags());
         }
         return flags;
     }

@@ -3,6 +3,7 @@ package meridian.harness.bench;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import meridian.operator.local.Layout;
 import meridian.platform.Setting;
 import picocli.CommandLine.Option;
 
@@ -32,16 +33,14 @@ public final class BenchOptions {
     @Option(
             names = "--layout",
             paramLabel = "LAYOUT",
-            description = "spread gives each role processes of its own. It is the only one so far.")
-    String layout = "spread";
+            description =
+                    "compact, or spread, which gives each role processes of its own. Default: compact, unless the workload has 'replicas'.")
+    Layout layout;
 
     @Option(
-            names = "--tuned",
-            description =
-                    "Depart from a user's defaults for speed: several desks in a gateway and, at high rates, pinned processors and entry_interval_us.")
-    boolean tuned;
-
-    @Option(names = "--gateways", paramLabel = "N", description = "Default: by the workload's sessions and rate.")
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Front ends for orders. Default: by the workload's sessions.")
     int gateways;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the cluster file.")

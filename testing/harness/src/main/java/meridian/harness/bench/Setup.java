@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import meridian.harness.workload.Fault;
-import meridian.operator.OperatorException;
+import meridian.operator.local.Layout;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.Processors;
@@ -15,17 +15,8 @@ import meridian.platform.Setting;
 
 /** How the venue was run: its layout, and everything that differs from what a user gets. */
 record Setup(String layout, Map<String, Object> settings) {
-    static void requireKnownLayout(String layout) {
-        if (!layout.equals("spread")) {
-            throw new OperatorException((layout.equals("compact")
-                            ? "the compact layout does not exist yet"
-                            : "there is no layout " + layout)
-                    + "; use --layout spread");
-        }
-    }
-
     /** @param jvmFlags what a node was given besides its role's options; nothing is known of those on other machines */
-    static Setup of(String layout, ClusterConfig cluster, Function<NodeConfig, List<String>> jvmFlags) {
+    static Setup of(ClusterConfig cluster, Function<NodeConfig, List<String>> jvmFlags) {
         Map<String, Object> settings = new TreeMap<>();
         for (Setting setting : Setting.values()) {
             if (cluster.get(setting) != setting.defaultValue()) {
@@ -53,6 +44,8 @@ record Setup(String layout, Map<String, Object> settings) {
         if (!otherFlags.isEmpty()) {
             settings.put("jvm_flags", otherFlags);
         }
-        return new Setup(layout, settings);
+        boolean shared =
+                cluster.replicas().stream().anyMatch(node -> node.roles().size() > 1);
+        return new Setup((shared ? Layout.COMPACT : Layout.SPREAD).label(), settings);
     }
 }

@@ -2,16 +2,15 @@ package meridian.harness.bench;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import meridian.core.Core;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
-import meridian.operator.local.LocalCluster;
-import meridian.platform.ClusterConfig;
+import meridian.operator.local.Layout;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.platform.Processors;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 
@@ -21,9 +20,6 @@ record Sizing(Workload workload, int cores) {
     /** Under a process's 20,000 open files. */
     private static final int MAX_SESSIONS_PER_PROCESS = 16_000;
 
-    private static final int RATE_PER_DESK = 30_000;
-    private static final int CORES_PER_DESK = 3;
-    private static final int DESKS_PER_GATEWAY = 4;
     /** About two thirds of what its thread can carry: queues in the generator would be charged to the venue. */
     private static final int RATE_PER_LOAD_SHARE = 37_500;
 
@@ -33,14 +29,11 @@ record Sizing(Workload workload, int cores) {
     private static final int CORES_PER_AUDIENCE_SHARE = 4;
     private static final int SPARE_CONNECTIONS = 64;
     private static final int WITNESSES = 3;
-    /** Two each of risk, market data, drop copy and snapshotter. */
-    private static final int OTHER_REPLICAS = 8;
+    /** In the spread layout, two each of gateway, risk, market data, drop copy and snapshotter. */
+    private static final int OTHER_REPLICAS = 10;
 
     private static final long RETAINED_MESSAGES = 5_000_000;
     private static final long RESTING_ORDERS_PER_GB = 1_000_000;
-
-    /** Below this a thread seldom waits for a processor, and is best left to find an idle one. */
-    private static final int CROWDED_RATE = 200_000;
 
     private static final int FEW_CORES = 8;
     private static final int LIGHT_RATE = 10_000;
@@ -58,15 +51,9 @@ record Sizing(Workload workload, int cores) {
         return Math.max(1, MAX_SESSIONS_PER_PROCESS / sockets);
     }
 
-    /** Enough that the others can take the sessions of one that fails. Any more would each run a core for nothing. */
-    int gateways() {
-        int fewest = ceilDiv(workload.sessions(), MAX_SESSIONS_PER_PROCESS) + 1;
-        int allowed = workload.replicas() == 0 ? Integer.MAX_VALUE : workload.replicas() - WITNESSES - OTHER_REPLICAS;
-        return Math.max(fewest, Math.min(allowed, ceilDiv(desks(), DESKS_PER_GATEWAY)));
-    }
-
-    int desksPerGateway(int gateways) {
-        return Math.min(DESKS_PER_GATEWAY, ceilDiv(desks(), gateways));
+    /** Enough that the others can take the connections of one that fails. */
+    private static int frontEnds(int connections) {
+        return Math.max(1, ceilDiv(connections, MAX_SESSIONS_PER_PROCESS)) + 1;
     }
 
     int audienceShares() {
@@ -77,9 +64,11 @@ record Sizing(Workload workload, int cores) {
         return Math.max(forSockets, Math.min(wanted, cores / CORES_PER_AUDIENCE_SHARE));
     }
 
-    /** The default, unless one front end could not then take the whole audience when another fails. */
+    /** The default, unless the other front ends could not then take the whole audience when one fails. */
     private long feedsConnections() {
-        return Math.max(Setting.FEEDS_CONNECTIONS.defaultValue(), workload.audience() + SPARE_CONNECTIONS);
+        return Math.max(
+                Setting.FEEDS_CONNECTIONS.defaultValue(),
+                ceilDiv(workload.audience(), frontEnds(workload.audience()) - 1) + SPARE_CONNECTIONS);
     }
 
     /** The audience is dealt to the traders' sessions in turn, and those to accounts. */
@@ -90,20 +79,19 @@ record Sizing(Workload workload, int cores) {
                 Setting.FEEDS_CONNECTIONS_PER_ACCOUNT.defaultValue(), Math.min(workload.audience(), mostOfOneAccount));
     }
 
-    private int desks() {
-        return Math.max(1, threads(RATE_PER_DESK, CORES_PER_DESK));
-    }
-
-    ClusterLayout layout(Path directory, int gateways) {
-        long spares = workload.faults().stream()
+    ClusterLayout cluster(Layout kind, Path directory) {
+        int spares = (int) workload.faults().stream()
                 .filter(fault ->
                         fault.action() == Fault.Action.DOWN_FROM_START && fault.target() == Fault.Target.MATCHING)
                 .count();
-        int matching = Math.max(WITNESSES + (int) spares, workload.replicas() - gateways - OTHER_REPLICAS);
-        ClusterLayout layout = LocalCluster.standardLayout(directory)
-                .nodes(NodeRole.GATEWAY, gateways)
-                .nodes(NodeRole.ORDERS, gateways)
-                .nodes(NodeRole.MATCHING, matching)
+        ClusterLayout layout = kind.in(directory);
+        if (kind == Layout.SPREAD) {
+            layout.nodes(NodeRole.MATCHING, Math.max(WITNESSES + spares, workload.replicas() - OTHER_REPLICAS));
+        } else {
+            layout.nodes("spare", Set.of(NodeRole.MATCHING), spares);
+        }
+        layout.count(NodeRole.ORDERS.label(), frontEnds(workload.sessions()))
+                .count(NodeRole.FEEDS.label(), frontEnds(workload.audience()))
                 .set(Setting.FEEDS_CONNECTIONS, feedsConnections())
                 .set(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT, feedsConnectionsPerAccount())
                 .set(Setting.RETAIN_MESSAGES, retainedMessages())
@@ -111,19 +99,8 @@ record Sizing(Workload workload, int cores) {
         return workload.has(Fault.Action.UPGRADE) ? layout.set(Setting.INITIAL_RULES, Core.newestRules() - 1) : layout;
     }
 
-    /** Only for a run that has the whole machine. */
-    Seating seating(ClusterConfig cluster, int loadShares) {
-        List<Integer> processors = Processors.allowed();
-        long desks = cluster.nodes(NodeRole.GATEWAY).size() * cluster.get(Setting.GATEWAY_DESKS);
-        return workload.highestRate() < CROWDED_RATE || processors.size() != cores
-                ? Seating.ANYWHERE
-                : Seating.of(processors, cluster, WITNESSES, (int) desks + loadShares);
-    }
-
-    Launch launch(NodeConfig node, Seating seating) {
-        Launch launch = Launch.supervised()
-                .withFlags(compilerFlags().toArray(String[]::new))
-                .withFlags(seating.flagsFor(node).toArray(String[]::new));
+    Launch launch(NodeConfig node) {
+        Launch launch = Launch.supervised().withFlags(compilerFlags().toArray(String[]::new));
         if (node.isReplica()) {
             launch = launch.withFlags(replicaHeapFlags(workload).toArray(String[]::new));
         }

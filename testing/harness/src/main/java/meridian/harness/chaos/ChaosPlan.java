@@ -23,13 +23,14 @@ final class ChaosPlan {
             Action.ISOLATE,
             Action.WIPE,
             Action.STALE_DISK);
-    /** Sequencers and gateways hold the promises most easily broken, so they come up most. */
+    /** Sequencers and order entry hold the promises most easily broken, so they come up most. */
     private static final List<Target> TARGETS = List.of(
             Target.LEADER,
             Target.LEADER,
             Target.LEADER,
             Target.FOLLOWER,
             Target.FOLLOWER,
+            Target.GATEWAY,
             Target.GATEWAY,
             Target.GATEWAY_REPLICA,
             Target.MATCHING,
@@ -38,7 +39,10 @@ final class ChaosPlan {
             Target.RELAY,
             Target.RISK,
             Target.MARKETDATA,
-            Target.DROPCOPY);
+            Target.DROPCOPY,
+            Target.FEEDS,
+            Target.QUERIES,
+            Target.CLEARING);
 
     private static final double CALM_SECONDS = 2;
     private static final double SECONDS_PER_FAULT = 2.5;
@@ -102,7 +106,7 @@ final class ChaosPlan {
             case 0 -> new Fault(moment(), Action.TRANSFER, Target.LEADER, null);
             case 1 -> new Fault(moment(), random.nextBoolean() ? Action.KILL : Action.PAUSE, Target.ALL, duration());
             case 2, 3, 4 ->
-                new Fault(moment(), Action.CORRUPT_STATE, target == Target.RELAY ? Target.GATEWAY : target, null);
+                new Fault(moment(), Action.CORRUPT_STATE, target.canBeCorrupted() ? target : Target.GATEWAY, null);
             default -> new Fault(moment(), pick(DISABLING), target, duration());
         };
         // Nobody knows how long a rebuild will take, so only one sequencer in a whole run loses its data.

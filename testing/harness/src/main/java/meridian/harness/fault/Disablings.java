@@ -85,11 +85,12 @@ final class Disablings {
     }
 
     FaultOutcome end(Episode episode, long beganNanos) throws InterruptedException, ExecutionException {
-        long head = Math.max(testbed.head(), episode.keptSequence);
+        long newest = testbed.head();
+        long kept = episode.keptSequence == Injuries.NOTHING_TO_CATCH_UP ? newest : episode.keptSequence;
+        long head = Math.max(newest, kept);
         long undoneNanos = RunClock.now();
         atOnce(episode.victims, victim -> Executors.callable(() -> giveBack(episode.fault, victim.node(), head + 1)));
-        return FaultOutcome.overNow(
-                episode.fault, episode.names(), beganNanos, undoneNanos, head - episode.keptSequence);
+        return FaultOutcome.overNow(episode.fault, episode.names(), beganNanos, undoneNanos, head - kept);
     }
 
     private void giveBack(Fault fault, NodeConfig node, long sequenceToReach) {

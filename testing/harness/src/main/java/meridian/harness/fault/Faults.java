@@ -65,7 +65,7 @@ public final class Faults implements AutoCloseable {
     public void copyDisks() {
         workload.faults().stream()
                 .filter(fault -> fault.action() == Action.STALE_DISK)
-                .flatMap(fault -> testbed.enabled(Victims.role(fault.target())).stream())
+                .flatMap(fault -> testbed.enabled(Victims.role(fault)).stream())
                 .distinct()
                 .forEach(node -> {
                     oldDisks.keep(node);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import meridian.harness.load.RunClock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -14,7 +15,8 @@ import meridian.reference.check.Evidence.Outage;
 
 /**
  * Which nodes are hurt, from the start of a fault until they have caught up again, and so when the venue was excused
- * from answering: when a majority of sequencers or of witnesses was hurt, or every relay, or every gateway.
+ * from answering: when a majority of sequencers or of witnesses was hurt, or every relay, or every gateway replica,
+ * or every front end for orders.
  */
 final class Health {
     private static final long NEVER = Long.MAX_VALUE;
@@ -56,18 +58,25 @@ final class Health {
 
     /** Whether some client has nobody to turn to. */
     synchronized boolean lacksAService() {
-        return isOutage() || lacksAll(NodeRole.MARKETDATA) || lacksAll(NodeRole.DROPCOPY);
+        return isOutage()
+                || Stream.of(NodeRole.MARKETDATA, NodeRole.FEEDS, NodeRole.DROPCOPY, NodeRole.CLEARING)
+                        .anyMatch(this::lacksAll);
     }
 
     private boolean isOutage() {
         return lacksMajority(cluster.nodes(NodeRole.SEQUENCER))
                 || lacksMajority(witnesses)
                 || lacksAll(NodeRole.RELAY)
-                || lacksAll(NodeRole.GATEWAY);
+                || lacksAll(NodeRole.GATEWAY)
+                || lacksAll(NodeRole.ORDERS);
     }
 
     private boolean lacksAll(NodeRole role) {
-        return faultsByNode.keySet().containsAll(cluster.nodes(role));
+        return lacksAll(cluster.nodes(role), faultsByNode.keySet());
+    }
+
+    private static boolean lacksAll(Collection<NodeConfig> members, Set<NodeConfig> hurt) {
+        return !members.isEmpty() && hurt.containsAll(members);
     }
 
     synchronized List<Outage> outages() {
@@ -79,14 +88,16 @@ final class Health {
     }
 
     /**
-     * When a role could not help falling behind: all of these replicas of it were hurt, or nothing could be committed or relayed,
+     * When a role could not help falling behind: all of these replicas of it were hurt, or all of these front ends, or nothing could be committed or relayed,
      * or, for a role that sends only what is certified, a majority of witnesses was hurt. The gateways make no difference.
      */
-    synchronized List<Outage> excusesFor(Collection<NodeConfig> replicas, boolean needsWitnesses) {
+    synchronized List<Outage> excusesFor(
+            Collection<NodeConfig> replicas, Collection<NodeConfig> frontEnds, boolean needsWitnesses) {
         List<Outage> excuses = new ArrayList<>();
         for (int index = 0; index < changes.size(); index++) {
             Set<NodeConfig> hurt = changes.get(index).hurt();
-            if (hurt.containsAll(replicas)
+            if (lacksAll(replicas, hurt)
+                    || lacksAll(frontEnds, hurt)
                     || hurt.containsAll(cluster.nodes(NodeRole.RELAY))
                     || lacksMajority(cluster.nodes(NodeRole.SEQUENCER), hurt)
                     || (needsWitnesses && lacksMajority(witnesses, hurt))) {

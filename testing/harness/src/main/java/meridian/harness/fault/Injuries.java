@@ -14,6 +14,9 @@ import meridian.platform.admin.AdminClient;
 /** The ways to take a node out of service and to bring it back. Each throws unless it is seen to have worked. */
 final class Injuries {
     static final Duration SILENCE = Duration.ofMillis(50);
+    /** A front end starts from wherever its replicas are. */
+    static final long NOTHING_TO_CATCH_UP = Long.MAX_VALUE;
+
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
     private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
@@ -27,6 +30,11 @@ final class Injuries {
 
     /** Returns the newest sequence number that the node is left with. */
     long inflict(Action action, NodeStatus victim) {
+        long keptSequence = harm(action, victim);
+        return victim.node().isFrontEnd() ? NOTHING_TO_CATCH_UP : keptSequence;
+    }
+
+    private long harm(Action action, NodeStatus victim) {
         NodeConfig node = victim.node();
         switch (action) {
             case PAUSE -> pause(node);

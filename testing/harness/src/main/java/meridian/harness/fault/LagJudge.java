@@ -57,12 +57,14 @@ public final class LagJudge {
         }
     }
 
-    /** A subscriber can move to another replica, but each risk replica answers for itself. */
+    /** A subscriber can be served by any replica and any front end, but each risk replica answers for itself. */
     private boolean isLateInAMeasuredPhase(Delay delay) {
         List<NodeConfig> replicas = delay.node() == null
                 ? cluster.nodes(delay.role())
                 : List.of(cluster.node(delay.node()).orElseThrow());
-        List<Outage> excuses = new ArrayList<>(health.excusesFor(replicas, delay.role() != NodeRole.RISK));
+        List<NodeConfig> frontEnds =
+                delay.node() == null ? cluster.nodes(delay.role().inFront().orElseThrow()) : List.of();
+        List<Outage> excuses = new ArrayList<>(health.excusesFor(replicas, frontEnds, delay.role() != NodeRole.RISK));
         excuses.addAll(declaredOutages);
         excuses.sort(Comparator.comparingLong(Outage::fromNanos));
         long dueNanos = dueNanos(delay, excuses);

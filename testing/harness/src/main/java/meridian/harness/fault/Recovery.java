@@ -32,12 +32,12 @@ final class Recovery {
         nodesDueBack.decrementAndGet();
     }
 
-    /** Returns when the node is ready and has the given record, or has been reported for not getting there. */
+    /** Returns when the node is ready and has the given record, unless it is a front end and keeps none, or has been reported for not getting there. */
     void await(NodeConfig node, long sequence) {
         long leastBehind = Long.MAX_VALUE;
         for (long progressNanos = RunClock.now(); ; Await.pause(LOOK_INTERVAL)) {
             NodeStatus status = monitor.note(testbed.cluster().status(node));
-            if (status.ready() && status.sequence() >= sequence) {
+            if (status.ready() && (node.isFrontEnd() || status.sequence() >= sequence)) {
                 return;
             }
             long behind = Math.max(sequence, status.number("head")) - status.sequence();

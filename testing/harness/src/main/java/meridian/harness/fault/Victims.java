@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import meridian.harness.watch.Monitor;
 import meridian.harness.watch.Testbed;
 import meridian.harness.workload.Fault;
@@ -37,22 +38,22 @@ final class Victims {
         random = new Random(seed);
     }
 
-    static NodeRole role(Target target) {
-        return switch (target) {
+    static NodeRole role(Fault fault) {
+        return switch (fault.target()) {
             case LEADER, FOLLOWER -> NodeRole.SEQUENCER;
+            case GATEWAY -> fault.action() == Action.CORRUPT_STATE ? NodeRole.GATEWAY : NodeRole.ORDERS;
             case GATEWAY_REPLICA -> NodeRole.GATEWAY;
-            default -> NodeRole.valueOf(target.name());
+            default -> NodeRole.valueOf(fault.target().name());
         };
     }
 
     /** Waits, if need be, for a node that fits. The result is disabled and hurt, and holds each node's last status. */
     List<NodeStatus> claim(Fault fault) {
         return Await.found("a " + Fault.label(fault.target()) + " to aim at", PATIENCE, "none fits", () -> {
-            List<NodeConfig> running =
-                    fault.target() == Target.ALL ? testbed.enabled() : testbed.enabled(role(fault.target()));
+            List<NodeConfig> running = fault.target() == Target.ALL ? testbed.enabled() : testbed.enabled(role(fault));
             List<NodeStatus> statuses = testbed.cluster().statuses(running);
             statuses.forEach(monitor::note);
-            return Optional.of(claimAmong(statuses, fault)).filter(claimed -> !claimed.isEmpty());
+            return Optional.of(claimAmong(statuses, serving(fault), fault)).filter(claimed -> !claimed.isEmpty());
         });
     }
 
@@ -63,10 +64,10 @@ final class Victims {
         health.healed(node);
     }
 
-    private synchronized List<NodeStatus> claimAmong(List<NodeStatus> statuses, Fault fault) {
+    private synchronized List<NodeStatus> claimAmong(List<NodeStatus> statuses, Set<String> serving, Fault fault) {
         List<NodeStatus> chosen = fault.target() == Target.ALL
                 ? statuses
-                : choose(fault, statuses).stream().toList();
+                : choose(fault, statuses, serving).stream().toList();
         List<NodeStatus> claimed = new ArrayList<>();
         for (NodeStatus status : chosen) {
             if (testbed.disable(status.node())) {
@@ -80,7 +81,7 @@ final class Victims {
         return claimed;
     }
 
-    private Optional<NodeStatus> choose(Fault fault, List<NodeStatus> statuses) {
+    private Optional<NodeStatus> choose(Fault fault, List<NodeStatus> statuses, Set<String> serving) {
         int minority = (testbed.cluster().config().nodes(NodeRole.SEQUENCER).size() - 1) / 2;
         if (fault.losesSequencerData() && sequencersWithoutData.size() >= minority) {
             return Optional.empty();
@@ -94,14 +95,33 @@ final class Victims {
         // A node that is off from the start is a spare; any other fault goes where it hurts.
         boolean wantsBusy = fault.action() != Action.DOWN_FROM_START;
         return candidates.stream()
-                .max(Comparator.comparing(this::isHealthy).thenComparing(status -> isBusy(status) == wantsBusy));
+                .max(Comparator.comparing(this::isHealthy)
+                        .thenComparing(status -> isBusy(status, role(fault), serving) == wantsBusy));
     }
 
     private boolean isHealthy(NodeStatus status) {
         return status.ready() && !health.isHurt(status.node());
     }
 
-    private static boolean isBusy(NodeStatus status) {
-        return status.witnesses() || status.number("sessions") > 0 || status.number("clients") > 0;
+    /** The replicas from which front ends take the output of the fault's role. */
+    private Set<String> serving(Fault fault) {
+        if (fault.target() == Target.ALL) {
+            return Set.of();
+        }
+        NodeRole role = role(fault);
+        List<NodeConfig> frontEnds = role.inFront().map(testbed::enabled).orElse(List.of());
+        return testbed.cluster().statuses(frontEnds).stream()
+                .flatMap(status -> status.servedBy(role).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** In the role that the fault names, whatever others the node has. */
+    private static boolean isBusy(NodeStatus status, NodeRole role, Set<String> serving) {
+        return switch (role) {
+            case MATCHING -> status.witnesses();
+            case ORDERS -> status.number("sessions") > 0;
+            case FEEDS, QUERIES, CLEARING -> status.number(role.label() + "_clients") > 0;
+            default -> serving.contains(status.name());
+        };
     }
 }

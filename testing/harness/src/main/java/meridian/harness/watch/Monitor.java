@@ -89,7 +89,7 @@ public final class Monitor implements AutoCloseable {
     }
 
     public synchronized Map<String, Double> cpuCores() {
-        return usage.cpuCores(measuredNanos);
+        return threads.shareOut(usage.cpuCores(measuredNanos));
     }
 
     public synchronized Map<String, Long> maxRssMb() {
@@ -158,11 +158,11 @@ public final class Monitor implements AutoCloseable {
                                 + testbed.processes().process(node.name()).lastWords());
             }
             if (process != null) {
-                usage.sample(node.role().label(), process, measured);
+                usage.sample(node.roles().stream().map(NodeRole::label).toList(), process, measured);
             }
         }
-        load.forEach(process -> usage.sample("load", process, measured));
-        usage.sample("bench", ProcessHandle.current(), measured);
+        load.forEach(process -> usage.sample(List.of("load"), process, measured));
+        usage.sample(List.of("bench"), ProcessHandle.current(), measured);
     }
 
     public void lookOnceMore() {

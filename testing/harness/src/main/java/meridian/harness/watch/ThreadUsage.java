@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.node.ProcessorTime;
 
 /** Processor time by thread over the measured phases, from what the nodes say of themselves, so on any machine. */
@@ -14,7 +15,16 @@ public final class ThreadUsage {
     /** @param share of one processor */
     public record Busiest(String node, String thread, double share) {}
 
-    private record ThreadKey(NodeConfig node, long pid, long id, String name) {}
+    private record ThreadKey(NodeConfig node, long pid, long id, String name) {
+        /** A thread is named after the role that it works for. The core's threads and the JVM's count for the node's first. */
+        NodeRole role() {
+            String duty = name.substring(name.indexOf('/') + 1);
+            return node.roles().stream()
+                    .filter(role -> duty.startsWith(role.label()))
+                    .findFirst()
+                    .orElse(node.role());
+        }
+    }
 
     private final Map<NodeConfig, ProcessorTime> last = new HashMap<>();
     private final Map<NodeConfig, Long> measuredNanos = new HashMap<>();
@@ -42,10 +52,25 @@ public final class ThreadUsage {
     synchronized Map<String, Busiest> busiestByRole() {
         Map<String, Busiest> busiest = new TreeMap<>();
         threadNanos.forEach((thread, nanos) -> busiest.merge(
-                thread.node().role().label(),
+                thread.role().label(),
                 new Busiest(thread.node().name(), thread.name(), Math.round(1e3 * nanos / longestNanos()) / 1e3),
                 BinaryOperator.maxBy(Comparator.comparingDouble(Busiest::share))));
         return busiest;
+    }
+
+    /** Takes figures in which each process counts for its first role, and moves to its other roles what their threads used. */
+    synchronized Map<String, Double> shareOut(Map<String, Double> coresByFirstRole) {
+        Map<String, Double> cores = new TreeMap<>(coresByFirstRole);
+        threadNanos.forEach((thread, nanos) -> {
+            String first = thread.node().role().label();
+            if (cores.containsKey(first)) {
+                double used = (double) nanos / longestNanos();
+                cores.merge(first, -used, Double::sum);
+                cores.merge(thread.role().label(), used, Double::sum);
+            }
+        });
+        cores.replaceAll((role, used) -> Math.round(100 * used) / 100.0);
+        return cores;
     }
 
     /** All nodes together. */

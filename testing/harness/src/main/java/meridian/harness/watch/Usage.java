@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,21 +24,25 @@ final class Usage {
     private final Map<String, Duration> measuredCpu = new TreeMap<>();
     private final Map<String, Long> maxRssMb = new TreeMap<>();
 
-    /** @param measured whether the time since the last sample counts */
-    void sample(String role, ProcessHandle process, boolean measured) {
+    /**
+     * @param roles the process's time counts for the first, and its memory for each
+     * @param measured whether the time since the last sample counts
+     */
+    void sample(List<String> roles, ProcessHandle process, boolean measured) {
         process.info().totalCpuDuration().ifPresent(total -> {
             Duration before = cpuByPid.put(process.pid(), total);
             if (measured) {
-                measuredCpu.merge(role, before == null ? total : total.minus(before), Duration::plus);
+                measuredCpu.merge(roles.get(0), before == null ? total : total.minus(before), Duration::plus);
             }
         });
-        maxRssMb.merge(role, rssMb(process), Math::max);
+        long rssMb = rssMb(process);
+        roles.forEach(role -> maxRssMb.merge(role, rssMb, Math::max));
     }
 
     /** All of a role's processes together. */
     Map<String, Double> cpuCores(long measuredNanos) {
         Map<String, Double> cores = new TreeMap<>();
-        measuredCpu.forEach((role, cpu) -> cores.put(role, Math.round(100.0 * cpu.toNanos() / measuredNanos) / 100.0));
+        measuredCpu.forEach((role, cpu) -> cores.put(role, (double) cpu.toNanos() / measuredNanos));
         return cores;
     }
 

@@ -28,18 +28,29 @@ public record Fault(double atS, Action action, Target target, Double forS) {
     public enum Target {
         LEADER,
         FOLLOWER,
+        /** A front end that holds traders' connections. It has no state to corrupt, so that goes to a replica behind it. */
         GATEWAY,
-        /** The same processes as {@link #GATEWAY}, for as long as one holds both the connections and the replica. */
         GATEWAY_REPLICA,
         RISK,
         MATCHING,
         MARKETDATA,
         DROPCOPY,
         RELAY,
+        FEEDS,
+        QUERIES,
+        CLEARING,
         ALL;
 
         public boolean isSequencer() {
             return this == LEADER || this == FOLLOWER;
+        }
+
+        /** Whether it has a state that others could find to be wrong. */
+        public boolean canBeCorrupted() {
+            return switch (this) {
+                case ALL, RELAY, FEEDS, QUERIES, CLEARING -> false;
+                default -> true;
+            };
         }
     }
 
@@ -49,7 +60,7 @@ public record Fault(double atS, Action action, Target target, Double forS) {
         String refusal = label(action) + " cannot have the target " + label(target);
         switch (action) {
             case WIPE, STALE_DISK -> require(target != Target.ALL, refusal + ": only a minority may lose its data");
-            case CORRUPT_STATE -> require(target != Target.ALL && target != Target.RELAY, refusal);
+            case CORRUPT_STATE -> require(target.canBeCorrupted(), refusal);
             case UPGRADE, ROLLBACK -> require(target == Target.MATCHING, refusal + "; use matching");
             case ROLL -> require(target == Target.ALL, refusal + "; use all");
             case TRANSFER -> require(target.isSequencer(), refusal + "; use leader");

@@ -107,13 +107,16 @@ class AgreementTest {
             venue.fault("gateway-1", "corrupt", Map.of("what", "output", "session", ALICE));
         }
 
-        SessionConfig onlyThere = new SessionConfig(
-                        List.of(venue.cluster.cluster().node("gateway-1").serviceAddress()),
+        venue.cluster.process("gateway-2").kill(); // So that the front ends can ask only the one that was corrupted.
+        SessionConfig resuming = new SessionConfig(
+                        venue.cluster.cluster().addresses(NodeRole.ORDERS),
                         ALICE,
                         venue.cluster.passwords().of(ALICE))
                 .resumingFrom(accepted.header().number());
-        try (TraderClient alice = TraderClient.connect(onlyThere, PATIENCE, heard::add)) {
+        try (TraderClient alice = TraderClient.connect(resuming, PATIENCE, heard::add)) {
             assertThat(heard.get(0)).isEqualTo(accepted);
+        } finally {
+            venue.cluster.start("gateway-2");
         }
         assertThat(venue.awaitFenceAndRebuild("gateway-1").path("reason").asText())
                 .contains("retained output");

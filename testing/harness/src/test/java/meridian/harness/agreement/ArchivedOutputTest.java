@@ -28,6 +28,7 @@ class ArchivedOutputTest {
     void aTraderGetsEveryResponseAgainAfterTheOnlySnapshotterCrashedAndTheGatewayWasWiped(@TempDir Path directory) {
         try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, 1)
+                .count("frontend", 1)
                 .nodes(NodeRole.SNAPSHOTTER, 1)
                 .nodes(NodeRole.RISK, 1)
                 .nodes(NodeRole.MARKETDATA, 0)
@@ -51,6 +52,7 @@ class ArchivedOutputTest {
     void historyIsDroppedWhileASnapshotterIsAwayAndNoOutputIsLostByWipingEachInTurn(@TempDir Path directory) {
         try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, 1)
+                .count("frontend", 1)
                 .nodes(NodeRole.RISK, 1)
                 .nodes(NodeRole.MARKETDATA, 0)
                 .nodes(NodeRole.DROPCOPY, 0)
@@ -89,7 +91,7 @@ class ArchivedOutputTest {
 
         List<Response> replayed = new CopyOnWriteArrayList<>();
         SessionConfig fromTheStart = new SessionConfig(
-                        List.of(venue.cluster.cluster().node("gateway-1").serviceAddress()),
+                        venue.cluster.cluster().addresses(NodeRole.ORDERS),
                         ALICE,
                         venue.cluster.passwords().of(ALICE))
                 .resumingFrom(1);

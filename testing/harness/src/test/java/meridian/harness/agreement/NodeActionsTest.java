@@ -21,32 +21,33 @@ class NodeActionsTest {
             throws IOException {
         try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory)
                 .nodes(NodeRole.GATEWAY, 1)
+                .count("frontend", 1)
                 .nodes(NodeRole.SNAPSHOTTER, 1)
                 .nodes(NodeRole.RISK, 1)
                 .nodes(NodeRole.MARKETDATA, 0)
                 .nodes(NodeRole.DROPCOPY, 0))) {
-            NodeConfig gateway = venue.cluster.cluster().node("gateway-1");
+            NodeConfig frontEnd = venue.cluster.cluster().node("frontend-1");
             NodeConfig risk = venue.cluster.cluster().node("risk-1");
             new AdminClient().action(risk, "snapshot", Map.of());
             awaitRecorded(venue, risk);
 
             MAJORITY.forEach(name -> venue.cluster.process(name).kill());
             assertThat(new AdminClient()
-                            .action(gateway, "drain", Map.of("on", false))
+                            .action(frontEnd, "drain", Map.of("on", false))
                             .has("draining"))
                     .isTrue();
-            venue.cluster.process("gateway-1").kill();
-            venue.cluster.start("gateway-1");
+            venue.cluster.process("frontend-1").kill();
+            venue.cluster.start("frontend-1");
             MAJORITY.forEach(venue.cluster::start);
             venue.awaitReady();
-            awaitRecorded(venue, gateway);
+            awaitRecorded(venue, frontEnd);
 
             venue.await("both to be read", () -> actions(venue).size() >= 2);
             String by = " requestedBy=" + AdminClient.operatorName();
             assertThat(actions(venue))
                     .satisfiesExactly(
                             line -> assertThat(line).contains("node " + risk.id(), by, "action=snapshot"),
-                            line -> assertThat(line).contains("node " + gateway.id(), by, "action=drain {on=false}"));
+                            line -> assertThat(line).contains("node " + frontEnd.id(), by, "action=drain {on=false}"));
             assertThat(venue.meridian(0, "hashes", "--replay")).contains("all that answered agree");
         }
     }

@@ -3,7 +3,7 @@ package meridian.harness.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import meridian.operator.local.LocalCluster;
+import meridian.operator.local.Layout;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An outage excuses the venue from its two seconds, so one declared too readily would hide violations. */
 class HealthTest {
     private final ClusterConfig cluster =
-            LocalCluster.standardLayout(Path.of("unused")).basePort(1_000).build();
+            Layout.SPREAD.in(Path.of("unused")).basePort(1_000).build();
     private final Health health = new Health(cluster, cluster.nodes(NodeRole.MATCHING));
 
     @Test
@@ -27,7 +27,7 @@ class HealthTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"sequencer", "matching", "relay", "gateway"})
+    @ValueSource(strings = {"sequencer", "matching", "relay", "gateway", "orders"})
     void aSecondIsAnOutageUntilEitherIsBack(String role) {
         health.hurt(node(role + "-1"));
         health.hurt(node(role + "-2"));

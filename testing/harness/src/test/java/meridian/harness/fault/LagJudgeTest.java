@@ -12,7 +12,7 @@ import meridian.harness.traffic.Timeline;
 import meridian.harness.watch.Findings;
 import meridian.harness.workload.Mix;
 import meridian.harness.workload.Phase;
-import meridian.operator.local.LocalCluster;
+import meridian.operator.local.Layout;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.reference.check.Evidence.Outage;
@@ -26,7 +26,7 @@ class LagJudgeTest {
     private static final Timeline TIMELINE = new Timeline(List.of(phase(10, false), phase(20, true)));
 
     private final ClusterConfig cluster =
-            LocalCluster.standardLayout(Path.of("unused")).basePort(1_000).build();
+            Layout.SPREAD.in(Path.of("unused")).basePort(1_000).build();
     private final Health health = new Health(cluster, cluster.nodes(NodeRole.MATCHING));
     private final long startNanos = RunClock.now() - 20 * SECOND;
     private final List<Outage> unknownVictims = new ArrayList<>();
@@ -45,6 +45,22 @@ class LagJudgeTest {
         health.healed(cluster.nodes(role).get(1));
         assertThat(judge(delay(role, null, 19, 21.9))).isEmpty();
         assertThat(judge(delay(role, null, 19, 29))).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FEEDS", "CLEARING"})
+    void aFeedIsExcusedWhileEveryFrontEndForItIsHurt(NodeRole role) {
+        Delay late = delay(role.behind(), null, 21, 24);
+
+        cluster.nodes(NodeRole.ORDERS).forEach(health::hurt);
+        cluster.nodes(NodeRole.QUERIES).forEach(health::hurt);
+        health.hurt(cluster.nodes(role).get(0));
+        health.hurt(cluster.nodes(role.behind()).get(0));
+        assertThat(judge(late)).isNotEmpty();
+
+        health.hurt(cluster.nodes(role).get(1));
+        assertThat(judge(late)).isEmpty();
+        assertThat(judge(delay(NodeRole.RISK, "risk-1", 21, 24))).isNotEmpty();
     }
 
     @Test

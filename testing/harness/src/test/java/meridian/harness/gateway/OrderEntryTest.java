@@ -237,7 +237,7 @@ class OrderEntryTest {
         List<NodeConfig> busy = new ArrayList<>();
         Await.until("one gateway to have a session", PATIENCE, () -> {
             busy.clear();
-            cluster.cluster().statuses(cluster.config().nodes(NodeRole.GATEWAY)).stream()
+            cluster.cluster().statuses(cluster.config().nodes(NodeRole.ORDERS)).stream()
                     .filter(status -> status.number("sessions") > 0)
                     .forEach(status -> busy.add(status.node()));
             return Await.unless(busy.size() == 1, busy + " have sessions");

@@ -42,19 +42,28 @@ public final class StatusCommand extends ClusterCommand {
         long head = statuses.stream().mapToLong(NodeStatus::sequence).max().orElse(0);
         List<NodeStatus> full =
                 statuses.stream().filter(NodeStatus::hasFullDisk).toList();
-        Table table = new Table("NODE", "STATE", ">SEQUENCE", ">BEHIND", ">CERTIFIED", "BUILD", "NOTES");
+        Table table = new Table("NODE", "STATE", ">SEQUENCE", ">BEHIND", ">CERTIFIED", "BUILD", "ROLES", "NOTES");
         for (NodeStatus status : statuses) {
             if (status.answered()) {
                 table.row(
                         status.name(),
                         status.ready() ? "ready" : "not ready",
-                        status.sequence(),
-                        head - status.sequence(),
+                        status.text("sequence"),
+                        status.json().has("sequence") ? head - status.sequence() : "",
                         status.text("certified"),
                         status.text("build"),
+                        status.node().rolesLabel(),
                         notes(status));
             } else {
-                table.row(status.name(), "down", "", "", "", "", notesOnSilent(status.node(), full));
+                table.row(
+                        status.name(),
+                        "down",
+                        "",
+                        "",
+                        "",
+                        "",
+                        status.node().rolesLabel(),
+                        notesOnSilent(status.node(), full));
             }
         }
         table.print(out);
@@ -98,9 +107,15 @@ public final class StatusCommand extends ClusterCommand {
             notes.add("witness");
         }
         if (status.node().has(NodeRole.ORDERS)) {
-            notes.add(
-                    status.number("sessions") + " sessions at " + status.node().clientHost() + ":"
-                            + status.node().serviceAddress().getPort());
+            notes.add(status.number("sessions") + " sessions");
+        }
+        if (status.node().isFrontEnd()) {
+            List<String> servers = status.node().roles().stream()
+                    .flatMap(role -> status.servedBy(role.behind()).stream())
+                    .distinct()
+                    .sorted()
+                    .toList();
+            notes.add("served by " + (servers.isEmpty() ? "no replica" : String.join(" ", servers)));
         }
         if (status.node().isReplica()) {
             notes.add("knows rules up to " + status.number("rules_max"));

@@ -2,7 +2,6 @@ package meridian.operator.cli.nodes;
 
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
 import meridian.operator.venue.ExampleVenue;
@@ -40,11 +40,17 @@ public final class UpCommand extends ClusterCommand {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
     @Option(
+            names = "--layout",
+            paramLabel = "LAYOUT",
+            description = "compact (the default), or spread, which gives each replica one role.")
+    private Layout kind = Layout.SPREAD;
+
+    @Option(
             names = "--nodes",
             split = ",",
-            paramLabel = "ROLE=N",
-            description = "Default: 3 sequencer, 3 matching, 2 of each other role.")
-    private Map<NodeRole, Integer> counts = new LinkedHashMap<>();
+            paramLabel = "NAME=N",
+            description = "How many nodes of that name. Default: 3 sequencer, 3 matching, and 2 of each other.")
+    private Map<String, Integer> counts = new LinkedHashMap<>();
 
     @Option(
             names = "--set",
@@ -133,9 +139,9 @@ public final class UpCommand extends ClusterCommand {
     }
 
     private ClusterLayout layout() {
-        ClusterLayout layout = LocalCluster.standardLayout(target.file().getParent());
+        ClusterLayout layout = kind.withTwoFrontEnds(target.file().getParent());
         layout.set(Setting.RETAIN_MB, LOCAL_RETAIN_MB);
-        counts.forEach(layout::nodes);
+        counts.forEach(layout::count);
         settings.forEach(layout::set);
         if (tls) {
             layout.withKeys();
@@ -149,7 +155,7 @@ public final class UpCommand extends ClusterCommand {
     private void describe(LocalCluster cluster) {
         out().println("Meridian is up.");
         out().printf("  %-11s %s%n", "console", Console.address(cluster.config()));
-        for (NodeRole role : Arrays.asList(NodeRole.GATEWAY, NodeRole.MARKETDATA, NodeRole.RISK, NodeRole.DROPCOPY)) {
+        for (NodeRole role : List.of(NodeRole.ORDERS, NodeRole.FEEDS, NodeRole.QUERIES, NodeRole.CLEARING)) {
             String addresses = cluster.cluster().addresses(role).stream()
                     .map(address -> address.getHostString() + ":" + address.getPort())
                     .collect(Collectors.joining(" "));
