@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import meridian.operator.demo.Demo;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,7 +31,7 @@ public final class DemoCommand implements Callable<Integer> {
         Path home = directory == null ? Files.createTempDirectory("meridian-demo-") : directory;
         boolean passed = false;
         try (LocalCluster cluster =
-                LocalCluster.create(LocalCluster.standardLayout(home), node -> Launch.supervised())) {
+                LocalCluster.create(Layout.COMPACT.withTwoFrontEnds(home), node -> Launch.supervised())) {
             passed = new Demo(cluster, out).run();
             if (passed) {
                 cluster.erase();

@@ -108,7 +108,7 @@ public final class Bench {
         if (options.layout != null) {
             return options.layout;
         }
-        return workload.replicas() > 0 ? Layout.SPREAD : Layout.SPREAD;
+        return workload.replicas() > 0 ? Layout.SPREAD : Layout.COMPACT;
     }
 
     private List<String> unusualFlags(NodeConfig node) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Every role in a process of its own, real sessions, a dead leader, and the checker's verdict on all of it. */
+/** Real processes, real sessions, a dead leader, and the checker's verdict on all of it. */
 class BenchTest {
     private static final String WORKLOAD = """
             name = "smoke"
@@ -74,7 +74,7 @@ class BenchTest {
         assertThat(report.at("/marketdata_lag_us/p99").asLong()).isPositive();
         assertThat(report.at("/dropcopy_lag_us/p99").asLong()).isPositive();
         assertThat(report.get("audience_connected").asLong()).isEqualTo(8);
-        assertThat(report.get("layout").asText()).isEqualTo("spread");
+        assertThat(report.get("layout").asText()).isEqualTo("compact");
         assertThat(report.get("settings").fieldNames())
                 .toIterable()
                 .containsExactly("jvm_flags", "retain_messages", "warm_up_ms");

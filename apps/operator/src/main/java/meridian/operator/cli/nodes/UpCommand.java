@@ -43,7 +43,7 @@ public final class UpCommand extends ClusterCommand {
             names = "--layout",
             paramLabel = "LAYOUT",
             description = "compact (the default), or spread, which gives each replica one role.")
-    private Layout kind = Layout.SPREAD;
+    private Layout kind = Layout.COMPACT;
 
     @Option(
             names = "--nodes",
