@@ -97,6 +97,25 @@ tests:
           - {labels: '{alertname="ReplicaBehind",node="a"}', value: 1}
           - {labels: '{alertname="LeaderUnsteady"}', value: 1}
 
+  - name: a front end loses a replica, is cut off, sheds orders, and gets two different copies
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_replicas_serving{node="a"}', values: 2x2 1x2 2x3 1x12}
+      - {series: 'meridian_events_total{node="a",kind="drain"}', values: _x2 1x18}
+      - {series: 'meridian_events_total{node="a",kind="cut_off"}', values: _x12 1x8}
+      - {series: 'meridian_orders_shed_total{node="a"}', values: 7x17 900x2}
+      - {series: 'meridian_copies_differed_total{node="a"}', values: 0x14 1x5}
+    promql_expr_test:
+      - {eval_time: 11m, expr: *firing, exp_samples: []}
+      - eval_time: 19m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="FrontEndOnOneReplica",node="a"}', value: 1}
+          - {labels: '{alertname="FrontEndTrouble",node="a"}', value: 1}
+          - {labels: '{alertname="OrdersShed",node="a"}', value: 1}
+          - {labels: '{alertname="CopiesDiffer",node="a"}', value: 1}
+
   - name: a replaced machine comes back
     interval: 1m
     input_series:

@@ -1,4 +1,5 @@
-# Alerts for one cluster, whose targets carry the labels `node` and `role` (see prometheus.yml).
+# Alerts for one cluster, whose targets carry the labels `node` and `role` (see prometheus.yml). Several roles make one
+# label, such as risk+snapshotter.
 # `page` means that trading has stopped or may soon; `ticket` can wait for the morning.
 # Runbooks are in docs/. After a change: promtool test rules alerts.test.yml
 groups:
@@ -38,6 +39,12 @@ groups:
         annotations:
           summary: Requests waited over 2 s at {{ $labels.node }}
           runbook: monitoring.md
+      - alert: OrdersShed
+        expr: increase(meridian_orders_shed_total[2m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has had orders rejected because they waited too long for a turn"
+          runbook: runbooks/overload.md
       - alert: OutcomesSlow
         expr: rate(meridian_outcomes_slow_total[2m]) / rate(meridian_outcomes_timed_total[2m]) > 0.01
         for: 5m
@@ -92,6 +99,21 @@ groups:
         annotations:
           summary: The loss or restart of one more witness would stop output
           runbook: runbooks/replacing-a-machine.md
+      - alert: FrontEndOnOneReplica
+        expr: meridian_replicas_serving < 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} lacks a second replica for one of its roles, so its clients would notice the loss of the first"
+          runbook: runbooks/a-front-end-in-trouble.md
+      - alert: FrontEndTrouble
+        expr: |
+          meridian_events_total{kind=~"cut_off|slow_link|output_gap|damaged_frame"}
+            unless meridian_events_total == meridian_events_total offset 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} reports {{ $labels.kind }}"
+          runbook: runbooks/a-front-end-in-trouble.md
       - alert: NodeNotReady
         expr: up{job="meridian"} unless meridian_up_and_ready == 1
         for: 5m
@@ -128,6 +150,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} disagreed with its peers and rebuilds itself"
           runbook: runbooks/fenced-replica.md
+      - alert: CopiesDiffer
+        expr: meridian_copies_differed_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} got two different copies of certified output, so a client may have been told something wrong"
+          runbook: runbooks/a-front-end-in-trouble.md
       - alert: StorageTrouble
         # A kind of event has no series before its first, which increase() would therefore miss.
         expr: |

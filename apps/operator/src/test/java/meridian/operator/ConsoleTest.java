@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import meridian.operator.console.Console;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.Passwords;
@@ -31,7 +32,8 @@ class ConsoleTest {
 
     @Test
     void anOpenPageTellsTheStoryAndOutlivesItsNode(@TempDir Path directory) throws Exception {
-        var layout = LocalCluster.standardLayout(directory)
+        var layout = Layout.SPREAD
+                .withTwoFrontEnds(directory)
                 .nodes(NodeRole.GATEWAY, 1)
                 .count("frontend", 1)
                 .nodes(NodeRole.RELAY, 1)

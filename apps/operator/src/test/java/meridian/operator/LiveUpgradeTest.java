@@ -17,6 +17,7 @@ import meridian.client.TraderClient;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.operator.venue.ExampleVenue;
@@ -34,10 +35,9 @@ class LiveUpgradeTest {
 
     @BeforeEach
     void startOnThePreviousDistribution(@TempDir Path directory) {
-        var layout = LocalCluster.standardLayout(directory)
+        var layout = Layout.COMPACT
+                .withTwoFrontEnds(directory)
                 .nodes(NodeRole.RISK, 1)
-                .nodes(NodeRole.MARKETDATA, 1)
-                .nodes(NodeRole.DROPCOPY, 0)
                 .nodes(NodeRole.SNAPSHOTTER, 1)
                 .withKeys();
         cluster = LocalCluster.create(
@@ -56,12 +56,12 @@ class LiveUpgradeTest {
     @Test
     void theVenueIsUpgradedAndRolledBackWhileItTrades() {
         assertThat(meridian("order buy 0.01 BTC-USD")).contains("filled 0.01000000 at 60030.00, fee 0.300150 USD");
-        assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, gateway-1");
+        assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, risk-1");
         assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("FeatureNotActive");
 
         whileBobTrades(() -> {
             assertThatThrownBy(() -> rollOneNode(Distribution.current())).isInstanceOf(CancellationException.class);
-            cluster.process("marketdata-1").stop(); // As if a second run had been interrupted in mid-step.
+            cluster.process("frontend-1").stop(); // As if a second run had been interrupted in mid-step.
             int replaced = new RollingUpgrade(cluster, Distribution.current(), line -> {}).run();
             assertThat(replaced).isEqualTo(cluster.config().nodes().size() - 1);
         });
@@ -82,7 +82,7 @@ class LiveUpgradeTest {
         restartRiskBeforeItsSnapshotter();
         assertThat(meridian("status"))
                 .containsPattern("risk-1 .* knows rules up to 1")
-                .contains("15 of 15 nodes are ready");
+                .contains("12 of 12 nodes are ready");
     }
 
     /** As in a cold start: it must not give up on the rolled-back rules in history before it has seen a snapshot. */

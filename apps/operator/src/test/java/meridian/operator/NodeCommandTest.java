@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -60,7 +61,7 @@ class NodeCommandTest {
     @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void everyKindOfNodeRefusesAnotherReleasesData(NodeRole role, String written) throws IOException {
         try (LocalCluster cluster =
-                LocalCluster.create(LocalCluster.standardLayout(directory), node -> Launch.supervised())) {
+                LocalCluster.create(Layout.SPREAD.withTwoFrontEnds(directory), node -> Launch.supervised())) {
             NodeConfig node = cluster.config().nodes(role).get(0);
             Path file = directory.resolve("cluster.toml");
             Files.createDirectories(node.directory().resolve(written));

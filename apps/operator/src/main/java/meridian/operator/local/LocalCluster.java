@@ -46,11 +46,6 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, LocalProcess> processes = new LinkedHashMap<>();
     private final Thread orphanGuard = new Thread(this::killSupervised, "orphan-guard");
 
-    /** The smallest cluster that survives the loss of any one node. */
-    public static ClusterLayout standardLayout(Path directory) {
-        return Layout.SPREAD.withTwoFrontEnds(directory);
-    }
-
     /** Writes the files of a new cluster, with a new operator password. Nothing runs before {@link #form}. */
     public static LocalCluster create(ClusterLayout layout, Function<NodeConfig, Launch> firstLaunch) {
         Path file = layout.directory().resolve(CLUSTER_FILE);

@@ -14,6 +14,7 @@ import java.util.function.IntConsumer;
 import meridian.client.Order;
 import meridian.client.TraderClient;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.Venue;
@@ -66,7 +67,8 @@ public final class TracedVenue {
 
     private static LocalCluster create(Path directory) {
         return LocalCluster.create(
-                LocalCluster.standardLayout(directory)
+                Layout.SPREAD
+                        .withTwoFrontEnds(directory)
                         .nodes(NodeRole.RELAY, 1)
                         .nodes(NodeRole.MATCHING, 1)
                         .nodes(NodeRole.GATEWAY, 1)

@@ -19,7 +19,7 @@ import meridian.client.Order;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
-import meridian.operator.local.LocalCluster;
+import meridian.operator.local.Layout;
 import meridian.operator.venue.Venue;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -36,7 +36,8 @@ class AgreementTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) {
-        venue = new RunningVenue(LocalCluster.standardLayout(directory)
+        venue = new RunningVenue(Layout.SPREAD
+                .withTwoFrontEnds(directory)
                 .nodes(NodeRole.MATCHING, 4)
                 .nodes(NodeRole.RISK, 1)
                 .nodes(NodeRole.MARKETDATA, 0)

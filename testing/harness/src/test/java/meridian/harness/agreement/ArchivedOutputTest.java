@@ -14,7 +14,7 @@ import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
 import meridian.operator.cluster.NodeStatus;
-import meridian.operator.local.LocalCluster;
+import meridian.operator.local.Layout;
 import meridian.operator.venue.Venue;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -26,7 +26,8 @@ class ArchivedOutputTest {
 
     @Test
     void aTraderGetsEveryResponseAgainAfterTheOnlySnapshotterCrashedAndTheGatewayWasWiped(@TempDir Path directory) {
-        try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory)
+        try (RunningVenue venue = new RunningVenue(Layout.SPREAD
+                .withTwoFrontEnds(directory)
                 .nodes(NodeRole.GATEWAY, 1)
                 .count("frontend", 1)
                 .nodes(NodeRole.SNAPSHOTTER, 1)
@@ -50,7 +51,8 @@ class ArchivedOutputTest {
 
     @Test
     void historyIsDroppedWhileASnapshotterIsAwayAndNoOutputIsLostByWipingEachInTurn(@TempDir Path directory) {
-        try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory)
+        try (RunningVenue venue = new RunningVenue(Layout.SPREAD
+                .withTwoFrontEnds(directory)
                 .nodes(NodeRole.GATEWAY, 1)
                 .count("frontend", 1)
                 .nodes(NodeRole.RISK, 1)

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import meridian.operator.local.LocalCluster;
+import meridian.operator.local.Layout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,7 +16,7 @@ class FencedMemoryTest {
 
     @Test
     void everyRoleLetsGoOfAFencedCore(@TempDir Path directory) {
-        try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory))) {
+        try (RunningVenue venue = new RunningVenue(Layout.SPREAD.withTwoFrontEnds(directory))) {
             venue.churn(100);
             ONE_OF_EACH_ROLE.forEach(
                     node -> venue.fault(node, "corrupt", Map.of("record", "balance 11/3", "field", "balance")));

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import meridian.operator.local.LocalCluster;
+import meridian.operator.local.Layout;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
@@ -19,7 +19,8 @@ class NodeActionsTest {
     @Test
     void anActionIsSequencedWithItsOperatorEvenIfThereWasNoQuorumAndItsNodeThenCrashed(@TempDir Path directory)
             throws IOException {
-        try (RunningVenue venue = new RunningVenue(LocalCluster.standardLayout(directory)
+        try (RunningVenue venue = new RunningVenue(Layout.SPREAD
+                .withTwoFrontEnds(directory)
                 .nodes(NodeRole.GATEWAY, 1)
                 .count("frontend", 1)
                 .nodes(NodeRole.SNAPSHOTTER, 1)

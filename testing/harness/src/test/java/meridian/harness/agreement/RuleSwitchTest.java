@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.OperatorClient;
 import meridian.client.Response;
 import meridian.client.TraderClient;
-import meridian.operator.local.LocalCluster;
+import meridian.operator.local.Layout;
 import meridian.operator.venue.Venue;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -31,7 +31,8 @@ class RuleSwitchTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) {
-        venue = new RunningVenue(LocalCluster.standardLayout(directory)
+        venue = new RunningVenue(Layout.SPREAD
+                .withTwoFrontEnds(directory)
                 .nodes(NodeRole.GATEWAY, 3)
                 .nodes(NodeRole.RISK, 1)
                 .nodes(NodeRole.MARKETDATA, 0)

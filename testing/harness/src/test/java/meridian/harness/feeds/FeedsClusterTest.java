@@ -25,6 +25,7 @@ import meridian.client.TraderClient;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.query.QueryClient;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.platform.Clock;
 import meridian.platform.NodeConfig;
@@ -56,7 +57,8 @@ class FeedsClusterTest {
     @BeforeAll
     void startCluster(@TempDir Path directory) {
         cluster = LocalCluster.create(
-                LocalCluster.standardLayout(directory)
+                Layout.SPREAD
+                        .withTwoFrontEnds(directory)
                         .nodes(NodeRole.GATEWAY, 1)
                         .nodes(NodeRole.RELAY, 1)
                         .nodes(NodeRole.SNAPSHOTTER, 1),

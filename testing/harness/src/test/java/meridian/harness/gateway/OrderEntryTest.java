@@ -27,6 +27,7 @@ import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
 import meridian.operator.local.Launch;
+import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.Passwords;
@@ -59,7 +60,8 @@ class OrderEntryTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
         cluster = LocalCluster.create(
-                LocalCluster.standardLayout(directory)
+                Layout.SPREAD
+                        .withTwoFrontEnds(directory)
                         .nodes(NodeRole.RELAY, 1)
                         .nodes(NodeRole.RISK, 1)
                         .nodes(NodeRole.SNAPSHOTTER, 1)
