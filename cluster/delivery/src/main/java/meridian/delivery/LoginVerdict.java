@@ -5,7 +5,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * What a replica makes of a {@link LoginClaim}. The session's particulars are filled in only if it is admitted.
+ * What a replica makes of a {@link LoginClaim}. The session's particulars are filled in if it exists, and are for no client
+ * that is refused.
  *
  * @param current whether the replica was close behind the sequence; if not, a refusal may be out of date
  * @param holder the {@code gatewayId} of the session's order-entry login, or 0 if it is logged out

@@ -25,6 +25,12 @@ public final class ReplicaPair {
     /** The leader ticks every 100 ms, and an election is over in less than this. */
     private static final long STALLED_NANOS = MILLISECONDS.toNanos(500);
 
+    /** Two replicas that are equally slow are never behind each other, so they are also held to the clock. */
+    private static final double SLOWEST_PACE = 0.98;
+
+    /** For the link that is bringing what a new one lacks, while it makes progress. */
+    private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(1_500);
+
     private static final long REDIAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
@@ -51,7 +57,9 @@ public final class ReplicaPair {
     private long venueNanos;
     private long advancedNanos;
     private long reviewedNanos;
-    private long replacedNanos;
+    private long reviewedVenueNanos;
+    /** How much the venue time of the position has lost against this thread's clock, since a replica was last replaced. */
+    private long slippedNanos;
 
     /**
      * @param role that of the replicas
@@ -70,8 +78,8 @@ public final class ReplicaPair {
             throw new IllegalArgumentException(node.config().name() + " needs a replica with the role " + role.label());
         }
         // Front ends and their threads start from different replicas, so that all have as much to send.
-        nextReplica = Math.floorMod(node.config().id() * 2 + audience, replicas.size());
-        reviewedNanos = replacedNanos = clock.nanoTime();
+        nextReplica = Math.floorMod(node.config().id() + audience, replicas.size());
+        reviewedNanos = clock.nanoTime();
         advancedNanos = reviewedNanos - STALLED_NANOS;
         sources = new Source[Math.min(2, replicas.size())];
         for (int place = 0; place < sources.length; place++) {
@@ -83,7 +91,10 @@ public final class ReplicaPair {
     /** For the end of each cycle, since it also sends that cycle's questions. */
     public void poll(long nowNanos) {
         if (nowNanos - reviewedNanos >= REVIEW_INTERVAL_NANOS) {
+            long dueNanos = (long) ((nowNanos - reviewedNanos) * SLOWEST_PACE);
+            slippedNanos = Math.max(0, slippedNanos + dueNanos - (venueNanos - reviewedVenueNanos));
             reviewedNanos = nowNanos;
+            reviewedVenueNanos = venueNanos;
             acceptGap(nowNanos);
             replaceSources(nowNanos);
             publishServed();
@@ -224,7 +235,8 @@ public final class ReplicaPair {
                 earliest = source;
             }
         }
-        if (earliest != null && (!mayBeFilled || earliest.earlyNanos(nowNanos) > STALLED_NANOS)) {
+        long patienceNanos = stalledNanos(nowNanos) > BEHIND_NANOS ? STALLED_NANOS : CATCH_UP_NANOS;
+        if (earliest != null && (!mayBeFilled || earliest.earlyNanos(nowNanos) > patienceNanos)) {
             status.onGap(position, earliest.startsAfter());
             startAfter(earliest.startsAfter());
             earliest.takeEarlyFrames();
@@ -235,7 +247,7 @@ public final class ReplicaPair {
     /** One link at a time is given up, and never the better, since losing both would leave a gap. */
     private void replaceSources(long nowNanos) {
         Source kept = mostUseful(nowNanos);
-        boolean stalled = Math.min(stalledNanos(nowNanos), nowNanos - replacedNanos) > STALLED_NANOS;
+        boolean stalled = slippedNanos > STALLED_NANOS;
         for (int place = 0; place < sources.length; place++) {
             Source source = sources[place];
             boolean behind = source.behindNanos(nowNanos, venueNanos - BEHIND_NANOS) > BEHIND_NANOS;
@@ -244,7 +256,7 @@ public final class ReplicaPair {
                     ? stalled && silent && sources.length == 1
                     : behind || (stalled && !source.isEarly() && (silent || replicas.size() > sources.length));
             if (source.isClosed() ? source.silentNanos(nowNanos) >= REDIAL_NANOS : worthReplacing) {
-                replacedNanos = source.isClosed() ? replacedNanos : nowNanos;
+                slippedNanos = source.isClosed() ? slippedNanos : 0;
                 source.close();
                 dial(place);
             }

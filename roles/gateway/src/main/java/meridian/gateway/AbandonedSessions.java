@@ -3,14 +3,17 @@ package meridian.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
 import meridian.delivery.orders.DeskAddress;
+import meridian.delivery.orders.Start;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -28,8 +31,6 @@ final class AbandonedSessions {
     /** The leader ticks every 100 ms, so a longer jump in venue time means that nobody could be heard for a while. */
     private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(600);
 
-    private record Start(int nodeId, int incarnation) {}
-
     /** What the core held at one moment: the newest announcement under each ID, and the sessions being swept. */
     private record Look(
             long venueNanos, int highestSessionId, Map<Start, Long> announced, List<SessionView> sessions) {}
@@ -40,7 +41,11 @@ final class AbandonedSessions {
     /** When each start whose sessions may stay last announced itself. */
     private final Map<Start, Long> present = new HashMap<>();
 
+    /** Their sessions go in the present sweep, although they have not been silent for long. */
+    private final Set<Start> succeeded = new HashSet<>();
+
     private boolean looking;
+    private int highestSessionId;
     private long lookedNanos;
     private long venueNanos;
     private long steadySinceVenueNanos;
@@ -55,6 +60,16 @@ final class AbandonedSessions {
         this.replica = replica;
         timeoutNanos = MILLISECONDS.toNanos(replica.node().cluster().get(Setting.GATEWAY_TIMEOUT_MS));
         lookedNanos = replica.node().clock().nanoTime();
+    }
+
+    /** If an earlier start is in fact still running, it loses its sessions only this once. */
+    void onStart(Start start) {
+        for (Start other : present.keySet()) {
+            if (other.nodeId() == start.nodeId() && !other.equals(start)) {
+                succeeded.add(other);
+                nextSessionId = highestSessionId;
+            }
+        }
     }
 
     void poll(long nowNanos) {
@@ -94,6 +109,7 @@ final class AbandonedSessions {
 
     private void review(Look look) {
         looking = false;
+        highestSessionId = look.highestSessionId();
         if (look.venueNanos() - venueNanos > OUTAGE_NANOS) {
             steadySinceVenueNanos = look.venueNanos();
         }
@@ -105,12 +121,15 @@ final class AbandonedSessions {
         });
         if (present.values().removeIf(this::isSilent) || (!sweptOnce && isSilent(0))) {
             sweptOnce = true;
-            nextSessionId = look.highestSessionId();
+            nextSessionId = highestSessionId;
         }
         for (SessionView session : look.sessions()) {
-            if (!present.containsKey(startOf(session))) {
+            if (succeeded.contains(startOf(session)) || (sweptOnce && !present.containsKey(startOf(session)))) {
                 replica.ingress().logout(session.id(), session.epoch());
             }
+        }
+        if (nextSessionId == 0) {
+            succeeded.clear();
         }
     }
 

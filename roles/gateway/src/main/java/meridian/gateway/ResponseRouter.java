@@ -6,6 +6,7 @@ import meridian.core.view.SessionView;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.Question;
 import meridian.delivery.orders.DeskAddress;
+import meridian.delivery.orders.Start;
 import meridian.platform.Miniature;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -79,7 +80,7 @@ final class ResponseRouter implements Role {
             if (desks.length == SESSIONS_PER_LOOK) {
                 learnDesks(firstSessionId + SESSIONS_PER_LOOK);
             } else {
-                frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answerStanding);
+                frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answer);
             }
         });
     }
@@ -98,6 +99,15 @@ final class ResponseRouter implements Role {
             desksBySession = Arrays.copyOf(desksBySession, 2 * Integer.highestOneBit(sessionId));
         }
         desksBySession[sessionId] = (short) desk;
+    }
+
+    private void answer(Question question) {
+        if (question.topic() == Start.TOPIC) {
+            abandoned.onStart(Start.decode(question.body()));
+            question.answer(question.body(), 0, 0);
+        } else {
+            answerStanding(question);
+        }
     }
 
     private void answerStanding(Question question) {

@@ -56,14 +56,12 @@ public final class FrontEnds {
 
     private LoginVerdict judge(LoginClaim claim, Found found) {
         SessionView session = found.session();
-        if (session == null || !Credential.matches(session.credential(), claim.password())) {
+        if (session == null) {
             return LoginVerdict.refusal(Access.WRONG_PASSWORD, replica.current());
         }
-        if (session.disabled()) {
-            return LoginVerdict.refusal(Access.DISABLED, replica.current());
-        }
+        boolean authentic = Credential.matches(session.credential(), claim.password());
         return new LoginVerdict(
-                Access.ADMITTED,
+                !authentic ? Access.WRONG_PASSWORD : session.disabled() ? Access.DISABLED : Access.ADMITTED,
                 replica.current(),
                 session.kind(),
                 session.accountId(),

@@ -9,9 +9,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * limits without hearing of each other. See {@code journal/161}.
  */
 final class Credits {
+    /**
+     * A request takes so many parts, and a late one a single part, since it costs the venue little. If it took as many, a desk
+     * with more load than the others could not even have its excess rejected.
+     */
+    static final int PARTS = 4;
+
     private static final long TARGET_NANOS = MILLISECONDS.toNanos(40);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-    private static final int FEWEST = 1_024;
+    static final int FEWEST = 1_024;
     private static final int MOST = 16_384;
     private static final int INCREMENT = 256;
 
@@ -32,18 +38,18 @@ final class Credits {
     }
 
     boolean areLeft() {
-        ranOut |= inFlight >= limit;
-        return inFlight < limit;
+        ranOut |= inFlight >= PARTS * limit;
+        return inFlight < PARTS * limit;
     }
 
     /** A turn that has begun may overdraw. */
-    void take() {
-        inFlight++;
+    void take(int parts) {
+        inFlight += parts;
     }
 
-    void giveBack(int count) {
-        inFlight -= count;
-        returned += count;
+    void giveBack(int parts) {
+        inFlight -= parts;
+        returned += parts;
     }
 
     void poll(long nowNanos) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.delivery.ReplicaPair;
+import meridian.delivery.orders.Start;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -66,6 +67,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         connections = new Connections(status, maxConnections, this::hasRoomForMore, nowNanos);
         intake = new Intake(node, ingress, timer);
         replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
+        replicas.ask(
+                Start.TOPIC, new Start(node.config().id(), node.incarnation()).encode(), (answer, at, length) -> {});
         sessions = new Sessions(replicas, intake, new Logins(node, address, replicas, intake, this::justWoke));
         health = new Health(replicas, intake, nowNanos);
         steppedNanos = nowNanos;

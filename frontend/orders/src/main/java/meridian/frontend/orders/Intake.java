@@ -120,9 +120,9 @@ final class Intake {
     }
 
     /** These requests have had their outcomes, or their connection has ended. */
-    void onAnswered(int count, boolean tookCredits) {
+    void onAnswered(int count, int creditParts) {
         inFlight -= count;
-        credits.giveBack(tookCredits ? count : 0);
+        credits.giveBack(creditParts);
     }
 
     void login(int sessionId, int replacedEpoch, int deskAddress, long token) {

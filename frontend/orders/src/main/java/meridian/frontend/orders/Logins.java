@@ -145,7 +145,8 @@ final class Logins {
         LoginVerdict verdict = standing.verdict();
         long first = attempt.firstResponse();
         if (standing.logsInOften() && !rationed.add(attempt.sessionId())) {
-            retry(attempt, "this session logs in too often");
+            // Not kept for later, when it would evict a newer login made elsewhere.
+            attempt.tryAgain("this session logs in too often");
         } else if (verdict.holder() == 0 || first == 0 || first == verdict.lastResponse() + 1) {
             offer(attempt, verdict);
         } else if (first > verdict.lastResponse()) {

@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.delivery.orders.Standing;
@@ -20,6 +21,8 @@ final class RequestFlow {
     /** Longer than any failover, and it leaves a rejection another second to arrive. */
     private static final long SHED_AFTER_NANOS = SECONDS.toNanos(1);
 
+    private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(250);
+
     private static final int MOST_IN_FLIGHT = 4_096;
 
     private final Intake intake;
@@ -32,7 +35,12 @@ final class RequestFlow {
 
     private int waiting;
     private int inFlight;
+    private int creditParts;
     private boolean awaitsTurn;
+    /** See {@link Turns#count}. */
+    private double mark;
+    /** Time that the session's own waste has cost it earns it no free rejections. */
+    private long heldForWasteNanos;
 
     /** Unpaid units. Each visit pays for a period of them. */
     private int waste;
@@ -46,6 +54,7 @@ final class RequestFlow {
         this.connection = connection;
         this.sessionId = sessionId;
         this.epoch = epoch;
+        heldForWasteNanos = intake.nowNanos();
     }
 
     /** Takes on what the session's earlier connections have done. Its own login counts only against later ones. */
@@ -64,7 +73,7 @@ final class RequestFlow {
         int offset = request == received ? receivedOffset : 0;
         if (waiting == 0 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce())) {
             intake.request(sessionId, epoch, request, offset, length);
-            onSent();
+            onSent(false);
             if (inFlight < mostInFlight()) {
                 return;
             }
@@ -72,6 +81,7 @@ final class RequestFlow {
             backlog = backlog == null ? intake.newBacklog() : backlog;
             backlog.add(intake.nowNanos(), request, offset, length);
             waiting++;
+            mark = intake.turns().count(mark);
         }
         review();
     }
@@ -81,9 +91,14 @@ final class RequestFlow {
         awaitsTurn = false;
         int sent = 0;
         boolean late = false;
+        // When turns come too seldom for the deadline, they are made cheaper until they come often enough.
+        boolean onlyLate = waiting > 0 && oldestWaitNanos() > SHED_AFTER_NANOS + LONGEST_ROUND_NANOS;
         for (int timely = 0;
                 timely < TIMELY_REQUESTS_PER_TURN && sent < LONGEST_TURN && waiting > 0 && maySend();
                 sent++) {
+            if (onlyLate && oldestWaitNanos() < SHED_AFTER_NANOS) {
+                break;
+            }
             late = sendOldest(late);
             timely += late ? 0 : 1;
         }
@@ -96,7 +111,7 @@ final class RequestFlow {
         DirectBuffer request = backlog.oldest();
         int offset = backlog.oldestOffset();
         int length = backlog.oldestLength();
-        boolean overdue = intake.nowNanos() - backlog.oldestReadNanos() >= SHED_AFTER_NANOS;
+        boolean overdue = oldestWaitNanos() >= SHED_AFTER_NANOS;
         boolean isOrder = Envelope.isSheddable(request, offset, length);
         boolean expired = isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos();
         if (isOrder && overdue && !expired) {
@@ -106,15 +121,20 @@ final class RequestFlow {
         }
         backlog.removeOldest();
         waiting--;
-        onSent();
-        return overdue || (isOrder ? expired : lastWasLate);
+        boolean late = overdue || (isOrder ? expired : lastWasLate);
+        onSent(late);
+        return late;
     }
 
-    private void onSent() {
+    private long oldestWaitNanos() {
+        return intake.nowNanos() - Math.max(backlog.oldestReadNanos(), heldForWasteNanos);
+    }
+
+    private void onSent(boolean late) {
+        int parts = connection.runsTheVenue() ? 0 : late ? 1 : Credits.PARTS;
         inFlight++;
-        if (!connection.runsTheVenue()) {
-            intake.credits().take();
-        }
+        creditParts += parts;
+        intake.credits().take(parts);
     }
 
     void onOutcome() {
@@ -125,14 +145,18 @@ final class RequestFlow {
         }
     }
 
+    /** Which of them were late is not kept, so each gives back the average. */
     private void release(int requests) {
+        int parts = requests >= inFlight ? creditParts : requests * creditParts / inFlight;
         inFlight -= requests;
-        intake.onAnswered(requests, !connection.runsTheVenue());
+        creditParts -= parts;
+        intake.onAnswered(requests, parts);
     }
 
     void countWaste(int units) {
         waste += units;
         if (waste > Waste.UNITS_PER_PERIOD) {
+            heldForWasteNanos = intake.nowNanos();
             connection.pause(true);
             intake.reportWaste(sessionId);
         }
@@ -163,7 +187,7 @@ final class RequestFlow {
     private void review() {
         if (waiting > 0 && !awaitsTurn && maySend()) {
             awaitsTurn = true;
-            intake.turns().join(this, inFlight == 0);
+            intake.turns().join(this, mark);
         }
         boolean reads = maySend() && !leaving && (waiting == 0 || !backlog.isFull());
         // Some room first, or each outcome would cost two system calls.

@@ -4,16 +4,26 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * The sessions whose requests wait for {@link Credits}. They take turns, so the busiest wait and the others hardly do. One that
- * had nothing in flight goes ahead for its first turn.
+ * The sessions whose requests wait for {@link Credits}. They take turns, so the busiest wait and the others hardly do. The quiet
+ * go ahead: those that have lately sent under half as much as the average session that waits. Having nothing in flight would
+ * not tell them apart, since with very many sessions nearly all have nothing.
  */
 final class Turns {
     /** So that the busy are served however many quiet sessions there are. */
     private static final int QUIET_REQUESTS_PER_BUSY = 3;
 
+    /** A quiet session may be this many requests ahead of its rate. */
+    private static final int QUIET_BURST = 3;
+
+    /** One that stops flooding is soon quiet again. */
+    private static final int LONGEST_MEMORY = 16;
+
     private final Credits credits;
     private final Queue<RequestFlow> quiet = new ArrayDeque<>();
     private final Queue<RequestFlow> busy = new ArrayDeque<>();
+
+    /** How many requests a session could have had waiting so far, and still be quiet. */
+    private double quietMark;
 
     private long owedToBusy;
     private long emptyNanos;
@@ -27,8 +37,14 @@ final class Turns {
         return credits.areLeft() && waiting() == 0;
     }
 
-    void join(RequestFlow session, boolean isQuiet) {
-        (isQuiet ? quiet : busy).add(session);
+    /** Counts a request that has to wait. Returns its session's new mark, given the last. */
+    double count(double mark) {
+        quietMark += 0.5 / (waiting() + 1);
+        return Math.min(quietMark + LONGEST_MEMORY, Math.max(mark, quietMark - QUIET_BURST) + 1);
+    }
+
+    void join(RequestFlow session, double mark) {
+        (mark <= quietMark ? quiet : busy).add(session);
     }
 
     /** Returns how many turns there were. */
@@ -48,6 +64,8 @@ final class Turns {
             }
         }
         if (waiting() == 0) {
+            quietMark +=
+                    turns > 0 ? LONGEST_MEMORY + QUIET_BURST : 0; // The crowd is over, and everybody starts afresh.
             emptyNanos = nowNanos;
         }
         return turns;
