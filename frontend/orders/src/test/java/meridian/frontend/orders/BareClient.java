@@ -30,21 +30,21 @@ final class BareClient implements LinkHandler {
     private long nextNumber;
     private long heardNanos;
 
-    BareClient(SteppedVenue venue, int gateway, String host) {
+    BareClient(SteppedVenue venue, int frontEnd, String host) {
         this.venue = venue;
         SimulatedNetwork network = venue.newNetwork(host);
-        link = network.connect(venue.gateway(gateway).address(), Wire.SOUP, this);
+        link = network.connect(venue.frontEnd(frontEnd).address(), Wire.SOUP, this);
         network.poll(0);
         venue.stepAlso(nowNanos -> network.poll(0));
         heardNanos = venue.nanoTime();
     }
 
-    BareClient(SteppedVenue venue, int gateway) {
-        this(venue, gateway, "10.0.0.1");
+    BareClient(SteppedVenue venue, int frontEnd) {
+        this(venue, frontEnd, "10.0.0.1");
     }
 
-    static BareClient loggedIn(SteppedVenue venue, int gateway, int sessionId, long firstResponse) {
-        BareClient client = new BareClient(venue, gateway).logIn(sessionId, SteppedVenue.PASSWORD, firstResponse);
+    static BareClient loggedIn(SteppedVenue venue, int frontEnd, int sessionId, long firstResponse) {
+        BareClient client = new BareClient(venue, frontEnd).logIn(sessionId, SteppedVenue.PASSWORD, firstResponse);
         venue.runMillis(10);
         return client;
     }
@@ -103,7 +103,7 @@ final class BareClient implements LinkHandler {
             case Soup.LOGIN_REJECTED -> rejection = (char) packet.getByte(offset + 1);
             case Soup.LOGIN_ACCEPTED -> onAccepted(packet, offset, length);
             case Soup.SERVER_HEARTBEAT -> {}
-            default -> throw new AssertionError("the gateway sent a packet of an unknown type");
+            default -> throw new AssertionError("the front end sent a packet of an unknown type");
         }
     }
 

@@ -13,7 +13,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.soup.Notice.Code;
 import org.junit.jupiter.api.Test;
 
-/** Gateways with three desks, which take new connections in turn. */
+/** Front ends with three desks, which take new connections in turn. */
 class DesksTest {
     private static final int CONNECTIONS = 30;
 
@@ -30,13 +30,13 @@ class DesksTest {
             assertThat(previous.lastNotice().code()).isEqualTo(Code.REPLACED);
             previous = next;
         }
-        venue.restart(2); // Makes every gateway look for abandoned sessions.
+        venue.restart(2); // Makes every replica look for abandoned sessions.
         previous.orders(5, 5);
         venue.runMillis(1_000);
 
         assertThat(previous.outcomes()).containsExactly(1L, 2L, 3L, 4L, 5L);
         assertThat(previous.link.isOpen()).isTrue();
-        assertThat(venue.gateway(1).gauge("sessions")).isEqualTo(1);
+        assertThat(venue.frontEnd(1).gauge("sessions")).isEqualTo(1);
     }
 
     @Test
@@ -52,12 +52,12 @@ class DesksTest {
     }
 
     @Test
-    void theDesksShareTheGatewaysLimitAndReportAsOne() {
+    void theDesksShareTheFrontEndsLimitAndReportAsOne() {
         for (int session = FIRST_OF_CROWD; session <= LAST_OF_CROWD; session++) {
             new BareClient(venue, 1).logIn(session, PASSWORD, 0);
             venue.runMillis(10);
         }
 
-        assertThat(venue.gateway(1).gauge("sessions")).isEqualTo(CONNECTIONS);
+        assertThat(venue.frontEnd(1).gauge("sessions")).isEqualTo(CONNECTIONS);
     }
 }

@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static meridian.frontend.orders.BareClient.loggedIn;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static meridian.frontend.orders.SteppedVenue.BOB;
@@ -25,11 +24,11 @@ class EndedAccessTest {
     @Test
     void anOperatorWhosePasswordIsChangedMovesNoMoreMoneyAndHearsNoMore() {
         BareClient operator = operator();
-        venue.gateway(1).cutFromStream = true; // So that it takes her deposit before it knows.
+        venue.frontEnd(1).downlink.cut = true; // So that it takes her deposit before it knows.
         venue.changePassword(OPERATOR, "brand.new");
         operator.request(deposit(1));
         venue.runMillis(10);
-        venue.gateway(1).cutFromStream = false;
+        venue.frontEnd(1).downlink.cut = false;
         venue.runMillis(10);
 
         assertThat(operator.closed).isTrue();
@@ -75,7 +74,7 @@ class EndedAccessTest {
                         Response.OrderCancelled.class,
                         Response.LoggedOut.class);
         assertThat(alice.failure).isEqualTo("the session is disabled");
-        assertThat(venue.gateway(1).core().session(ALICE).epoch()).isOne();
+        assertThat(venue.core().session(ALICE).epoch()).isOne();
         assertThat(bob.logins).isOne();
 
         venue.disableSession(ALICE, false);
@@ -95,13 +94,13 @@ class EndedAccessTest {
     }
 
     @Test
-    void aLaggingGatewayGivesADisabledSessionNothing() {
+    void aLaggingFrontEndGivesADisabledSessionNothing() {
         loggedIn(venue, 1, ALICE, 0).orders(1, 10);
         venue.runMillis(10);
-        venue.gateway(2).cutFromStream = true;
+        venue.holdBackReplicasOf(2);
         venue.disableSession(ALICE, true);
         BareClient late = loggedIn(venue, 2, ALICE, 0);
-        venue.gateway(2).cutFromStream = false;
+        venue.releaseReplicas();
         venue.runMillis(20);
 
         assertThat(late.accepted).isFalse();
@@ -109,10 +108,10 @@ class EndedAccessTest {
     }
 
     @Test
-    void aLaggingGatewayDoesNotTellASessionThatHasBeenEnabledToGiveUp() {
+    void aLaggingFrontEndDoesNotTellASessionThatHasBeenEnabledToGiveUp() {
         venue.disableSession(ALICE, true);
         for (int tenth = 1; tenth <= 13; tenth++) {
-            venue.gateway(1).lagNanos = MILLISECONDS.toNanos(50L * tenth);
+            venue.lagReplicasOf(1, 50L * tenth);
             venue.runMillis(100);
         }
         venue.disableSession(ALICE, false);

@@ -20,7 +20,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The build replays these seeds. To search for more: {@code JAZZER_FUZZ=1 mvn -pl roles/gateway -am test
+ * The build replays these seeds. To search for more: {@code JAZZER_FUZZ=1 mvn -pl frontend/orders -am test
  * -Dtest=HostileBytesTest#NAME -Dsurefire.failIfNoSpecifiedTests=false}.
  */
 class HostileBytesTest {
@@ -41,7 +41,7 @@ class HostileBytesTest {
         venue.runMillis(10);
 
         assertThat(alice.outcomes()).containsExactly(1L);
-        assertThat(venue.gateway(1).gauge("requests_in_flight")).isZero();
+        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isZero();
     }
 
     @MethodSource("damagedConversations")

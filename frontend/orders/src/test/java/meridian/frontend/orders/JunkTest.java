@@ -15,6 +15,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -66,6 +67,12 @@ class JunkTest {
         flood(ALICE, id -> padded(Messages.order(id), Envelope.MAX_REQUEST_BYTES));
     }
 
+    /** The sequence charges nothing for these, since they are meant to come from a front end. */
+    @Test
+    void aSessionThatShedsItsOwnRequestsWritesLittle() {
+        flood(ALICE, id -> Messages.of(new ShedEncoder(), shed -> shed.clientOrderId(id)));
+    }
+
     @Test
     void aDebugPacketIsPaidForByItsLength() {
         BareClient chatty = loggedIn(venue, 1, ALICE, 0);
@@ -80,7 +87,7 @@ class JunkTest {
         assertThat(chatty.outcomes()).containsExactly(1L);
     }
 
-    /** It leaves before any outcome can reach it, and goes to another gateway each time. */
+    /** It leaves before any outcome can reach it, and goes to another front end each time. */
     @ParameterizedTest
     @CsvSource({"64, 1000", "1024, 100"})
     void reconnectingGivesNoFreshStart(int bytes, int requestsEachTime) {
@@ -88,6 +95,9 @@ class JunkTest {
         long endNanos = venue.nanoTime() + ATTACK_SECONDS * 1_000_000_000L;
         for (int attempt = 0; venue.nanoTime() < endNanos && bytesWrittenBy(ALICE) < TOLERATED_BYTES; attempt++) {
             BareClient attacker = loggedIn(venue, 1 + attempt % 3, ALICE, 0);
+            if (!attacker.accepted) {
+                continue; // It logs in too often.
+            }
             long firstId = ((Response.LoggedIn) attacker.responses.get(0)).nextClientOrderId();
             LongStream.range(firstId, firstId + requestsEachTime)
                     .forEach(id -> attacker.request(padded(Messages.order(id), bytes)));
@@ -104,17 +114,17 @@ class JunkTest {
         BareClient replaced = loggedIn(venue, 1, LIMITED, 0);
         int seconds = 10;
         for (int attempt = 0; attempt < seconds * 1_000 / 60; attempt++) {
-            SteppedGateway unaware = venue.gateway(1 + attempt % 2);
-            unaware.cutFromStream = true;
+            SteppedFrontEnd unaware = venue.frontEnd(1 + attempt % 2);
+            unaware.downlink.cut = true;
             BareClient newer = loggedIn(venue, 2 - attempt % 2, LIMITED, 0);
             replaced.orders(1, 4_000);
             venue.runMillis(5);
-            unaware.cutFromStream = false;
+            unaware.downlink.cut = false;
             venue.runMillis(45);
             replaced = newer;
         }
 
-        long offered = venue.gateway(1).gauge("requests") + venue.gateway(2).gauge("requests");
+        long offered = venue.frontEnd(1).gauge("requests") + venue.frontEnd(2).gauge("requests");
         assertThat(venue.count(RecordKind.REQUEST, LIMITED)).isZero();
         assertThat(offered * Messages.order(1).capacity()).isBetween(1L, seconds * TOLERATED_BYTES / ATTACK_SECONDS);
     }
@@ -134,7 +144,7 @@ class JunkTest {
         venue.quorum = false;
         restless.orders(1_001, 5_000);
         venue.runMillis(10);
-        assertThat(venue.gateway(1).gauge("requests_in_flight")).isEqualTo(4_000);
+        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isGreaterThanOrEqualTo(Credits.FEWEST);
     }
 
     @Test
@@ -194,7 +204,7 @@ class JunkTest {
     void operatorsAreToldOnceWhichSessionItIs() {
         flood(LIMITED, Messages::order);
 
-        assertThat((List<?>) venue.gateway(1).admin().status().get("events"))
+        assertThat((List<?>) venue.frontEnd(1).admin().status().get("events"))
                 .map(event -> ((Map<?, ?>) event).get("detail").toString())
                 .singleElement()
                 .asString()

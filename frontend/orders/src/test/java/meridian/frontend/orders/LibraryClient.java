@@ -12,6 +12,7 @@ import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
+import meridian.protocol.sbe.RejectReason;
 import meridian.simulator.SimulatedNetwork;
 import org.agrona.DirectBuffer;
 
@@ -25,7 +26,7 @@ final class LibraryClient implements SessionListener, Clock {
 
     private final SteppedVenue venue;
     private final Map<Long, Long> sentNanos = new HashMap<>();
-    private InetSocketAddress gateway;
+    private InetSocketAddress frontEnd;
 
     /** Lets time pass until it has logged in. */
     LibraryClient(SteppedVenue venue, int sessionId) {
@@ -49,13 +50,32 @@ final class LibraryClient implements SessionListener, Clock {
         });
     }
 
-    SteppedGateway gateway() {
-        return venue.gateway(venue.addresses().indexOf(gateway) + 1);
+    static long longestWaitMillis(List<LibraryClient> clients) {
+        return clients.stream()
+                .mapToLong(client -> client.longestWaitMillis)
+                .max()
+                .orElseThrow();
+    }
+
+    SteppedFrontEnd frontEnd() {
+        return venue.frontEnd(venue.addresses().indexOf(frontEnd) + 1);
     }
 
     void order() {
-        DirectBuffer order = Messages.order(0);
-        sentNanos.put(session.send(order, 0, order.capacity()), nanoTime());
+        send(Messages.order(0));
+    }
+
+    /** Returns its client order ID. */
+    long send(DirectBuffer request) {
+        long id = session.send(request, 0, request.capacity());
+        sentNanos.put(id, nanoTime());
+        return id;
+    }
+
+    long count(RejectReason reason) {
+        return responses.stream()
+                .filter(response -> response instanceof Response.Rejected rejected && rejected.reason() == reason)
+                .count();
     }
 
     List<Response> outcomes() {
@@ -76,7 +96,7 @@ final class LibraryClient implements SessionListener, Clock {
 
     @Override
     public void onReady(InetSocketAddress address) {
-        gateway = address;
+        frontEnd = address;
         logins++;
     }
 

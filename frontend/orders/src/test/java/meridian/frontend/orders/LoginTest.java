@@ -22,7 +22,7 @@ class LoginTest {
     private final SteppedVenue venue = new SteppedVenue();
 
     @Test
-    void aClientResumesAtAnotherGatewayFromAnyResponse() {
+    void aClientResumesAtAnotherFrontEndFromAnyResponse() {
         BareClient first = loggedIn(venue, 1, ALICE, 0);
         first.orders(1, 3_000);
         venue.runMillis(100);
@@ -45,7 +45,7 @@ class LoginTest {
         venue.runMillis(10);
         before.link.close();
         venue.runMillis(10);
-        venue.gateway(2).oldestRetained = 5;
+        venue.replicas().forEach(replica -> replica.oldestRetained = 5);
 
         BareClient late = loggedIn(venue, 2, ALICE, 4);
         BareClient early = loggedIn(venue, 2, ALICE, 99);
@@ -62,7 +62,7 @@ class LoginTest {
         BareClient working = loggedIn(venue, 1, ALICE, 0);
         working.orders(1, 10);
         venue.runMillis(10);
-        venue.gateway(2).oldestRetained = 5;
+        venue.replicas().forEach(replica -> replica.oldestRetained = 5);
 
         BareClient late = loggedIn(venue, 2, ALICE, 4);
         BareClient early = loggedIn(venue, 2, ALICE, 99);
@@ -75,14 +75,14 @@ class LoginTest {
     }
 
     @Test
-    void aGatewayThatIsBehindItsClientLetsItInOnceItHasCaughtUp() {
+    void aFrontEndThatIsBehindItsClientLetsItInOnceItHasCaughtUp() {
         BareClient first = loggedIn(venue, 1, ALICE, 0);
-        venue.gateway(2).cutFromStream = true;
+        venue.holdBackReplicasOf(2);
         first.orders(1, 10);
         venue.runMillis(10);
         BareClient second = loggedIn(venue, 2, ALICE, 12);
 
-        venue.gateway(2).cutFromStream = false;
+        venue.releaseReplicas();
         venue.runMillis(15);
 
         assertThat(((Response.LoggedIn) second.last()).nextClientOrderId()).isEqualTo(11);
@@ -101,7 +101,7 @@ class LoginTest {
     }
 
     @Test
-    void strangersCannotFillAGatewayThatHasFewPlaces() {
+    void strangersCannotFillAFrontEndThatHasFewPlaces() {
         SteppedVenue small = new SteppedVenue(20);
         List<BareClient> strangers =
                 Stream.generate(() -> new BareClient(small, 1)).limit(30).toList();
@@ -133,20 +133,20 @@ class LoginTest {
     }
 
     @Test
-    void aSessionTooNewForALaggingGatewayIsNotToldThatItsPasswordIsWrong() {
-        venue.gateway(1).cutFromStream = true;
+    void aSessionTooNewForALaggingFrontEndIsNotToldThatItsPasswordIsWrong() {
+        venue.holdBackReplicasOf(1);
         venue.openSession(99);
         BareClient client = loggedIn(venue, 1, 99, 0);
-        venue.gateway(1).cutFromStream = false;
+        venue.releaseReplicas();
         venue.runMillis(600);
 
         assertThat(client.accepted).isTrue();
     }
 
     @Test
-    void norIsItToldSoByAGatewayThatLagsForLongerThanThePenalty() {
+    void norIsItToldSoByAFrontEndThatLagsForLongerThanThePenalty() {
         for (int tenth = 1; tenth <= 13; tenth++) {
-            venue.gateway(1).lagNanos = MILLISECONDS.toNanos(50L * tenth);
+            venue.lagReplicasOf(1, 50L * tenth);
             venue.runMillis(100);
         }
         venue.openSession(99);
@@ -157,14 +157,14 @@ class LoginTest {
     }
 
     @Test
-    void aLaggingGatewayGivesNothingForAPasswordThatHasBeenChanged() {
+    void aLaggingFrontEndGivesNothingForAPasswordThatHasBeenChanged() {
         BareClient earlier = loggedIn(venue, 1, ALICE, 0);
         earlier.orders(1, 10);
         venue.runMillis(10);
-        venue.gateway(2).cutFromStream = true;
+        venue.holdBackReplicasOf(2);
         venue.changePassword(ALICE, "brand.new");
         BareClient thief = loggedIn(venue, 2, ALICE, 1);
-        venue.gateway(2).cutFromStream = false;
+        venue.releaseReplicas();
         venue.runMillis(20);
 
         assertThat(thief.accepted).isFalse();
@@ -182,14 +182,16 @@ class LoginTest {
     @ValueSource(booleans = {false, true})
     void anOldPasswordNeverEndsAConnectionMadeWithTheNewOne(boolean heldUpInHistory) {
         loggedIn(venue, 1, ALICE, 0);
-        venue.gateway(2).cutFromStream = !heldUpInHistory;
-        venue.gateway(2).replaysWait = heldUpInHistory;
+        if (!heldUpInHistory) {
+            venue.holdBackReplicasOf(2);
+        }
+        venue.frontEnd(2).replicas().forEach(replica -> replica.replaysWait = heldUpInHistory);
         BareClient thief = heldUpInHistory ? loggedIn(venue, 2, ALICE, 1) : null;
         venue.changePassword(ALICE, "brand.new");
         BareClient owner = new BareClient(venue, 1).logIn(ALICE, "brand.new", 0);
         venue.runMillis(10);
         thief = heldUpInHistory ? thief : loggedIn(venue, 2, ALICE, 1);
-        venue.gateway(2).cutFromStream = false;
+        venue.releaseReplicas();
         venue.runMillis(700);
 
         assertThat(thief.closed && !thief.accepted).isTrue();
@@ -205,12 +207,12 @@ class LoginTest {
     }
 
     @Test
-    void aLoginAtALaggingGatewayLosesItsRaceAndIsRetried() {
-        venue.gateway(2).cutFromStream = true;
+    void aLoginAtALaggingFrontEndLosesItsRaceAndIsRetried() {
+        venue.holdBackReplicasOf(2);
         BareClient older = loggedIn(venue, 1, ALICE, 0);
         BareClient newer = loggedIn(venue, 2, ALICE, 0);
-        venue.gateway(2).cutFromStream = false;
-        venue.runMillis(10);
+        venue.releaseReplicas();
+        venue.runMillis(20);
 
         assertThat(((Response.LoggedIn) newer.last()).epoch()).isEqualTo(2);
         assertThat(older.last()).isInstanceOf(Response.LoggedOut.class);
@@ -220,11 +222,11 @@ class LoginTest {
     @Test
     void aLoginThatWasHeldUpDoesNotEvictTheOneThatOvertookIt() {
         BareClient stale = new BareClient(venue, 1).logIn(ALICE, PASSWORD, 0);
-        venue.runMillis(2);
-        venue.gateway(1).cutFromSequencers = true;
+        venue.runMillis(1); // Its password is being checked.
+        venue.frontEnd(1).cutFromSequencers = true;
         venue.runMillis(400);
         BareClient newer = loggedIn(venue, 2, ALICE, 0);
-        venue.gateway(1).cutFromSequencers = false;
+        venue.frontEnd(1).cutFromSequencers = false;
         venue.runMillis(100);
 
         assertThat(stale.rejection).isEqualTo('S');
@@ -235,13 +237,13 @@ class LoginTest {
     /** The stale connection is left open, as if the client's attempt to close it had been lost. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void aFrozenGatewayDoesNotActOnTheLoginsThatWaitedForIt(int millisBeforeTheFreeze) {
+    void aFrozenFrontEndDoesNotActOnTheLoginsThatWaitedForIt(int millisBeforeTheFreeze) {
         BareClient stale = new BareClient(venue, 1).logIn(ALICE, PASSWORD, 0);
         venue.runMillis(millisBeforeTheFreeze);
-        venue.gateway(1).frozen = true;
+        venue.frontEnd(1).frozen = true;
         venue.runMillis(700);
         BareClient newer = loggedIn(venue, 2, ALICE, 0);
-        venue.gateway(1).frozen = false;
+        venue.frontEnd(1).frozen = false;
         venue.runMillis(1_000);
 
         assertThat(stale.closed).isTrue();
@@ -253,8 +255,9 @@ class LoginTest {
     @Test
     void aLoginThatIsSequencedAfterItsClientHasLeftIsEnded() {
         BareClient client = new BareClient(venue, 1).logIn(ALICE, PASSWORD, 0);
-        venue.runMillis(2);
+        venue.runMillis(1);
         venue.quorum = false;
+        venue.runMillis(1); // It has been offered.
         client.link.close();
         venue.runMillis(100);
         venue.quorum = true;

@@ -1,213 +1,318 @@
 package meridian.frontend.orders;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static meridian.frontend.orders.BareClient.loggedIn;
-import static meridian.frontend.orders.SteppedVenue.ALICE;
-import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
+import static meridian.frontend.orders.LibraryClient.longestWaitMillis;
 import static meridian.frontend.orders.SteppedVenue.LAST_OF_CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import meridian.client.Response;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A venue that is slow all over, and what clients do then and afterwards. */
+/** Lasting overload, where what cannot keep up is the replicas, and some are slower than others. */
 class OverloadTest {
     private final SteppedVenue venue = new SteppedVenue();
+    private final List<LibraryClient> all = new ArrayList<>();
+    private int sent;
 
     @ParameterizedTest
-    @ValueSource(ints = {300, 450, 900})
-    void whenEveryGatewayIsShortOfProcessorTimeNobodyMoves(int cycleMillis) {
-        List<LibraryClient> crowd = crowd();
-        for (int tenth = 1; tenth <= 10; tenth++) {
-            for (SteppedGateway gateway : gateways()) {
-                gateway.cycleMillis = cycleMillis * tenth / 10;
+    @CsvSource({"11, 11, 11", "8, 10, 11", "8, 8, 11"})
+    void atTwiceCapacityEveryRequestHasItsOutcomeInTimeAndTheQuietHardlyWait(int first, int second, int third) {
+        List<LibraryClient> quiet = connect(90);
+        List<LibraryClient> loud = connect(90);
+        setSpeeds(first, second, third);
+
+        long mostBehind = 0;
+        for (int millis = 0; millis < 15_000; millis++) {
+            send(quiet, 2);
+            send(loud, 22);
+            venue.runMillis(1);
+            mostBehind = Math.max(
+                    mostBehind, venue.sequence.entries.size() - venue.core().sequence());
+        }
+        finish();
+
+        assertThat(longestWaitMillis(loud)).isLessThan(2_000);
+        assertThat(longestWaitMillis(quiet)).isLessThan(2_000);
+        assertThat(count(quiet, RejectReason.Overloaded)).isZero();
+        assertThat(count(loud, RejectReason.Overloaded)).isPositive();
+        assertThat(mostBehind).as("records that wait where nobody has priority").isLessThan(8_000);
+        assertNobodyMovedOrWaits();
+    }
+
+    @Test
+    void aFloodAtOneFrontEndIsAnsweredInTimeWhileTheOthersAreFullToo() {
+        List<LibraryClient> traders = connect(90);
+        List<LibraryClient> atOne = traders.stream()
+                .filter(client -> client.frontEnd() == venue.frontEnd(1))
+                .toList();
+        setSpeeds(20, 20, 20);
+        for (int millis = 0; millis < 8_000; millis++) {
+            send(traders, 21);
+            send(atOne, 19);
+            venue.runMillis(1);
+        }
+        finish();
+
+        assertThat(longestWaitMillis(traders)).isLessThan(2_000);
+        assertThat(all).allMatch(client -> client.session.unanswered() == 0);
+    }
+
+    /** Here the least that credits allow is a few milliseconds of work, as it is in a real venue. */
+    @Test
+    void theQuietWaitUnderAQuarterOfASecondInAFlood() {
+        List<LibraryClient> quiet = connect(90);
+        List<LibraryClient> loud = connect(90);
+        setSpeeds(60, 60, 60);
+        for (int millis = 0; millis < 4_000; millis++) {
+            send(quiet, 2);
+            send(loud, 118);
+            venue.runMillis(1);
+        }
+        finish();
+
+        assertThat(longestWaitMillis(quiet)).isLessThan(250);
+        assertThat(longestWaitMillis(loud)).isBetween(1_000L, 2_000L);
+        assertNobodyMovedOrWaits();
+    }
+
+    @Test
+    void noCancelIsShedAndEachFindsItsOrderUnlessThatWas() {
+        List<LibraryClient> loud = connect(90);
+        setSpeeds(10, 10, 10);
+        for (int pair = 0; pair < 6_000 * 10; pair++) {
+            LibraryClient client = loud.get(pair % loud.size());
+            client.send(Messages.cancel(0, client.send(Messages.order(0))));
+            venue.runMillis(pair % 10 == 0 ? 1 : 0);
+        }
+        finish();
+
+        for (LibraryClient client : loud) {
+            List<Response> outcomes = client.outcomes();
+            for (int order = 0; order < outcomes.size(); order += 2) {
+                if (outcomes.get(order) instanceof Response.OrderAccepted) {
+                    assertThat(outcomes.get(order + 1)).isInstanceOf(Response.OrderCancelled.class);
+                } else {
+                    assertThat(((Response.Rejected) outcomes.get(order + 1)).reason())
+                            .isEqualTo(RejectReason.UnknownOrder);
+                }
             }
-            trade(crowd, 700);
         }
-        trade(crowd, 4_000);
-        gateways().forEach(gateway -> gateway.cycleMillis = 1);
-        venue.runMillis(1_000);
-
-        assertThat(crowd).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
+        assertThat(count(loud, RejectReason.Overloaded)).isPositive();
+        assertThat(longestWaitMillis(loud)).isLessThan(2_000);
+        assertNobodyMovedOrWaits();
     }
 
+    /** It needs a twentieth of the venue. */
     @Test
-    void aGatewayThatLagsMoreKeepsItsClientsIfTheOthersAreSlowToo() {
-        List<LibraryClient> crowd = crowd();
-        for (int tenth = 1; tenth <= 60; tenth++) {
-            venue.gateway(1).lagNanos = MILLISECONDS.toNanos(30L * tenth);
-            venue.gateway(2).lagNanos = venue.gateway(3).lagNanos = MILLISECONDS.toNanos(Math.min(600, 30L * tenth));
-            trade(crowd, 100);
+    void aSteadilyBusySessionLosesNothingWhileItSendsLessThanThoseWhoFlood() {
+        List<LibraryClient> busy = connect(1);
+        List<LibraryClient> loud = connect(9);
+        setSpeeds(20, 20, 20);
+        for (int millis = 0; millis < 5_000; millis++) {
+            send(busy, 1);
+            send(loud, 39);
+            venue.runMillis(1);
         }
+        finish();
 
-        assertThat(crowd).allMatch(client -> client.logins == 1);
+        assertThat(busy.get(0).outcomes()).hasSize(5_000).hasOnlyElementsOfType(Response.OrderAccepted.class);
+        assertThat(count(loud, RejectReason.Overloaded)).isPositive();
     }
 
     @Test
-    void aStallWhileTheOtherGatewaysAreTooBusyToReportMovesNobody() {
-        BareClient alice = loggedIn(venue, 1, ALICE, 0);
-        venue.runMillis(1_000);
-        venue.gateway(2).frozen = venue.gateway(3).frozen = venue.gateway(1).cutFromStream = true;
-        venue.runMillis(1_500);
-
-        assertThat(alice.closed).isFalse();
-    }
-
-    @Test
-    void aGatewayThatHearsNobodySendsItsClientsAway() {
-        BareClient alice = loggedIn(venue, 1, ALICE, 0);
-        venue.runMillis(1_000);
-        venue.gateway(2).frozen = venue.gateway(3).frozen = true;
-        venue.gateway(1).cutFromStream = venue.gateway(1).cutFromSequencers = true;
-        venue.runMillis(1_000);
-
-        assertThat(alice.closed).isTrue();
-    }
-
-    @Test
-    void anOutageMovesNobodyAndAGatewayThatFreezesAfterItIsLeftInTime() {
-        List<LibraryClient> crowd = crowd();
+    void aFrontEndHoldsOnlySoMuchOfWhatItCannotAdmit() {
+        BareClient flooder = BareClient.loggedIn(venue, 1, SteppedVenue.ALICE, 0);
         venue.quorum = false;
-        gateways().forEach(gateway -> gateway.frozen = true);
-        trade(crowd, 5_000);
+        flooder.orders(1, 200_000);
+        long sentBytes = flooder.link.queuedBytes();
+        venue.runMillis(1_000);
+
+        assertThat(sentBytes - flooder.link.queuedBytes()).isLessThan(5 << 20);
+
         venue.quorum = true;
-        gateways().forEach(gateway -> gateway.frozen = false);
-        trade(crowd, 2_000);
-        int logins = crowd.stream().mapToInt(client -> client.logins).sum();
-
-        crowd.forEach(client -> client.longestWaitMillis = 0);
-        venue.gateway(1).frozen = true;
-        trade(crowd, 4_000);
-
-        assertThat(crowd).allMatch(client -> client.longestWaitMillis < 1_000 && client.session.unanswered() == 0);
-        assertThat(logins).isEqualTo(crowd.size());
+        venue.runMillis(5_000);
+        assertThat(flooder.outcomes()).hasSize(200_000);
     }
 
-    /** The others' own delay, of two round trips through their lag, comes on top of the time to leave. */
+    @Test
+    void aReplicaFarSlowerThanTheRestDoesNotSetThePace() {
+        List<LibraryClient> loud = connect(90);
+        setSpeeds(3, 12, 12);
+        flood(loud, 6_000);
+
+        assertFullSpeed(loud, 2_000);
+        assertThat(all).allMatch(client -> client.logins == 1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aFailedGatewayIsLeftEvenIfTheOthersAreSlow(boolean frozen) {
-        List<LibraryClient> crowd = crowd();
-        for (int tenth = 1; tenth <= 20; tenth++) {
-            venue.gateway(2).lagNanos = venue.gateway(3).lagNanos = MILLISECONDS.toNanos(19L * tenth);
-            trade(crowd, 100);
-        }
-        venue.gateway(1).frozen = frozen;
-        venue.gateway(1).cutFromSequencers = true;
-        trade(crowd, 4_000);
+    void nobodyGoesOnWaitingForANodeThatHasFrozen(boolean replica) {
+        List<LibraryClient> loud = connect(90);
+        setSpeeds(9, 12, 12);
+        flood(loud, 5_000);
+        (replica ? venue.replicas().get(2) : venue.frontEnd(1)).frozen = true;
+        flood(loud, 500);
 
-        assertThat(crowd)
-                .allMatch(client -> client.gateway() != venue.gateway(1) && client.longestWaitMillis < 1_500 + 2 * 380);
+        assertFullSpeed(loud, 1_000);
     }
 
+    /** One full turn for each of so many sessions would take five seconds, and most have nothing in flight. */
     @Test
-    void aHotSessionThatHasFallenBehindCatchesUpAtASlowGateway() {
-        venue.setSocketBytes(1 << 20);
-        LibraryClient hot = new LibraryClient(venue, ALICE);
-        gateways().forEach(gateway -> gateway.cycleMillis = 100);
-        for (int millis = 0; millis < 8_000; millis++) {
-            venue.quorum = millis < 1_000 || millis > 1_600;
-            IntStream.range(0, 7).forEach(order -> hot.order());
+    void theQuietKeepUpWhenTheLoadComesFromVeryManySessions() {
+        List<LibraryClient> quiet = connect(60);
+        List<LibraryClient> loud = connect(3_000);
+        setSpeeds(10, 10, 10);
+
+        for (int millis = 0; millis < 10_000; millis++) {
+            send(quiet, millis % 50 == 0 ? 1 : 0);
+            send(loud, 30);
             venue.runMillis(1);
         }
+        finish();
 
-        assertThat(hot.longestWaitMillis).isLessThan(1_500);
-        assertThat(hot.outcomes()).hasOnlyElementsOfType(Response.OrderAccepted.class);
+        assertThat(longestWaitMillis(quiet)).isLessThan(2_000);
+        assertNobodyMovedOrWaits();
     }
 
-    @Test
-    void aSteadilyBusySessionKeepsItsPartOfThePoolWhenACrowdFloods() {
-        BareClient busy = loggedIn(venue, 1, ALICE, 0);
-        List<BareClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
-                .mapToObj(id -> loggedIn(venue, 1, id, 0))
-                .toList();
-        busy.orders(1, 5_000);
+    @ParameterizedTest
+    @EnumSource(names = {"PriceFeed", "Operator"})
+    void whoeverRunsTheVenueIsNotHeldBackAlthoughItIsTheLoudestOfAll(SessionKind kind) {
+        List<LibraryClient> traders = connect(90);
+        venue.openSession(9_999, kind);
+        LibraryClient feed = LibraryClient.connecting(venue, 9_999);
         venue.runMillis(100);
-        venue.quorum = false;
-        crowd.forEach(flooder -> flooder.orders(1, 1_000));
-        venue.runMillis(50);
-        long before = venue.gateway(1).gauge("requests_in_flight");
+        setSpeeds(10, 10, 10);
 
-        busy.orders(5_001, 7_000);
-        venue.runMillis(50);
+        for (int millis = 0; millis < 6_000; millis++) {
+            feed.order(); // Any request will do.
+            flood(traders, 1);
+        }
+        finish();
 
-        assertThat(venue.gateway(1).gauge("requests_in_flight") - before).isEqualTo(2_000);
+        assertThat(feed.longestWaitMillis).isLessThan(2_000);
+        assertThat(longestWaitMillis(traders)).isGreaterThan(feed.longestWaitMillis + 500);
+        assertThat(feed.count(RejectReason.Overloaded)).isZero();
     }
 
-    /** Each quiet session needs more than an equal share of the venue, but together they need only half of it. */
+    /** The feed alone sends more than its front end's part of what the venue can carry. */
     @Test
-    void atThreeTimesCapacityTheQuietKeepUpAndTheFloodsAreAnsweredInTheEnd() {
-        venue.setSocketBytes(1 << 20);
-        List<LibraryClient> all = new ArrayList<>();
-        for (int id = LAST_OF_CROWD + 1; all.size() < 200; id++) {
-            venue.openSession(id);
-            all.add(new LibraryClient(venue, id));
-        }
-        List<LibraryClient> quiet = all.subList(0, 80);
-        List<LibraryClient> loud = all.subList(80, 200);
-        venue.sequence.recordsPerMilli = 10;
-        for (int millis = 0; millis < 12_000; millis++) {
-            for (int i = 0; i < 30; i++) {
-                (i < 5 ? quiet.get((5 * millis + i) % 80) : loud.get((25 * millis + i) % 120)).order();
-            }
+    void aPriceFeedDoesNotUseUpTheTurnsOfTheTradersBesideIt() {
+        List<LibraryClient> quiet = connect(90);
+        List<LibraryClient> loud = connect(90);
+        venue.openSession(9_999, SessionKind.PriceFeed);
+        LibraryClient feed = LibraryClient.connecting(venue, 9_999);
+        venue.runMillis(100);
+        setSpeeds(8, 10, 11);
+        for (int millis = 0; millis < 15_000; millis++) {
+            send(List.of(feed), 4);
+            send(quiet, millis % 5 == 0 ? 1 : 0);
+            send(loud, 22);
             venue.runMillis(1);
         }
-        venue.sequence.recordsPerMilli = 1_000;
-        venue.runMillis(1_000);
+        finish();
 
-        assertThat(quiet.stream()
-                        .mapToLong(client -> client.longestWaitMillis)
-                        .max()
-                        .orElseThrow())
-                .isLessThan(2_000);
+        assertThat(feed.longestWaitMillis).isLessThan(2_000);
+        assertThat(longestWaitMillis(quiet)).isLessThan(2_000);
+    }
+
+    /** Applied in full and in order of arrival, the backlog would take 1.6 s. */
+    @Test
+    void theBacklogOfAFourSecondOutageIsClearedWithinTwo() {
+        List<LibraryClient> small = connect(900);
+        List<LibraryClient> busy = connect(30);
+        setSpeeds(100, 100, 100);
+        Map<LibraryClient, Long> firstAfterOutage = new HashMap<>();
+
+        for (int millis = -6_000; millis < 2_000; millis++) {
+            venue.quorum = millis < -4_000 || millis >= 0;
+            if (millis == 0) {
+                all.forEach(client -> firstAfterOutage.put(client, client.session.nextClientOrderId()));
+            }
+            send(small, 20);
+            send(busy, 20);
+            venue.runMillis(1);
+        }
+        assertThat(all).allMatch(client -> client.outcomes().size() + 1 >= firstAfterOutage.get(client));
+        assertThat(all).allMatch(client -> client.logins == 1);
+    }
+
+    @Test
+    void anElectionAtSixTenthsOfCapacityShedsNothingAndMovesNobody() {
+        List<LibraryClient> traders = connect(300);
+        setSpeeds(50, 50, 50);
+        for (int millis = -1_000; millis < 3_000; millis++) {
+            venue.quorum = millis < 0 || millis >= 500;
+            send(traders.subList(0, 10), 15);
+            send(traders, 15);
+            venue.runMillis(1);
+        }
+        finish();
+
+        assertThat(count(traders, RejectReason.Overloaded) + count(traders, RejectReason.DeadlinePassed))
+                .isZero();
+        assertNobodyMovedOrWaits();
+    }
+
+    private List<LibraryClient> connect(int count) {
+        venue.setSocketBytes(1 << 20);
+        int firstId = LAST_OF_CROWD + 1 + all.size();
+        IntStream.range(firstId, firstId + count).forEach(venue::openSession);
+        venue.runMillis(1);
+        List<LibraryClient> clients = IntStream.range(firstId, firstId + count)
+                .mapToObj(id -> LibraryClient.connecting(venue, id))
+                .toList();
+        all.addAll(clients);
+        venue.runMillis(1_000);
+        return clients;
+    }
+
+    private void setSpeeds(int... recordsPerMilli) {
+        for (int i = 0; i < recordsPerMilli.length; i++) {
+            venue.replicas().get(i).recordsPerCycle = recordsPerMilli[i];
+        }
+    }
+
+    private void send(List<LibraryClient> clients, int orders) {
+        for (int i = 0; i < orders; i++) {
+            clients.get(Math.floorMod(++sent * 0x9E3779B9 >> 8, clients.size())).order();
+        }
+    }
+
+    private void flood(List<LibraryClient> clients, int millis) {
+        for (int elapsed = 0; elapsed < millis; elapsed++) {
+            send(clients, 30);
+            venue.runMillis(1);
+        }
+    }
+
+    private void finish() {
+        setSpeeds(1_000, 1_000, 1_000);
+        venue.runMillis(1_000);
+    }
+
+    /** At least nine tenths of what the fastest replica can do. */
+    private void assertFullSpeed(List<LibraryClient> loud, int millis) {
+        SteppedReplica fastest = venue.replicas().get(1);
+        long before = fastest.busyCycles;
+        flood(loud, millis);
+        assertThat(fastest.busyCycles - before).isGreaterThan(millis * 9L / 10);
+    }
+
+    private void assertNobodyMovedOrWaits() {
         assertThat(all).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
     }
 
-    @Test
-    void aGatewayThatLagsTooLittleToBeFarBehindButTooMuchToKeepUpIsLeftInTime() {
-        venue.setSocketBytes(1 << 20);
-        List<LibraryClient> crowd = crowd();
-        SteppedGateway slow = venue.gateway(1);
-        List<LibraryClient> busy =
-                crowd.stream().filter(client -> client.gateway() == slow).toList();
-        venue.runMillis(1_000);
-        for (int millis = 0; millis < 7_000; millis++) {
-            slow.lagNanos = MILLISECONDS.toNanos(Math.min(600, millis / 2));
-            for (int i = 0; i < 25; i++) {
-                busy.get((25 * millis + i) % busy.size()).order();
-            }
-            venue.runMillis(1);
-        }
-
-        venue.runMillis(2_000);
-
-        assertThat(busy).allMatch(client -> client.session.unanswered() == 0);
-        assertThat(busy.stream()
-                        .mapToLong(client -> client.longestWaitMillis)
-                        .max()
-                        .orElseThrow())
-                .isLessThan(2_000);
-    }
-
-    private List<SteppedGateway> gateways() {
-        return List.of(venue.gateway(1), venue.gateway(2), venue.gateway(3));
-    }
-
-    private List<LibraryClient> crowd() {
-        return IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
-                .mapToObj(id -> new LibraryClient(venue, id))
-                .toList();
-    }
-
-    private void trade(List<LibraryClient> crowd, int millis) {
-        for (int elapsed = 0; elapsed < millis; elapsed += 50) {
-            crowd.forEach(LibraryClient::order);
-            venue.runMillis(50);
-        }
+    private static long count(List<LibraryClient> clients, RejectReason reason) {
+        return clients.stream().mapToLong(client -> client.count(reason)).sum();
     }
 }

@@ -118,7 +118,7 @@ class RequestTest {
         assertThat(bob.outcomes()).containsExactly(1L);
 
         venue.runMillis(2_500);
-        assertThat(venue.gateway(1).gauge("closed_slow_reader")).isEqualTo(1);
+        assertThat(venue.frontEnd(1).gauge("closed_slow_reader")).isEqualTo(1);
         alice.link.pauseReading(false);
         venue.runMillis(5);
         BareClient again = loggedIn(venue, 2, ALICE, alice.last().number() + 1);
@@ -130,7 +130,7 @@ class RequestTest {
     }
 
     @Test
-    void floodsAreHeldBackWhileACancelGoesStraightIn() {
+    void floodsAreHeldBackWhileACancelGoesAheadOfThem() {
         alice.orders(1, 1);
         List<BareClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
                 .mapToObj(id -> loggedIn(venue, 1, id, 0))
@@ -138,19 +138,20 @@ class RequestTest {
         venue.quorum = false;
         crowd.forEach(flooder -> flooder.orders(1, 2_000));
         venue.runMillis(200);
-        long inFlight = venue.gateway(1).gauge("requests_in_flight");
-        assertThat(inFlight).isBetween(8_192L, 2 * 8_192L);
+        long inFlight = venue.frontEnd(1).gauge("requests_in_flight");
+        assertThat(inFlight).isBetween(1L, 2 * 8_192L);
 
         alice.request(Messages.cancel(2, 1));
         venue.runMillis(5);
-        assertThat(venue.gateway(1).gauge("requests_in_flight")).isEqualTo(inFlight + 1);
+        long before = venue.sequence.entries.size();
         venue.quorum = true;
         venue.runMillis(5);
         assertThat(alice.last()).isInstanceOf(Response.OrderCancelled.class);
+        assertThat(alice.last().sequence()).as("of 80,000").isLessThan(before + 2 * inFlight);
 
         venue.runMillis(500);
         assertThat(crowd).allMatch(flooder -> flooder.outcomes().size() == 2_000);
-        assertThat(venue.gateway(1).gauge("requests_in_flight")).isZero();
+        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isZero();
     }
 
     @Test

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import meridian.core.Core;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -33,7 +35,7 @@ import meridian.simulator.Host;
 import meridian.simulator.SimulatedNetwork;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Three gateways, their clients and a clock, on the test's thread. Nothing happens except in {@link #runMillis}. */
+/** Three front ends, three gateway replicas, their clients and a clock, on the test's thread. Nothing happens except in {@link #runMillis}. */
 final class SteppedVenue implements Clock {
     static final String PASSWORD = "open.sesam";
     static final int ALICE = 2;
@@ -53,7 +55,8 @@ final class SteppedVenue implements Clock {
     boolean quorum = true;
 
     private final Fabric fabric = new Fabric(this);
-    private final List<SteppedGateway> gateways = new ArrayList<>();
+    private final List<SteppedFrontEnd> frontEnds = new ArrayList<>();
+    private final List<SteppedReplica> replicas = new ArrayList<>();
     private final List<LongConsumer> clients = new ArrayList<>();
     private long millis;
     private long operatorRequests;
@@ -63,42 +66,75 @@ final class SteppedVenue implements Clock {
         this(Setting.GATEWAY_CONNECTIONS.defaultValue());
     }
 
-    SteppedVenue(long connectionsPerGateway) {
-        this(connectionsPerGateway, 1);
+    SteppedVenue(long connectionsPerFrontEnd) {
+        this(connectionsPerFrontEnd, 1);
     }
 
-    SteppedVenue(long connectionsPerGateway, int desks) {
+    SteppedVenue(long connectionsPerFrontEnd, int desks) {
         cluster = new ClusterLayout(Path.of("unused"))
                 .nodes(NodeRole.GATEWAY, 3)
-                .set(Setting.GATEWAY_CONNECTIONS, connectionsPerGateway)
+                .nodes(NodeRole.ORDERS, 3)
+                .set(Setting.GATEWAY_CONNECTIONS, connectionsPerFrontEnd)
                 .set(Setting.GATEWAY_DESKS, desks)
                 .basePort(1_000)
                 .build();
         openForTrading();
-        cluster.nodes().forEach(node -> gateways.add(new SteppedGateway(this, node, ++incarnations)));
+        cluster.nodes(NodeRole.GATEWAY).forEach(node -> replicas.add(new SteppedReplica(this, node, ++incarnations)));
+        runMillis(1);
+        cluster.nodes(NodeRole.ORDERS).forEach(node -> frontEnds.add(new SteppedFrontEnd(this, node, ++incarnations)));
         runMillis(20);
     }
 
-    SteppedGateway gateway(int number) {
-        return gateways.get(number - 1);
+    SteppedFrontEnd frontEnd(int number) {
+        return frontEnds.get(number - 1);
+    }
+
+    List<SteppedFrontEnd> frontEnds() {
+        return frontEnds;
+    }
+
+    List<SteppedReplica> replicas() {
+        return replicas;
+    }
+
+    /** Both of those that serve it, until {@link #releaseReplicas}. Any other front end has one that goes on. */
+    void holdBackReplicasOf(int frontEnd) {
+        frontEnd(frontEnd).replicas().forEach(replica -> replica.cutFromStream = true);
+    }
+
+    void releaseReplicas() {
+        replicas.forEach(replica -> replica.cutFromStream = false);
+    }
+
+    /** Both of those that serve it. */
+    void lagReplicasOf(int frontEnd, long lagMillis) {
+        frontEnd(frontEnd).replicas().forEach(replica -> replica.lagNanos = MILLISECONDS.toNanos(lagMillis));
+    }
+
+    /** The state of the replica that has got furthest. */
+    Core core() {
+        return replicas.stream()
+                .map(SteppedReplica::core)
+                .max(Comparator.comparingLong(Core::sequence))
+                .orElseThrow();
     }
 
     List<InetSocketAddress> addresses() {
-        return gateways.stream().map(SteppedGateway::address).toList();
+        return frontEnds.stream().map(SteppedFrontEnd::address).toList();
     }
 
     void restart(int number) {
-        gateway(number).kill();
-        gateways.set(number - 1, new SteppedGateway(this, gateway(number).config(), ++incarnations));
+        frontEnd(number).kill();
+        frontEnds.set(number - 1, new SteppedFrontEnd(this, frontEnd(number).config(), ++incarnations));
     }
 
-    /** Starts a second process under a gateway's name, on another machine, and returns the number that it goes by here. */
+    /** Starts a second process under a front end's name, on another machine, and returns the number that it goes by here. */
     int startTwin(int number) {
-        NodeConfig first = gateway(number).config();
+        NodeConfig first = frontEnd(number).config();
         var moved =
                 new NodeConfig(first.id(), first.name(), first.roles(), "10.0.2.1", first.port(), first.directory());
-        gateways.add(new SteppedGateway(this, moved, ++incarnations));
-        return gateways.size();
+        frontEnds.add(new SteppedFrontEnd(this, moved, ++incarnations));
+        return frontEnds.size();
     }
 
     SimulatedNetwork newNetwork(String host) {
@@ -120,7 +156,8 @@ final class SteppedVenue implements Clock {
             }
             sequence.commitSome();
             clients.forEach(client -> client.accept(nanoTime()));
-            gateways.forEach(gateway -> gateway.step(nanoTime()));
+            frontEnds.forEach(frontEnd -> frontEnd.step(nanoTime()));
+            replicas.forEach(replica -> replica.step(nanoTime()));
         }
     }
 

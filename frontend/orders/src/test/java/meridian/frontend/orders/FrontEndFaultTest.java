@@ -26,25 +26,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class GatewayFaultTest {
+class FrontEndFaultTest {
     private final SteppedVenue venue = new SteppedVenue();
 
     @ParameterizedTest
-    @ValueSource(strings = {"killed", "frozen", "cut from the sequencers", "cut from the stream", "fenced"})
-    void aClientWhoseGatewayFailsMovesAndEveryOrderExecutesOnceInTime(String fault) {
+    @ValueSource(strings = {"killed", "frozen", "cut from the sequencers", "cut from the replicas"})
+    void aClientWhoseFrontEndFailsMovesAndEveryOrderExecutesOnceInTime(String fault) {
         LibraryClient alice = new LibraryClient(venue, ALICE);
-        SteppedGateway failing = alice.gateway();
+        SteppedFrontEnd failing = alice.frontEnd();
         trade(alice, 20);
         switch (fault) {
             case "killed" -> failing.kill();
             case "frozen" -> failing.frozen = true;
             case "cut from the sequencers" -> failing.cutFromSequencers = true;
-            case "cut from the stream" -> failing.cutFromStream = true;
-            default -> failing.closeRole();
+            default -> failing.downlink.cut = true;
         }
         trade(alice, 200);
         failing.frozen = fault.equals("killed");
-        failing.cutFromSequencers = failing.cutFromStream = false;
+        failing.cutFromSequencers = failing.downlink.cut = false;
         trade(alice, 80);
         venue.runMillis(10);
 
@@ -71,29 +70,26 @@ class GatewayFaultTest {
         assertThat(venue.count(RecordKind.LOGOUT, CAUTIOUS)).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aGatewayThatFallsBehindShedsItsClientsUnlessMostGatewaysDo(int lagging) {
+    @Test
+    void aFrontEndThatFallsBehindSendsItsClientsAway() {
         BareClient alice = loggedIn(venue, 1, ALICE, 0);
         for (int tenth = 1; tenth <= 60; tenth++) {
-            for (int gateway = 1; gateway <= lagging; gateway++) {
-                venue.gateway(gateway).lagNanos = MILLISECONDS.toNanos(50L * tenth);
-            }
+            venue.frontEnd(1).downlink.delayMillis = 50L * tenth;
             venue.runMillis(100);
         }
 
-        assertThat(alice.codes().contains(Code.CUT_OFF)).isEqualTo(lagging == 1);
+        assertThat(alice.codes()).contains(Code.CUT_OFF);
     }
 
     @Test
-    void theFirstGatewayToReturnTakesNoMoreClientsThanItHasFilesFor() {
+    void theFirstFrontEndToReturnTakesNoMoreClientsThanItHasFilesFor() {
         SteppedVenue small = new SteppedVenue(5);
-        small.gateway(2).kill();
-        small.gateway(3).kill();
+        small.frontEnd(2).kill();
+        small.frontEnd(3).kill();
         List<LibraryClient> crowd = IntStream.range(FIRST_OF_CROWD, FIRST_OF_CROWD + 8)
                 .mapToObj(id -> new LibraryClient(small, id))
                 .toList();
-        assertThat(small.gateway(1).gauge("sessions")).isEqualTo(5);
+        assertThat(small.frontEnd(1).gauge("sessions")).isEqualTo(5);
 
         small.restart(2);
         small.runMillis(1_000);
@@ -104,10 +100,10 @@ class GatewayFaultTest {
     @Test
     void aSlowReplayIsWaitedFor() {
         loggedIn(venue, 1, ALICE, 0);
-        venue.gateway(2).replaysWait = true;
+        venue.replicas().forEach(replica -> replica.replaysWait = true);
         BareClient resuming = loggedIn(venue, 2, ALICE, 1);
         venue.runMillis(5_000);
-        venue.gateway(2).replaysWait = false;
+        venue.replicas().forEach(replica -> replica.replaysWait = false);
         venue.runMillis(5);
 
         assertThat(resuming.responses).hasSize(3);
@@ -119,7 +115,7 @@ class GatewayFaultTest {
         IntStream.range(0, 20_000).forEach(order -> alice.order());
         venue.runMillis(30);
         assertThat(alice.session.unanswered()).isBetween(5_000, 19_000);
-        alice.gateway().kill();
+        alice.frontEnd().kill();
         venue.runMillis(1_000);
 
         assertThat(alice.outcomes()).hasSize(20_000);
@@ -132,7 +128,7 @@ class GatewayFaultTest {
         venue.quorum = false;
         alice.order();
         venue.runMillis(1_500);
-        alice.gateway().kill();
+        alice.frontEnd().kill();
         venue.runMillis(500);
         venue.quorum = true;
         venue.runMillis(500);
@@ -141,15 +137,15 @@ class GatewayFaultTest {
     }
 
     @Test
-    void aSilentGatewaysSessionsAreEndedAfterTheTimeout() {
+    void aSilentFrontEndsSessionsAreEndedAfterTheTimeout() {
         BareClient cautious = withARestingOrder();
-        venue.gateway(1).frozen = true;
+        venue.frontEnd(1).frozen = true;
         venue.runMillis(2_900);
         assertThat(openOrders()).isEqualTo(1);
         venue.runMillis(200);
         assertThat(openOrders()).isZero();
 
-        venue.gateway(1).frozen = false;
+        venue.frontEnd(1).frozen = false;
         venue.runMillis(10);
         assertThat(((Response.OrderCancelled) cautious.responses.get(2)).reason())
                 .isEqualTo(CancelReason.Disconnected);
@@ -157,7 +153,7 @@ class GatewayFaultTest {
     }
 
     @Test
-    void aRestartedGatewaysOldSessionsAreEndedAtOnceAndItsNewOnesStay() {
+    void aRestartedFrontEndsOldSessionsAreEndedAtOnceAndItsNewOnesStay() {
         withARestingOrder();
         venue.restart(1);
         venue.runMillis(20);
@@ -169,7 +165,7 @@ class GatewayFaultTest {
     }
 
     @Test
-    void aGatewayThatRunsTwiceKeepsBothCopiesSessionsUntilOneFallsSilent() {
+    void aFrontEndThatRunsTwiceKeepsBothCopiesSessionsUntilOneFallsSilent() {
         venue.runMillis(400);
         int twin = venue.startTwin(1);
         venue.runMillis(100);
@@ -178,7 +174,7 @@ class GatewayFaultTest {
         venue.runMillis(8_000);
         assertThat(cautious.closed || bob.closed).isFalse();
 
-        venue.gateway(1).frozen = true;
+        venue.frontEnd(1).frozen = true;
         venue.runMillis(3_100);
         assertThat(openOrders()).isZero();
         assertThat(bob.closed).isFalse();
@@ -193,23 +189,11 @@ class GatewayFaultTest {
     }
 
     @Test
-    void aRebuiltGatewayServesAgain() {
-        BareClient before = withARestingOrder();
-        venue.gateway(1).closeRole();
-        venue.runMillis(100);
-        assertThat(before.closed).isTrue();
-        venue.gateway(1).openRole();
-        venue.runMillis(100);
-
-        assertThat(loggedIn(venue, 1, CAUTIOUS, 1).responses).startsWith(before.responses.toArray(Response[]::new));
-    }
-
-    @Test
     void drainingMovesClientsGraduallyAndDelaysNoOrder() throws Exception {
         List<LibraryClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
                 .mapToObj(id -> new LibraryClient(venue, id))
                 .toList();
-        SteppedGateway leaving = venue.gateway(1);
+        SteppedFrontEnd leaving = venue.frontEnd(1);
         FutureTask<Object> drain =
                 new FutureTask<>(() -> leaving.admin().actionAt("/admin/drain").perform(Map.of()));
         Thread operator = new Thread(drain);
@@ -232,9 +216,9 @@ class GatewayFaultTest {
     @Test
     void aDrainThatIsCalledOffLeavesNobodyUnread() throws Exception {
         LibraryClient alice = new LibraryClient(venue, ALICE);
-        SteppedGateway gateway = alice.gateway();
-        Admin.Action drain = gateway.admin().actionAt("/admin/drain");
-        gateway.lagNanos = SECONDS.toNanos(1) / 5;
+        SteppedFrontEnd frontEnd = alice.frontEnd();
+        Admin.Action drain = frontEnd.admin().actionAt("/admin/drain");
+        frontEnd.downlink.delayMillis = 200;
         alice.order();
         venue.runMillis(10);
         Thread.currentThread().interrupt();
@@ -250,8 +234,8 @@ class GatewayFaultTest {
     @Test
     void aClientNeverTakesAnotherClientsOutcomeForItsOwn() {
         LibraryClient alice = new LibraryClient(venue, ALICE);
-        int other = alice.gateway() == venue.gateway(1) ? 2 : 1;
-        alice.gateway().frozen = true;
+        int other = alice.frontEnd() == venue.frontEnd(1) ? 2 : 1;
+        alice.frontEnd().frozen = true;
         alice.order();
         loggedIn(venue, other, ALICE, 0).request(Messages.cancel(1, 99));
         venue.runMillis(1_000);
@@ -265,13 +249,13 @@ class GatewayFaultTest {
         LibraryClient alice = new LibraryClient(venue, ALICE);
         alice.order();
         venue.runMillis(10);
-        SteppedGateway awake = alice.gateway();
-        IntStream.rangeClosed(1, 3).mapToObj(venue::gateway).forEach(gateway -> gateway.frozen = gateway != awake);
+        SteppedFrontEnd awake = alice.frontEnd();
+        IntStream.rangeClosed(1, 3).mapToObj(venue::frontEnd).forEach(frontEnd -> frontEnd.frozen = frontEnd != awake);
         for (int abandoned = 0; abandoned < 2; abandoned++) {
             alice.session.changeGateway();
             venue.runMillis(2_000);
         }
-        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = false);
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.frontEnd(number).frozen = false);
         venue.runMillis(1_500);
 
         for (int stray = 0; stray < 2; stray++) {
@@ -286,14 +270,14 @@ class GatewayFaultTest {
     }
 
     @Test
-    void aGatewayThatFreezesSoonAfterAnOutageIsStillLeftInTime() {
+    void aFrontEndThatFreezesSoonAfterAnOutageIsStillLeftInTime() {
         LibraryClient alice = new LibraryClient(venue, ALICE);
         alice.order();
-        freezeAllGateways(5_000);
+        freezeAllFrontEnds(5_000);
         venue.runMillis(1_500);
         alice.longestWaitMillis = 0;
 
-        alice.gateway().frozen = true;
+        alice.frontEnd().frozen = true;
         alice.order();
         venue.runMillis(4_000);
 
@@ -301,10 +285,10 @@ class GatewayFaultTest {
         assertThat(alice.longestWaitMillis).isLessThan(1_500);
     }
 
-    private void freezeAllGateways(long millis) {
-        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = true);
+    private void freezeAllFrontEnds(long millis) {
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.frontEnd(number).frozen = true);
         venue.runMillis(millis);
-        IntStream.rangeClosed(1, 3).forEach(number -> venue.gateway(number).frozen = false);
+        IntStream.rangeClosed(1, 3).forEach(number -> venue.frontEnd(number).frozen = false);
     }
 
     @Test
@@ -333,6 +317,6 @@ class GatewayFaultTest {
     }
 
     private int openOrders() {
-        return venue.gateway(2).core().account(1).openOrders();
+        return venue.core().account(1).openOrders();
     }
 }

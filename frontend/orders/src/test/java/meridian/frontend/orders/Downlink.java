@@ -1,0 +1,98 @@
+package meridian.frontend.orders;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The way from all the replicas to one front end. What cannot get through waits, as it does in TCP. */
+final class Downlink {
+    boolean cut;
+    long delayMillis;
+    long bytesPerMilli = Long.MAX_VALUE;
+
+    private record Arrival(long dueNanos, Runnable delivery) {}
+
+    private final Clock clock;
+    private long busyUntilNanos;
+
+    Downlink(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** A desk dials only replicas, so its clients' links are left as they are. */
+    Network before(Network sockets) {
+        return new Network() {
+            private final Queue<Arrival> arrivals = new ArrayDeque<>();
+
+            @Override
+            public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
+                return sockets.connect(address, wire, heldUp(handler, arrivals));
+            }
+
+            @Override
+            public int poll(long maxWaitNanos) {
+                int work = sockets.poll(0);
+                while (!cut && !arrivals.isEmpty() && arrivals.element().dueNanos() <= clock.nanoTime()) {
+                    arrivals.remove().delivery().run();
+                }
+                return work;
+            }
+
+            @Override
+            public AutoCloseable listen(InetSocketAddress address, Wire wire, LinkHandler handler) {
+                return sockets.listen(address, wire, handler);
+            }
+
+            @Override
+            public AutoCloseable listenWithOthers(InetSocketAddress address, Wire wire, LinkHandler handler) {
+                return sockets.listenWithOthers(address, wire, handler);
+            }
+
+            @Override
+            public void wakeUp() {}
+
+            @Override
+            public void close() {
+                sockets.close();
+            }
+        };
+    }
+
+    private LinkHandler heldUp(LinkHandler handler, Queue<Arrival> arrivals) {
+        return new LinkHandler() {
+            @Override
+            public void onOpen(Link link) {
+                handler.onOpen(link);
+            }
+
+            @Override
+            public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+                byte[] copy = new byte[length];
+                frame.getBytes(offset, copy);
+                arrivals.add(new Arrival(dueNanos(length), () -> {
+                    if (link.isOpen()) {
+                        handler.onFrame(link, new UnsafeBuffer(copy), 0, length);
+                    }
+                }));
+            }
+
+            @Override
+            public void onClose(Link link, String reason) {
+                arrivals.add(new Arrival(dueNanos(0), () -> handler.onClose(link, reason)));
+            }
+        };
+    }
+
+    private long dueNanos(int bytes) {
+        busyUntilNanos = Math.max(busyUntilNanos, clock.nanoTime()) + bytes * 1_000_000L / bytesPerMilli;
+        return busyUntilNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    }
+}

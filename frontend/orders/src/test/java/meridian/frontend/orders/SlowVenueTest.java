@@ -1,0 +1,216 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static meridian.frontend.orders.BareClient.loggedIn;
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
+import static meridian.frontend.orders.SteppedVenue.LAST_OF_CROWD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.client.Response;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A venue that is slow all over, and what clients do then and afterwards. */
+class SlowVenueTest {
+    private final SteppedVenue venue = new SteppedVenue();
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 450, 900})
+    void whenEveryNodeIsShortOfProcessorTimeNobodyMoves(int cycleMillis) {
+        List<LibraryClient> crowd = crowd();
+        for (int tenth = 1; tenth <= 10; tenth++) {
+            for (SteppedNode node : nodes()) {
+                node.cycleMillis = cycleMillis * tenth / 10;
+            }
+            trade(crowd, 700);
+        }
+        trade(crowd, 4_000);
+        nodes().forEach(node -> node.cycleMillis = 1);
+        venue.runMillis(1_000);
+
+        assertThat(crowd).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
+    }
+
+    @Test
+    void nobodyMovesWhenAllReplicasLagAndOneLagsMore() {
+        List<LibraryClient> crowd = crowd();
+        for (int tenth = 1; tenth <= 60; tenth++) {
+            replica(1).lagNanos = MILLISECONDS.toNanos(30L * tenth);
+            replica(2).lagNanos = replica(3).lagNanos = MILLISECONDS.toNanos(Math.min(600, 30L * tenth));
+            trade(crowd, 100);
+        }
+
+        assertThat(crowd).allMatch(client -> client.logins == 1);
+    }
+
+    @Test
+    void aStallOfEveryCoreMovesNobody() {
+        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+        venue.runMillis(1_000);
+        venue.replicas().forEach(replica -> replica.cutFromStream = true);
+        alice.orders(1, 1);
+        venue.runMillis(1_500);
+        venue.releaseReplicas();
+        venue.runMillis(1_000);
+
+        assertThat(alice.closed).isFalse();
+        assertThat(alice.outcomes()).containsExactly(1L);
+    }
+
+    @Test
+    void aFrontEndThatHearsNobodySendsItsClientsAway() {
+        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+        venue.runMillis(1_000);
+        venue.frontEnd(1).downlink.cut = venue.frontEnd(1).cutFromSequencers = true;
+        venue.runMillis(1_000);
+
+        assertThat(alice.closed).isTrue();
+    }
+
+    @Test
+    void anOutageMovesNobodyAndAFrontEndThatFreezesAfterItIsLeftInTime() {
+        List<LibraryClient> crowd = crowd();
+        venue.quorum = false;
+        nodes().forEach(node -> node.frozen = true);
+        trade(crowd, 5_000);
+        venue.quorum = true;
+        nodes().forEach(node -> node.frozen = false);
+        trade(crowd, 2_000);
+        int logins = crowd.stream().mapToInt(client -> client.logins).sum();
+
+        crowd.forEach(client -> client.longestWaitMillis = 0);
+        venue.frontEnd(1).frozen = true;
+        trade(crowd, 4_000);
+
+        assertThat(crowd).allMatch(client -> client.longestWaitMillis < 1_000 && client.session.unanswered() == 0);
+        assertThat(logins).isEqualTo(crowd.size());
+    }
+
+    /** The others' own delay, of two round trips through their lag, comes on top of the time to leave. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFailedFrontEndIsLeftEvenIfTheOthersAreSlow(boolean frozen) {
+        List<LibraryClient> crowd = crowd();
+        for (int tenth = 1; tenth <= 20; tenth++) {
+            replica(1).lagNanos = replica(2).lagNanos = replica(3).lagNanos = MILLISECONDS.toNanos(19L * tenth);
+            trade(crowd, 100);
+        }
+        venue.frontEnd(1).frozen = frozen;
+        venue.frontEnd(1).cutFromSequencers = true;
+        trade(crowd, 4_000);
+
+        assertThat(crowd)
+                .allMatch(
+                        client -> client.frontEnd() != venue.frontEnd(1) && client.longestWaitMillis < 1_500 + 2 * 380);
+    }
+
+    @Test
+    void aHotSessionThatHasFallenBehindCatchesUpAtASlowFrontEnd() {
+        venue.setSocketBytes(1 << 20);
+        LibraryClient hot = new LibraryClient(venue, ALICE);
+        nodes().forEach(node -> node.cycleMillis = 100);
+        for (int millis = 0; millis < 8_000; millis++) {
+            venue.quorum = millis < 1_000 || millis > 1_600;
+            IntStream.range(0, 7).forEach(order -> hot.order());
+            venue.runMillis(1);
+        }
+
+        assertThat(hot.longestWaitMillis).isLessThan(1_500);
+        assertThat(hot.outcomes()).hasOnlyElementsOfType(Response.OrderAccepted.class);
+    }
+
+    /** Each quiet session needs more than an equal share of the venue, but together they need only half of it. */
+    @Test
+    void atThreeTimesCapacityTheQuietKeepUpAndTheFloodsAreAnsweredInTheEnd() {
+        venue.setSocketBytes(1 << 20);
+        List<LibraryClient> all = new ArrayList<>();
+        for (int id = LAST_OF_CROWD + 1; all.size() < 200; id++) {
+            venue.openSession(id);
+            all.add(new LibraryClient(venue, id));
+        }
+        List<LibraryClient> quiet = all.subList(0, 80);
+        List<LibraryClient> loud = all.subList(80, 200);
+        venue.sequence.recordsPerMilli = 10;
+        for (int millis = 0; millis < 12_000; millis++) {
+            for (int i = 0; i < 30; i++) {
+                (i < 5 ? quiet.get((5 * millis + i) % 80) : loud.get((25 * millis + i) % 120)).order();
+            }
+            venue.runMillis(1);
+        }
+        venue.sequence.recordsPerMilli = 1_000;
+        venue.runMillis(1_000);
+
+        assertThat(LibraryClient.longestWaitMillis(quiet)).isLessThan(2_000);
+        assertThat(all).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
+    }
+
+    @Test
+    void aFrontEndThatLagsTooLittleToBeFarBehindButTooMuchToKeepUpIsLeftInTime() {
+        venue.setSocketBytes(1 << 20);
+        List<LibraryClient> crowd = crowd();
+        SteppedFrontEnd slow = venue.frontEnd(1);
+        List<LibraryClient> busy =
+                crowd.stream().filter(client -> client.frontEnd() == slow).toList();
+        venue.runMillis(1_000);
+        for (int millis = 0; millis < 7_000; millis++) {
+            slow.downlink.delayMillis = Math.min(600, millis / 2);
+            for (int i = 0; i < 25; i++) {
+                busy.get((25 * millis + i) % busy.size()).order();
+            }
+            venue.runMillis(1);
+        }
+
+        venue.runMillis(2_000);
+
+        assertThat(busy).allMatch(client -> client.session.unanswered() == 0);
+        assertThat(LibraryClient.longestWaitMillis(busy)).isLessThan(2_000);
+    }
+
+    /** Its clients' responses, twice over, are about four times what the link carries. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 25})
+    void aFrontEndWithANarrowLinkIsLeftInTime(int ordersPerMilli) {
+        venue.setSocketBytes(1 << 20);
+        SteppedFrontEnd narrow = venue.frontEnd(1);
+        List<LibraryClient> busy =
+                crowd().stream().filter(client -> client.frontEnd() == narrow).toList();
+        venue.runMillis(1_000);
+        narrow.downlink.bytesPerMilli = 33L * ordersPerMilli;
+        for (int order = 0; order < 7_000 * ordersPerMilli; order++) {
+            busy.get(order % busy.size()).order();
+            venue.runMillis(order % ordersPerMilli == 0 ? 1 : 0);
+        }
+        venue.runMillis(2_000);
+
+        assertThat(busy).allMatch(client -> client.session.unanswered() == 0);
+        assertThat(LibraryClient.longestWaitMillis(busy)).isLessThan(2_000);
+    }
+
+    private SteppedReplica replica(int number) {
+        return venue.replicas().get(number - 1);
+    }
+
+    private List<SteppedNode> nodes() {
+        return Stream.<SteppedNode>concat(venue.frontEnds().stream(), venue.replicas().stream())
+                .toList();
+    }
+
+    private List<LibraryClient> crowd() {
+        return IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
+                .mapToObj(id -> new LibraryClient(venue, id))
+                .toList();
+    }
+
+    private void trade(List<LibraryClient> crowd, int millis) {
+        for (int elapsed = 0; elapsed < millis; elapsed += 50) {
+            crowd.forEach(LibraryClient::order);
+            venue.runMillis(50);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package meridian.frontend.orders;
+
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import meridian.delivery.DeliveryStatus;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+
+/** A real front end, with a test in place of the process around it. */
+final class SteppedFrontEnd extends SteppedNode {
+    final Downlink downlink;
+    boolean cutFromSequencers;
+
+    private final Map<FrontDesk, Network> desks = new LinkedHashMap<>();
+
+    SteppedFrontEnd(SteppedVenue venue, NodeConfig config, int incarnation) {
+        super(venue, config, incarnation);
+        downlink = new Downlink(venue);
+        Reception reception = new Reception(this, new DeliveryStatus(admin()));
+        while (desks.size() < reception.deskCount()) {
+            Network network = downlink.before(venue.newNetwork(config.host()));
+            var ingress = venue.sequence.new Entrance(config.id(), () -> venue.quorum && !cutFromSequencers);
+            desks.put(reception.openDesk(network, ingress), network);
+        }
+    }
+
+    InetSocketAddress address() {
+        return config().serviceAddress(NodeRole.ORDERS);
+    }
+
+    /** Those that serve it now. */
+    List<SteppedReplica> replicas() {
+        Set<?> names = (Set<?>) ((Map<?, ?>) admin().status().get("served_by")).get(NodeRole.GATEWAY.label());
+        return venue.replicas().stream()
+                .filter(replica -> names.contains(replica.config().name()))
+                .toList();
+    }
+
+    void kill() {
+        frozen = true;
+        desks.values().forEach(Network::close);
+    }
+
+    @Override
+    void cycle(long nowNanos) {
+        desks.forEach((desk, network) -> {
+            network.poll(0);
+            desk.doWork(nowNanos);
+        });
+    }
+}
