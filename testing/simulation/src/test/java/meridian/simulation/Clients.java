@@ -40,7 +40,7 @@ final class Clients implements Duty {
         this.scheduler = scheduler;
         this.process = process;
         SimulatedNetwork network = process.newNetwork();
-        List<InetSocketAddress> gateways = cluster.serviceAddresses(NodeRole.GATEWAY);
+        List<InetSocketAddress> gateways = cluster.serviceAddresses(NodeRole.ORDERS);
         subscribers = cluster.nodes(NodeRole.MARKETDATA).isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Subscribers(oracle, network, process, cluster));

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A machine comes back empty to a venue that has kept all its history, and its relay is slow to fetch that. */
 class EmptyMachineTest {
-    private static final Set<String> ON_THE_MACHINE = Set.of("relay-2", "gateway-1", "matching-1");
+    private static final Set<String> ON_THE_MACHINE = Set.of("relay-2", "gateway-1", "matching-1", "orders-1");
     private static final long HISTORY = 3_000;
 
     static LongStream seeds() {
@@ -47,8 +47,9 @@ class EmptyMachineTest {
             simulation.await(() -> gateway.whyNotAt(HISTORY)
                     .or(() -> named(venue, "matching-1").whyNotAt(HISTORY)));
 
-            // From here on no client is answered without the new machine's gateway and witness.
+            // From here on no client is answered without the new machine's front end, gateway and witness.
             List<Machine> stopped = venue.machines(node -> node.is(NodeRole.GATEWAY) && node != gateway
+                    || node.is(NodeRole.ORDERS) && !emptied.contains(node)
                     || node.config().name().equals("matching-2"));
             stopped.forEach(node -> node.process().kill());
             venue.clients.stopTrading();

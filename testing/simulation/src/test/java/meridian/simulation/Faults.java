@@ -101,8 +101,10 @@ final class Faults {
                 switch (kind) {
                     case SKEW_CLOCK -> machine -> machine.is(NodeRole.SEQUENCER);
                     case CHANGE_WITNESS -> machine -> machine.is(NodeRole.MATCHING);
-                    case DRAIN -> machine -> machine.is(NodeRole.GATEWAY);
-                    case CORRUPT -> machine -> !machine.is(NodeRole.RELAY);
+                    case DRAIN -> machine -> machine.is(NodeRole.ORDERS);
+                    case CORRUPT ->
+                        machine -> machine.is(NodeRole.SEQUENCER)
+                                || machine.config().isReplica();
                     default ->
                         venue.log.leaderId() != 0 && scheduler.oneIn(6)
                                 ? machine -> machine.config().id() == venue.log.leaderId()

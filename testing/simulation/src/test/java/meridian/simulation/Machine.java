@@ -10,7 +10,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import meridian.delivery.DeliveryStatus;
 import meridian.dropcopy.DropCopy;
+import meridian.frontend.clearing.Clearing;
+import meridian.frontend.feeds.Feeds;
+import meridian.frontend.orders.OrderFrontEnd;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
 import meridian.platform.Node;
@@ -102,10 +106,24 @@ final class Machine implements AutoCloseable {
             switch (config.role()) {
                 case SEQUENCER -> SimulatedConsensus.start(node, venue.log);
                 case RELAY -> Relay.start(node);
+                case ORDERS, FEEDS, CLEARING -> startFrontEnd(node);
                 default -> startReplica(node);
             }
         } catch (IOException | RuntimeException e) {
             throw new Violation(config.name() + " cannot start: " + e, e);
+        }
+    }
+
+    private void startFrontEnd(Node node) {
+        DeliveryStatus delivery = new DeliveryStatus(node.admin());
+        if (is(NodeRole.ORDERS)) {
+            OrderFrontEnd.start(node, delivery);
+        }
+        if (is(NodeRole.FEEDS)) {
+            Feeds.start(node, delivery);
+        }
+        if (is(NodeRole.CLEARING)) {
+            Clearing.start(node, delivery);
         }
     }
 
@@ -121,7 +139,7 @@ final class Machine implements AutoCloseable {
 
     /** Rare paths that announce themselves with no event, so that the test can tell that its seeds reach them. */
     void noteCoverage() {
-        if (!config.isReplica() && admin().number("stream_oldest") > 1) {
+        if ((is(NodeRole.SEQUENCER) || is(NodeRole.RELAY)) && admin().number("stream_oldest") > 1) {
             venue.trace.saw("history_expired");
         } else if (is(NodeRole.SNAPSHOTTER) && admin().number("archive_reads") > 0) {
             venue.trace.saw("archive_read");
@@ -130,6 +148,10 @@ final class Machine implements AutoCloseable {
 
     /** Holds at every moment. */
     void checkSafety() {
+        if (config.isFrontEnd()) {
+            Violation.unless(
+                    admin().number("copies_differed") == 0, () -> config.name() + " had two copies that differed");
+        }
         if (!config.isReplica()) {
             return;
         }
@@ -142,6 +164,12 @@ final class Machine implements AutoCloseable {
     }
 
     Optional<String> whyNotAt(long sequence) {
+        if (config.isFrontEnd()) {
+            return admin().whyNotReady()
+                    .or(() ->
+                            Optional.of("lacks a second replica").filter(why -> admin().number("replicas_serving") < 2))
+                    .map(reason -> config.name() + ": " + reason);
+        }
         long reached = admin().number(config.isReplica() ? "certified" : "sequence");
         Optional<String> why = admin().whyNotReady();
         if (reached < sequence) {

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * No frame between nodes may stop one. Bytes from nowhere would seldom pass the first check, so the input says which
  * frames of a working venue to spoil, and how. That reaches both ends of the stream, ingress, survey, checkpoint,
- * snapshot, hash, archive and gateway conversations. A peer that lies may well do other harm; that is what keys are for.
+ * snapshot, hash, archive and front-end conversations. A peer that lies may well do other harm; that is what keys are for.
  */
 class PeerFuzzTest {
     private static final int CHOICE_BYTES = 12;
@@ -100,7 +100,7 @@ class PeerFuzzTest {
         SNAPSHOTS(NodeRole.SNAPSHOTTER, NodeConfig::peerAddress),
         HASHES(NodeRole.MATCHING, NodeConfig::peerAddress),
         ARCHIVE(NodeRole.SNAPSHOTTER, NodeConfig::extraAddress),
-        BETWEEN_GATEWAYS(NodeRole.GATEWAY, NodeConfig::extraAddress);
+        RESPONSES(NodeRole.GATEWAY, node -> node.serviceAddress(NodeRole.GATEWAY));
 
         private final NodeRole server;
         private final Function<NodeConfig, InetSocketAddress> address;

@@ -36,6 +36,7 @@ class SimulationTest {
             "snapshot_unusable",
             "stream_torn",
             "cut_off",
+            "output_gap",
             "no_majority",
             "archive_read",
             "history_expired");
@@ -76,7 +77,7 @@ class SimulationTest {
         }
     }
 
-    /** The odd seeds run negated as well, which gives the same draws and each gateway two desks. */
+    /** The odd seeds run negated as well, which gives the same draws and each front end two threads. */
     private static LongStream seeds() {
         return LongStream.concat(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS),

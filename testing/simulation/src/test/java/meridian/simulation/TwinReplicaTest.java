@@ -18,53 +18,34 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** One node runs on two machines at once, as when a replaced machine comes back. Clients trade throughout. */
 class TwinReplicaTest {
-    private static final String SUPERSEDED = "a later start of this gateway is running";
-
     private final List<Machine> twins = new ArrayList<>();
     private Venue venue;
     private Simulation simulation;
 
-    /** Negative seeds give each gateway two desks. */
+    /** Negative seeds give each front end two threads. */
     static LongStream seeds() {
         return LongStream.rangeClosed(-10, 20);
     }
 
+    /** Both announce themselves under one ID, and hear each other's responses. Neither may have the other's sessions ended. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void theEarlierStartOfAGatewayStandsDownUntilTheLaterIsGone(long seed) {
+    void aFrontEndAndItsTwinBothServeUntilOneIsGone(long seed) {
         open(seed);
-        Machine earlier =
-                venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
-        await("it to serve", () -> venue.isListening(earlier.config().serviceAddress()));
+        Machine earlier = venue.machines(machine -> machine.is(NodeRole.ORDERS)).get(0);
         int earlierIncarnation = announcedIncarnation(earlier);
-
         Machine later = startTwinOf(earlier);
-        await(
-                "the earlier start to stand down",
-                () -> earlier.admin().whyNotReady("twin").equals(Optional.of(SUPERSEDED)));
+        runFor(2, () -> {}); // The earlier one's sessions are ended once, as after a restart.
+        long loggedOut = earlier.admin().number("closed_logged_out");
 
-        runFor(2, () -> {}); // Its last announcement may be on its way.
         Set<Integer> announced = new HashSet<>();
-        runFor(
-                10,
-                () -> { // Longer than any silence after which it would return.
-                    announced.add(announcedIncarnation(earlier));
-                    assertThat(venue.isListening(earlier.config().serviceAddress()))
-                            .isFalse();
-                    assertThat(later.admin().whyNotReady("twin")).isEmpty();
-                });
-        assertThat(venue.trace.story())
-                .filteredOn(line -> line.contains(SUPERSEDED))
-                .hasSize(1);
-        // Not at every instant: the rings are so small here that a burst makes every gateway reopen its role.
-        await("the later start to serve", () -> later.admin().whyNotReady().isEmpty());
-        assertThat(announced).hasSize(1).doesNotContain(earlierIncarnation);
+        runFor(10, () -> announced.add(announcedIncarnation(earlier)));
+        assertThat(announced).hasSize(2);
 
         later.process().kill();
-        await(
-                "the earlier start to serve again",
-                () -> venue.isListening(earlier.config().serviceAddress()));
-        await("it to announce itself", () -> announcedIncarnation(earlier) == earlierIncarnation);
+        runFor(4, () -> {});
+        assertThat(announcedIncarnation(earlier)).isEqualTo(earlierIncarnation);
+        assertThat(earlier.admin().number("closed_logged_out")).isEqualTo(loggedOut);
         simulation.settle();
     }
 

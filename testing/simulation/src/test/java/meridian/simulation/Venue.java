@@ -3,6 +3,7 @@ package meridian.simulation;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import meridian.platform.ClusterConfig;
@@ -66,6 +67,8 @@ final class Venue implements AutoCloseable {
                 .nodes(NodeRole.MARKETDATA, feeds)
                 .nodes(NodeRole.DROPCOPY, feeds)
                 .nodes(NodeRole.SNAPSHOTTER, 2)
+                .nodes(NodeRole.ORDERS, scheduler.between(2, 3))
+                .nodes(Set.of(NodeRole.FEEDS, NodeRole.CLEARING), feeds)
                 .set(Setting.INITIAL_RULES, scheduler.between(1, 2))
                 .set(Setting.SEGMENT_MB, scheduler.between(2, 16))
                 .set(Setting.RECENT_OUTPUT_MB, 8 << scheduler.between(0, 3))
@@ -74,6 +77,7 @@ final class Venue implements AutoCloseable {
                 .set(Setting.RETAIN_MESSAGES, scheduler.oneIn(4) ? Long.MAX_VALUE : scheduler.between(0, 200))
                 .set(Setting.GATEWAY_TIMEOUT_MS, 2_000)
                 .set(Setting.GATEWAY_DESKS, desks)
+                .set(Setting.FEEDS_THREADS, desks)
                 .build();
     }
 
