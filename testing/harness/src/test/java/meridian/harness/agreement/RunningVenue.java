@@ -38,6 +38,9 @@ final class RunningVenue implements AutoCloseable {
     /** A second session of Bob's, which can make history faster than the example's rate limit allows. */
     private static final int BOB_UNLIMITED = 20;
 
+    /** Fewer than a desk always has credits for, so that none is shed on a slow machine. */
+    private static final int ORDERS_AT_ONCE = 500;
+
     final LocalCluster cluster;
 
     RunningVenue(ClusterLayout layout) {
@@ -71,10 +74,12 @@ final class RunningVenue implements AutoCloseable {
     /** Places and cancels orders, and returns the number of the last record. */
     long churn(int orders) {
         try (TraderClient bob = trader(BOB_UNLIMITED)) {
-            IntStream.range(0, orders)
-                    .mapToObj(order -> bob.place(quietBid(10)))
-                    .toList()
-                    .forEach(Venue::outcome);
+            for (int left = orders; left > 0; left -= ORDERS_AT_ONCE) {
+                IntStream.range(0, Math.min(left, ORDERS_AT_ONCE))
+                        .mapToObj(order -> bob.place(quietBid(10)))
+                        .toList()
+                        .forEach(Venue::outcome);
+            }
             Response.MassCancelled done = Venue.outcome(bob.massCancel(BITCOIN));
             assertThat(done.count()).isEqualTo(orders);
             return done.sequence();

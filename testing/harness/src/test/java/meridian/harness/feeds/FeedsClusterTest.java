@@ -59,7 +59,6 @@ class FeedsClusterTest {
         cluster = LocalCluster.create(
                 Layout.SPREAD
                         .withTwoFrontEnds(directory)
-                        .nodes(NodeRole.GATEWAY, 1)
                         .nodes(NodeRole.RELAY, 1)
                         .nodes(NodeRole.SNAPSHOTTER, 1),
                 node -> Launch.supervised());
