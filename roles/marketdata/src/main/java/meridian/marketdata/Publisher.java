@@ -35,6 +35,11 @@ final class Publisher implements Role {
     }
 
     @Override
+    public long idleNanos() {
+        return looks.idleNanos(Role.super.idleNanos());
+    }
+
+    @Override
     public void close() {
         frontEnds.outlets().close();
     }

@@ -44,6 +44,11 @@ public final class PacedLooks {
                 question, MICROSECONDS.toNanos(lookMicros) * CORE_SHARE_ONE_IN, () -> replica.ask(look, reply)));
     }
 
+    /** How long the role may wait before it polls again. */
+    public long idleNanos(long otherwiseNanos) {
+        return waiting.isEmpty() ? otherwiseNanos : Math.min(otherwiseNanos, BURST_NANOS / 2);
+    }
+
     public int poll(long nowNanos) {
         int asked = 0;
         while (!waiting.isEmpty() && allowance.isLeft(nowNanos)) {

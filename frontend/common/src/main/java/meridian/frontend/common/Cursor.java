@@ -11,7 +11,11 @@ import org.agrona.DirectBuffer;
  * resuming and falling behind are one case, and none of them can skip or repeat a message.
  */
 public final class Cursor {
-    private static final int MESSAGES_PER_REPLAY = Miniature.size(2_048, 16);
+    private static final int FIRST_REPLAY_MESSAGES = Miniature.size(512, 4);
+
+    /** One replay is asked for at a time, so they grow until they outrun a busy feed even when a round trip takes 100 ms. */
+    private static final int MOST_REPLAY_MESSAGES = Miniature.size(16_384, 32);
+
     private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(2);
     private static final long LONGEST_RETRY_NANOS = MILLISECONDS.toNanos(250);
 
@@ -19,6 +23,7 @@ public final class Cursor {
     private final SharedStream stream;
     private long next;
     private Replaying replay;
+    private int replayMessages = FIRST_REPLAY_MESSAGES;
     private long askedAtNanos;
     private long retryNanos;
     private long oldestRetained;
@@ -69,7 +74,7 @@ public final class Cursor {
                 && connection.replayTurns.isFree()) {
             askedAtNanos = nowNanos;
             replay = new Replaying(next);
-            connection.replayTurns.take(new Replay(stream.key, next, MESSAGES_PER_REPLAY), replay);
+            connection.replayTurns.take(new Replay(stream.key, next, replayMessages), replay);
         }
         return run;
     }
@@ -104,6 +109,7 @@ public final class Cursor {
         @Override
         public void onEnd() {
             ended = true;
+            replayMessages = run.holds(from + replayMessages - 1) ? Math.min(4 * replayMessages, MOST_REPLAY_MESSAGES) : replayMessages;
             retryNanos = run.holds(from) ? 0 : Math.min(2 * retryNanos + FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
             connection.serveSoon();
         }

@@ -12,7 +12,7 @@ final class Login {
     private static final Pattern SESSION_ID = Pattern.compile("[0-9]{1,6}");
 
     private enum State {
-        /** It waits out a wrong password, or for a replica that is up to date. */
+        /** It waits out a wrong password, or was refused by a replica that is behind and may not know the session yet. */
         HELD,
         QUEUED,
         ASKED,
@@ -84,7 +84,7 @@ final class Login {
             } else {
                 connection.onAccessLost();
             }
-        } else if (!answer.current()) {
+        } else if (!answer.admits() && !answer.current()) {
             state = State.HELD;
         } else {
             state = State.DECIDED;

@@ -11,7 +11,8 @@ import meridian.platform.Allowance;
 
 /** Puts one thread's requests for history to the replicas, in turn, and at a pace that leaves the links to live output. */
 final class Replays {
-    private static final long COST_NANOS = MICROSECONDS.toNanos(250);
+    private static final long LEAST_COST_NANOS = MICROSECONDS.toNanos(250);
+    private static final long MESSAGE_COST_NANOS = 125;
     private static final long BURST_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_PER_CONNECTION = 4;
 
@@ -49,7 +50,7 @@ final class Replays {
         while (!waiting.isEmpty() && allowance.isLeft(nowNanos)) {
             Waiting next = waiting.remove();
             if (next.reader().isWanted()) {
-                allowance.spend(COST_NANOS, nowNanos);
+                allowance.spend(Math.max(LEAST_COST_NANOS, next.wanted().limit() * MESSAGE_COST_NANOS), nowNanos);
                 replicas.replay(next.wanted(), next.reader());
                 asked++;
             }

@@ -7,12 +7,13 @@ import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
 
 /**
- * The newest messages of one stream, encoded once for all of a thread's clients that follow it. It holds between a half and a
- * whole second of them, or a few megabytes. That is also what lets a replay join up with live output, which is always ahead of it.
+ * The newest messages of one stream, encoded once for all of a thread's clients that follow it. It holds enough for a client that
+ * has waited out a silent front end before coming here. It is also what lets a replay join up with live output, which is always
+ * ahead of it.
  */
 public final class SharedStream {
-    private static final long RUN_NANOS = MILLISECONDS.toNanos(500);
-    private static final int MAX_RUN_BYTES = Miniature.size(2 << 20, 1 << 10);
+    private static final long RUN_NANOS = MILLISECONDS.toNanos(1500);
+    private static final int MAX_RUN_BYTES = Miniature.size(8 << 20, 1 << 10);
 
     final int key;
     final MessageRun.Encoding encoding;

@@ -30,11 +30,14 @@ final class SupplyWatch implements Asker {
     private boolean probing;
     private long probedAtNanos;
     private long currentAtNanos;
+    private long cycleAtNanos;
+    private long heldUpAtNanos;
 
     SupplyWatch(ReplicaPair replicas, long nowNanos) {
         this.replicas = replicas;
         probedAtNanos = nowNanos - PROBE_INTERVAL_NANOS;
-        currentAtNanos = nowNanos - MAX_BEHIND_NANOS;
+        currentAtNanos = heldUpAtNanos = nowNanos - MAX_BEHIND_NANOS;
+        cycleAtNanos = nowNanos;
     }
 
     boolean isFresh(long nowNanos) {
@@ -43,11 +46,15 @@ final class SupplyWatch implements Asker {
             probedAtNanos = nowNanos;
             replicas.ask(Question.LOGIN, PROBE, this);
         }
+        heldUpAtNanos = nowNanos - cycleAtNanos > MAX_ROUND_TRIP_NANOS / 3 ? nowNanos : heldUpAtNanos;
+        cycleAtNanos = nowNanos;
+        return replicas.stalledNanos(nowNanos) <= MAX_STALLED_NANOS && !hasSlowLinks(nowNanos) && nowNanos - currentAtNanos < MAX_BEHIND_NANOS;
+    }
+
+    /** A round trip during which this thread was itself held up says nothing about a link. With no link at all, output soon stalls. */
+    private boolean hasSlowLinks(long nowNanos) {
         long roundTripNanos = replicas.roundTripNanos(nowNanos);
-        boolean unlinked = roundTripNanos == Long.MAX_VALUE; // Then it soon stalls, unless a replica comes back.
-        return replicas.stalledNanos(nowNanos) <= MAX_STALLED_NANOS
-                && (unlinked || roundTripNanos <= MAX_ROUND_TRIP_NANOS)
-                && nowNanos - currentAtNanos < MAX_BEHIND_NANOS;
+        return roundTripNanos != Long.MAX_VALUE && Math.min(roundTripNanos, nowNanos - heldUpAtNanos) > MAX_ROUND_TRIP_NANOS;
     }
 
     @Override
