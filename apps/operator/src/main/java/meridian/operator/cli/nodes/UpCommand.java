@@ -36,6 +36,9 @@ public final class UpCommand extends ClusterCommand {
     /** Five copies of the stream share one disk here. */
     private static final int LOCAL_RETAIN_MB = 2_048;
 
+    /** Sequencers and relays keep their newest segments in memory, and even an idle venue fills those in the end. */
+    private static final int LOCAL_SEGMENT_MB = 16;
+
     private static final int USUAL_PORTS = 256;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
@@ -140,7 +143,7 @@ public final class UpCommand extends ClusterCommand {
 
     private ClusterLayout layout() {
         ClusterLayout layout = kind.withTwoFrontEnds(target.file().getParent());
-        layout.set(Setting.RETAIN_MB, LOCAL_RETAIN_MB);
+        layout.set(Setting.RETAIN_MB, LOCAL_RETAIN_MB).set(Setting.SEGMENT_MB, LOCAL_SEGMENT_MB);
         counts.forEach(layout::count);
         settings.forEach(layout::set);
         if (tls) {
