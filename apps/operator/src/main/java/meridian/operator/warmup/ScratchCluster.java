@@ -122,8 +122,8 @@ public final class ScratchCluster implements AutoCloseable {
         Set<NodeRole> inFront =
                 roles.stream().flatMap(role -> role.inFront().stream()).collect(Collectors.toSet());
         if (!inFront.isEmpty()) {
-            nodes.add(new NodeConfig(
-                    VENUE_ID + 2, "scratch-front-end", inFront, host, venuePort - NodeConfig.PORTS, directory));
+            int frontPort = venuePort - NodeConfig.PORTS - inFront.size();
+            nodes.add(new NodeConfig(VENUE_ID + 2, "scratch-front-end", inFront, host, frontPort, directory));
         }
         return new ClusterConfig(
                 "scratch",
