@@ -7,7 +7,12 @@ import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
@@ -36,7 +41,8 @@ class LiquidatorTest implements Proposer {
 
     private final Core core = new Core((channel, key, number, message, offset, length) -> {});
     private final Sender send = new Sender(core::onRecord);
-    private final Liquidator liquidator = new Liquidator(core, this, send.nowNanos());
+    private final Liquidator liquidator = new Liquidator(this, send.nowNanos());
+    private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
     private final int hedge;
     private int accounts;
     private Runnable beforeProposal = () -> {};
@@ -218,9 +224,18 @@ class LiquidatorTest implements Proposer {
         return true;
     }
 
+    /** The look is taken a millisecond later, and certified two after that. */
     @Override
-    public long certified() {
-        return core.sequence();
+    public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        inMillis(1, () -> {
+            T seen = look.apply(core);
+            inMillis(2, () -> answer.accept(seen));
+        });
+    }
+
+    private void inMillis(int millis, Runnable task) {
+        tasks.computeIfAbsent(send.nowNanos() + TimeUnit.MILLISECONDS.toNanos(millis), due -> new ArrayList<>())
+                .add(task);
     }
 
     @Override
@@ -239,6 +254,9 @@ class LiquidatorTest implements Proposer {
         for (int past = 0; past < millis; past++) {
             send.advance(TimeUnit.MILLISECONDS.toNanos(1));
             everyMillisecond.run();
+            while (!tasks.isEmpty() && tasks.firstKey() <= send.nowNanos()) {
+                tasks.pollFirstEntry().getValue().forEach(Runnable::run);
+            }
             liquidator.poll(send.nowNanos());
         }
     }

@@ -16,11 +16,6 @@ public final class Risk implements RoleFactory {
     }
 
     @Override
-    public boolean readsCore() {
-        return true;
-    }
-
-    @Override
     public Role open(ReplicaContext replica) {
         return new RiskRole(new Queries(replica), new Liquidator(replica), new VenueWatch(replica));
     }
@@ -30,6 +25,11 @@ public final class Risk implements RoleFactory {
         public int poll(long nowNanos) {
             watch.poll(nowNanos);
             return liquidator.poll(nowNanos) + queries.poll(nowNanos);
+        }
+
+        @Override
+        public long idleNanos() {
+            return liquidator.isBusy() ? Liquidator.STEP_NANOS : Role.super.idleNanos();
         }
 
         @Override

@@ -4,11 +4,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
-import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
-import meridian.protocol.sbe.InstrumentStatus;
+import meridian.risk.liquidation.Ranking.BookSide;
 
 /**
  * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest
@@ -25,7 +25,6 @@ final class DistressedAccount {
     /** A round has only one position below this share of the largest, so that dust on many books cannot draw it out. */
     private static final int SMALL_SHARE = 16;
 
-    private final Core core;
     private final DeleveragingQueues deleveraging;
     private final int id;
     private final BitSet tried = new BitSet();
@@ -34,11 +33,11 @@ final class DistressedAccount {
     private int rounds;
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
+    private boolean underReview;
     private Proposal last;
     private long proposedAtNanos;
 
-    DistressedAccount(Core core, DeleveragingQueues deleveraging, int id, long nowNanos) {
-        this.core = core;
+    DistressedAccount(DeleveragingQueues deleveraging, int id, long nowNanos) {
         this.deleveraging = deleveraging;
         this.id = id;
         this.dueAtNanos = nowNanos;
@@ -49,46 +48,66 @@ final class DistressedAccount {
     }
 
     boolean due(long nowNanos) {
-        return nowNanos - dueAtNanos >= 0;
+        return !underReview && nowNanos - dueAtNanos >= 0;
+    }
+
+    /** Returns the look that {@link #review} needs. The account is not due again before {@link #endReview}. */
+    Function<Core, AccountState> beginReview(long nowNanos) {
+        underReview = true;
+        dueAtNanos = nowNanos + CHECK_NANOS;
+        Proposal proposal = last;
+        boolean mayDeleverage = proposal != null && proposal.counterparties().length == 0;
+        Ranking ranking =
+                mayDeleverage ? deleveraging.of(BookSide.opposing(proposal.instrumentId(), proposal.size())) : null;
+        return core -> AccountState.look(core, id, proposal, ranking);
+    }
+
+    /** For when there was nothing to propose, or the proposal has been sent. */
+    void endReview() {
+        underReview = false;
     }
 
     /** Returns null if there is nothing to propose yet. */
-    Proposal review(long nowNanos) {
-        dueAtNanos = nowNanos + CHECK_NANOS;
-        AccountView account = core.account(id);
+    Proposal review(AccountState state, long nowNanos) {
+        AccountView account = state.account();
         if (last != null) {
             if (account.liquidationCount() == last.liquidationCount()
                     && nowNanos - proposedAtNanos < IGNORED_AFTER_NANOS) {
                 return null;
             }
             int instrumentId = last.instrumentId();
-            long size = core.positionSize(id, instrumentId);
-            if (size != 0 && isUrgent(account) && last.counterparties().length == 0) {
-                int[] counterparties = deleveraging.firstOpposing(instrumentId, size);
-                if (counterparties == null) {
+            long size = state.size(instrumentId);
+            boolean sameSide = size != 0 && Long.signum(size) == Long.signum(last.size());
+            if (sameSide && state.isUrgent() && last.counterparties().length == 0) {
+                Ranking.Opponents opponents = state.opponents();
+                if (opponents == null) {
+                    deleveraging.order(BookSide.opposing(instrumentId, size));
                     return null;
                 }
-                if (counterparties.length > 0) {
-                    return propose(account, instrumentId, counterparties, nowNanos);
+                if (opponents.outdated()) {
+                    deleveraging.discard(opponents.ranking());
+                }
+                if (opponents.accountIds().length > 0) {
+                    return propose(state, instrumentId, opponents.accountIds(), nowNanos);
                 }
             }
             progressed |= Math.abs(size) < Math.abs(last.size());
             tried.set(instrumentId);
             last = null;
         }
-        int next = nextPosition(account);
+        int next = nextPosition(state);
         // An account with an open order gets no rest. Without a new round, none of its positions would be named again.
         if (next == 0 && (progressed || account.openOrders() > 0)) {
             startRound();
             restNanos = FIRST_REST_NANOS;
-            next = nextPosition(account);
+            next = nextPosition(state);
         }
         if (next != 0 || account.openOrders() > 0) {
-            return propose(account, next, NOBODY, nowNanos);
+            return propose(state, next, NOBODY, nowNanos);
         }
         startRound();
         dueAtNanos = nowNanos + restNanos;
-        restNanos = Math.min(2 * restNanos, isUrgent(account) ? FIRST_REST_NANOS : LONGEST_REST_NANOS);
+        restNanos = Math.min(2 * restNanos, state.isUrgent() ? FIRST_REST_NANOS : LONGEST_REST_NANOS);
         return null;
     }
 
@@ -99,23 +118,18 @@ final class DistressedAccount {
         progressed = false;
     }
 
-    private static boolean isUrgent(AccountView account) {
-        MarginView margin = account.margin();
-        return margin.equity() < (margin.maintenance() + account.positions().size() + 1) / 2;
-    }
-
-    private Proposal propose(AccountView account, int instrumentId, int[] counterparties, long nowNanos) {
-        long size = core.positionSize(id, instrumentId);
-        last = new Proposal(core.sequence(), id, instrumentId, size, account.liquidationCount(), counterparties);
+    private Proposal propose(AccountState state, int instrumentId, int[] counterparties, long nowNanos) {
+        AccountView account = state.account();
+        long maintenance = account.margin().maintenance();
+        last = new Proposal(
+                id, maintenance, instrumentId, state.size(instrumentId), account.liquidationCount(), counterparties);
         proposedAtNanos = nowNanos;
         return last;
     }
 
     /** The instrument of this round's next position, or 0. The small ones take turns at the round's last place. */
-    private int nextPosition(AccountView account) {
-        List<PositionView> positions = account.positions().stream()
-                .filter(position -> position.size() != 0)
-                .filter(position -> core.instrument(position.instrumentId()).status() == InstrumentStatus.Open)
+    private int nextPosition(AccountState state) {
+        List<PositionView> positions = state.closable().stream()
                 .sorted(Comparator.comparingLong(DistressedAccount::value).reversed())
                 .toList();
         for (int place = 0; place < positions.size() && !triedSmall; place++) {

@@ -1,9 +1,13 @@
 package meridian.risk.liquidation;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import meridian.core.Core;
 import meridian.platform.Admin;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -14,21 +18,33 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Finds accounts below their maintenance margin and proposes their liquidation. The core judges each proposal afresh,
  * so one that is late or made twice does no harm, and risk replicas need not know of each other.
+ *
+ * <p>It reads the core only through looks: in each step one slice of the {@link Scan}, one of a ranking, and a few accounts. Their
+ * answers are certified, which matters because the core cannot check the ranking of counterparties.
  */
 public final class Liquidator {
-    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final int ACCOUNTS_PER_STEP = 512;
+    public static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** An idle role is polled this seldom, and a pass must not begin late for that. */
+    private static final long BUSY_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
     private static final int REVIEWS_PER_STEP = 32;
+    /** Being looked at, or waiting for their proposal's turn. */
+    private static final int MOST_UNDER_REVIEW = 128;
 
     /** At most 2,000 a second: under 1% of peak traffic, however many accounts a crash puts under water at once. */
     private static final int PROPOSALS_PER_STEP = 4;
 
+    private record Unsent(DistressedAccount account, Proposal proposal, long turn) {}
+
     private final Proposer proposer;
-    private final Core core;
+    private final Looks looks;
+    private final Scan scan;
     private final DeleveragingQueues deleveraging;
-    private final PassSchedule passes;
     private final ReviewQueue distressed = new ReviewQueue();
-    private final Queue<Proposal> uncertified = new ArrayDeque<>();
+    private final Queue<Unsent> unsent = new PriorityQueue<>(Comparator.comparingInt(
+                    (Unsent next) -> -ReviewQueue.classOf(next.proposal().maintenance()))
+            .thenComparingLong(Unsent::turn));
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
     private final LiquidateEncoder liquidate =
@@ -36,83 +52,117 @@ public final class Liquidator {
     private final AtomicLong proposed = new AtomicLong();
     private final AtomicLong distressedCount = new AtomicLong();
     private long stepAtNanos;
-    private int nextAccountId = 1;
+    private long scanRestsUntilNanos;
+    private int underReview;
+    private int proposalsLeft;
+    private long turns;
 
     public Liquidator(ReplicaContext replica) {
-        this(replica.core(), Proposer.of(replica), replica.node().clock().nanoTime());
+        this(Proposer.of(replica), replica.node().clock().nanoTime());
         Admin admin = replica.node().admin();
         admin.counter("liquidations_proposed", "Liquidations proposed by this replica", proposed::get);
         admin.gauge("accounts_distressed", "Accounts below their maintenance margin", distressedCount::get);
     }
 
-    public Liquidator(Core core, Proposer proposer, long nowNanos) {
-        this.core = core;
+    public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
-        deleveraging = new DeleveragingQueues(core);
+        looks = new Looks(proposer);
+        scan = new Scan(nowNanos);
+        deleveraging = new DeleveragingQueues(looks);
         stepAtNanos = nowNanos;
-        passes = new PassSchedule(core::markPrice, nowNanos);
+        scanRestsUntilNanos = nowNanos;
     }
 
-    /** Returns the proposals sent. Scanning does not count as work, so that an idle replica sleeps between steps. */
+    /** Returns the proposals sent. Looking does not count as work, so that an idle replica sleeps between steps. */
     public int poll(long nowNanos) {
-        if (nowNanos - stepAtNanos < STEP_NANOS || !proposer.current()) {
+        if (!proposer.current()) {
             return 0;
         }
-        stepAtNanos = nowNanos;
-        int sent = sendCertified();
-        scan(nowNanos);
-        deleveraging.step(nowNanos);
-        if (proposer.hasRoom()) {
-            review(nowNanos);
+        if (nowNanos - stepAtNanos >= STEP_NANOS) {
+            stepAtNanos = nowNanos;
+            proposalsLeft = PROPOSALS_PER_STEP;
+            if (looks.hasRoom()) {
+                step(nowNanos);
+            }
+            distressedCount.lazySet(distressed.size());
         }
-        distressedCount.lazySet(distressed.size());
-        return sent;
+        return send();
     }
 
-    private void scan(long nowNanos) {
-        int last = Math.min(nextAccountId + ACCOUNTS_PER_STEP - 1, core.highestAccountId());
-        for (; nextAccountId <= last; nextAccountId++) {
-            if (core.belowMaintenance(nextAccountId)) {
-                long maintenance = core.margin(nextAccountId).maintenance();
-                if (distressed.lacks(nextAccountId, maintenance)) {
-                    distressed.add(new DistressedAccount(core, deleveraging, nextAccountId, nowNanos), maintenance);
-                }
-            }
+    /** Whether it wants its next step on time. */
+    public boolean isBusy() {
+        return !distressed.isEmpty() || scanRestsUntilNanos - stepAtNanos < BUSY_AHEAD_NANOS;
+    }
+
+    private void step(long nowNanos) {
+        if (nowNanos - scanRestsUntilNanos >= 0) {
+            boolean anyDistressed = !distressed.isEmpty();
+            looks.ask(core -> scan.next(core, nowNanos, anyDistressed), this::onSlice);
         }
-        if (nextAccountId > core.highestAccountId()
-                && passes.begins(nowNanos, core.sequence(), !distressed.isEmpty())) {
-            nextAccountId = 1;
+        deleveraging.step(nowNanos);
+        if (proposer.hasRoom()) {
+            beginReviews(nowNanos);
+        }
+    }
+
+    private void onSlice(Scan.Slice slice) {
+        scanRestsUntilNanos = slice.restUntilNanos();
+        for (Scan.Found found : slice.distressed()) {
+            if (distressed.lacks(found.accountId(), found.maintenance())) {
+                distressed.add(
+                        new DistressedAccount(deleveraging, found.accountId(), stepAtNanos), found.maintenance());
+            }
         }
     }
 
     /** In turn, so that an account that cannot be closed keeps no other waiting. */
-    private void review(long nowNanos) {
-        int proposals = 0;
+    private void beginReviews(long nowNanos) {
+        List<DistressedAccount> accounts = new ArrayList<>();
+        List<Function<Core, AccountState>> accountLooks = new ArrayList<>();
         for (int left = Math.min(REVIEWS_PER_STEP, distressed.size());
-                left > 0 && proposals < PROPOSALS_PER_STEP;
+                left > 0 && underReview < MOST_UNDER_REVIEW;
                 left--) {
             DistressedAccount account = distressed.take();
-            if (account.due(nowNanos)) {
-                if (!core.belowMaintenance(account.id())) {
-                    continue;
-                }
-                Proposal proposal = account.review(nowNanos);
-                if (proposal != null) {
-                    uncertified.add(proposal);
-                    proposals++;
-                }
-            }
             distressed.putBack(account);
+            if (account.due(nowNanos)) {
+                underReview++;
+                accounts.add(account);
+                accountLooks.add(account.beginReview(nowNanos));
+            }
+        }
+        if (!accounts.isEmpty()) {
+            looks.ask(
+                    core -> accountLooks.stream().map(look -> look.apply(core)).toList(), states -> {
+                        for (int i = 0; i < accounts.size(); i++) {
+                            review(accounts.get(i), states.get(i));
+                        }
+                    });
         }
     }
 
-    /** The core cannot check the ranking of counterparties, so a diverged replica must not get to send one. */
-    private int sendCertified() {
+    private void review(DistressedAccount account, AccountState state) {
+        Proposal proposal = state == null ? null : account.review(state, stepAtNanos);
+        if (proposal != null) {
+            unsent.add(new Unsent(account, proposal, turns++));
+            return;
+        }
+        endReview(account);
+        if (state == null) {
+            distressed.remove(account);
+        }
+    }
+
+    private void endReview(DistressedAccount account) {
+        account.endReview();
+        underReview--;
+    }
+
+    private int send() {
         int sent = 0;
-        while (sent < PROPOSALS_PER_STEP
-                && !uncertified.isEmpty()
-                && uncertified.peek().sequence() <= proposer.certified()) {
-            Proposal proposal = uncertified.remove();
+        for (; proposalsLeft > 0 && !unsent.isEmpty(); proposalsLeft--, sent++) {
+            Unsent next = unsent.remove();
+            endReview(next.account());
+            Proposal proposal = next.proposal();
             liquidate
                     .accountId(proposal.accountId())
                     .instrumentId((short) proposal.instrumentId())
@@ -123,7 +173,6 @@ public final class Liquidator {
             }
             proposer.propose(message);
             proposed.incrementAndGet();
-            sent++;
         }
         return sent;
     }

@@ -45,6 +45,11 @@ final class PassSchedule {
         return true;
     }
 
+    /** No pass begins before this. */
+    long nextLookNanos() {
+        return lookedAtNanos + SHORTEST_NANOS;
+    }
+
     private boolean anyMarkHasMoved() {
         for (int id = 1; id < marksAtPass.length; id++) {
             if (Math.abs(markPrices.applyAsLong(id) - marksAtPass[id]) > marksAtPass[id] * TELLING_MOVE) {

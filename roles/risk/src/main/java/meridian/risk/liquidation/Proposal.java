@@ -1,5 +1,5 @@
 package meridian.risk.liquidation;
 
-/** A liquidation that looked due at this sequence number, when the position had this size. */
+/** A liquidation that looked due when the position had this size, and the account this maintenance margin. */
 record Proposal(
-        long sequence, int accountId, int instrumentId, long size, long liquidationCount, int[] counterparties) {}
+        int accountId, long maintenance, int instrumentId, long size, long liquidationCount, int[] counterparties) {}

@@ -1,6 +1,10 @@
 package meridian.risk.liquidation;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.core.Core;
 import meridian.replica.ReplicaContext;
+import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 
 /** Where a {@link Liquidator} stands in the sequence, and how its proposals get into it. */
@@ -8,7 +12,8 @@ public interface Proposer {
     /** Whether the core is close behind the head of the sequence. */
     boolean current();
 
-    long certified();
+    /** As {@link ReplicaContext#ask}, except that the answer may come at once. */
+    <T> void ask(Function<Core, T> look, Consumer<T> answer);
 
     boolean hasRoom();
 
@@ -16,6 +21,7 @@ public interface Proposer {
 
     static Proposer of(ReplicaContext replica) {
         long maxPendingBytes = 16 * 1024;
+        Ingress ingress = replica.ingress();
         return new Proposer() {
             @Override
             public boolean current() {
@@ -23,18 +29,18 @@ public interface Proposer {
             }
 
             @Override
-            public long certified() {
-                return replica.certified();
+            public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+                replica.ask(look, answer);
             }
 
             @Override
             public boolean hasRoom() {
-                return replica.ingress().available() && replica.ingress().pendingBytes() < maxPendingBytes;
+                return ingress.available() && ingress.pendingBytes() < maxPendingBytes;
             }
 
             @Override
             public void propose(DirectBuffer message) {
-                replica.ingress().service(message, 0, message.capacity());
+                ingress.service(message, 0, message.capacity());
             }
         };
     }

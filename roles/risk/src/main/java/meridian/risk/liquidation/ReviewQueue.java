@@ -49,6 +49,14 @@ final class ReviewQueue {
         put(account, turn);
     }
 
+    /** Unless a newer entry has taken its place. */
+    void remove(DistressedAccount account) {
+        Place place = places.get(account.id());
+        if (place != null && place.account() == account) {
+            remove(account.id());
+        }
+    }
+
     int size() {
         return places.size();
     }
@@ -70,7 +78,7 @@ final class ReviewQueue {
         }
     }
 
-    private static int classOf(long maintenanceMargin) {
+    static int classOf(long maintenanceMargin) {
         return (Long.SIZE - Long.numberOfLeadingZeros(maintenanceMargin)) / 2;
     }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.client.OperatorRequests;
 import meridian.client.Response;
 import meridian.client.Responses;
@@ -116,8 +117,8 @@ final class InProcessVenue implements Proposer {
     }
 
     @Override
-    public long certified() {
-        return core.sequence();
+    public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        answer.accept(look.apply(core));
     }
 
     @Override

@@ -56,7 +56,7 @@ final class Traffic {
         venue = new InProcessVenue(
                 tape, (trader, message, offset) -> flow.onResponse(traders[trader], message, offset));
         index = new IndexPrices(workload, venue.requestsOf(Market.PRICE_FEED_SESSION));
-        liquidators = Stream.generate(() -> new Liquidator(venue.core(), venue, venue.nowNanos()))
+        liquidators = Stream.generate(() -> new Liquidator(venue, venue.nowNanos()))
                 .limit(RISK_REPLICAS)
                 .toList();
         random = new SplittableRandom(workload.seed());
