@@ -7,6 +7,7 @@ import meridian.core.view.NodeView;
 /**
  * What the replica's thread needs to know of the core, which it may not touch, as of one record.
  *
+ * @param lastMarkerProposer the node that asked for the last marker; 0 if this core started after it
  * @param announced who last announced itself under this node's ID; null if nobody
  */
 record CoreSummary(
@@ -18,12 +19,13 @@ record CoreSummary(
         long lastSwitch,
         long lastMarker,
         long lastMarkerTimeNanos,
+        int lastMarkerProposer,
         NodeView announced,
         long stateBytes,
         int openOrders,
         int capacity) {
 
-    static CoreSummary of(Core core, int nodeId, long requests) {
+    static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer) {
         ControlView control = core.control();
         return new CoreSummary(
                 core.sequence(),
@@ -34,6 +36,7 @@ record CoreSummary(
                 control.lastSwitchSequence(),
                 control.lastMarker(),
                 control.lastMarkerTimeNanos(),
+                lastMarkerProposer,
                 control.node(nodeId),
                 core.stateBytes(),
                 core.openOrders(),

@@ -1,6 +1,5 @@
 package meridian.replica;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +9,6 @@ import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.replica.archive.ArchiveWriter;
-import meridian.replica.host.RoleHost;
 import meridian.replica.host.RoleLine;
 import meridian.replica.host.Standing;
 import meridian.stream.StreamTail;
@@ -27,7 +25,6 @@ final class CoreThread implements Duty {
     private final Mailbox mailbox;
     private final SlabSupply slabSupply;
     private final LookBudget lookBudget;
-    final List<RoleHost> guests = new ArrayList<>();
 
     private Follower follower; // None while the replica is loading or fenced.
     private RoleLine[] lines = {};
@@ -98,9 +95,6 @@ final class CoreThread implements Duty {
             head = tail.head();
             oldest = tail.oldest();
         }
-        for (RoleHost guest : guests) {
-            work += follower != null && follower.isLentOut() ? 0 : guest.doWork(nowNanos);
-        }
         return work;
     }
 
@@ -134,7 +128,6 @@ final class CoreThread implements Duty {
     }
 
     private void dropCore() {
-        guests.forEach(RoleHost::dropLine);
         follower = null;
         lines = new RoleLine[0];
         halfFull = false;
@@ -148,7 +141,6 @@ final class CoreThread implements Duty {
 
     @Override
     public void close() {
-        guests.forEach(RoleHost::close);
         tail.close();
     }
 

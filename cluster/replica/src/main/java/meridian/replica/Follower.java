@@ -44,13 +44,14 @@ final class Follower implements RecordHandler {
     private boolean mayCutShort;
     private boolean cutShort;
     private long requests;
+    private int markerProposer;
     private boolean traded;
 
     private volatile long tradedAtNanos;
     private volatile CoreSummary summary;
     private volatile boolean lentOut;
 
-    /** @param savesMarkerOf whether to stop at a snapshot marker that this node put into the sequence */
+    /** @param savesMarkerOf whether to stop at a snapshot marker that a given node put into the sequence */
     Follower(Core core, int nodeId, StreamTail tail, CoreOutput output, IntPredicate savesMarkerOf, long nowNanos) {
         this.core = core;
         this.nodeId = nodeId;
@@ -63,7 +64,7 @@ final class Follower implements RecordHandler {
         chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
         standing = new Standing(core.sequence(), core.timeNanos());
         certifier = new Certifier(chains, core.control().witnesses());
-        summary = CoreSummary.of(core, nodeId, 0);
+        summary = CoreSummary.of(core, nodeId, 0, 0);
         tradedAtNanos = nowNanos;
     }
 
@@ -138,6 +139,7 @@ final class Follower implements RecordHandler {
         }
         if (core.control().isAtMarker()) {
             output.onMarker(sequence);
+            markerProposer = writerId;
             atMarker = savesMarkerOf.test(writerId);
         }
     }
@@ -155,7 +157,7 @@ final class Follower implements RecordHandler {
 
     void summarise() {
         if (summary.sequence() != core.sequence()) {
-            summary = CoreSummary.of(core, nodeId, requests);
+            summary = CoreSummary.of(core, nodeId, requests, markerProposer);
         }
     }
 

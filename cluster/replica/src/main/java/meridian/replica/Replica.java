@@ -19,9 +19,11 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.replica.certify.ChainHistory;
 import meridian.replica.host.RoleHost;
 import meridian.replica.host.RoleLine;
 import meridian.replica.host.Standing;
+import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
 import meridian.replica.snapshot.LaterSnapshot;
@@ -103,15 +105,10 @@ public final class Replica implements Duty {
         Map<NodeRole, RoleFactory> inOrder = new EnumMap<>(NodeRole.class);
         inOrder.putAll(roles);
         inOrder.forEach((role, factory) -> {
-            Network own = factory.readsCore() ? coreNetwork : node.newNetwork();
+            Network own = node.newNetwork();
             RoleHost host = new RoleHost(node, role, factory, own, coreThread::wakeUp);
             replica.roles.add(host);
-            if (factory.readsCore()) {
-                host.lendCore(() -> coreThread.following().core());
-                coreThread.guests.add(host);
-            } else {
-                node.run(role.label(), own, host);
-            }
+            node.run(role.label(), own, host);
         });
         ReplicaActions.registerFaults(
                 node.admin(),
@@ -152,9 +149,7 @@ public final class Replica implements Duty {
         snapshotting = has(NodeRole.SNAPSHOTTER)
                 ? new Snapshotting(node, store, sources, ingress, announcer, peers, mailbox)
                 : null;
-        standIn = snapshotting == null && has(SnapshotSources.STAND_INS)
-                ? new SnapshotKeeper(node, store, sources, ingress)
-                : null;
+        standIn = sources.isStandIn() ? new SnapshotKeeper(node, store, sources, ingress) : null;
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
         nextUpkeepNanos = startNanos;
@@ -163,9 +158,8 @@ public final class Replica implements Duty {
                 Wire.PEER,
                 new PeerServer(
                         store,
-                        this::freshSnapshot,
+                        new PeersAnswers(),
                         Optional.ofNullable(snapshotting).map(Snapshotting::archivedFiles),
-                        () -> running(follower).chains(),
                         node.background(),
                         mailbox));
         ReplicaActions.register(node.admin(), mailbox, () -> running(follower), announcer);
@@ -338,7 +332,13 @@ public final class Replica implements Duty {
         long nowNanos = node.clock().nanoTime();
         LOG.info("following from {}", sequence);
         startedWithoutSnapshot = sequence == 0;
-        follower = new Follower(core, node.config().id(), records, output, proposer -> snapshotting != null, nowNanos);
+        follower = new Follower(
+                core,
+                node.config().id(),
+                records,
+                output,
+                proposer -> snapshotting != null && snapshotting.savesMarkerOf(proposer),
+                nowNanos);
         List<RoleLine> lines =
                 roles.stream().map(role -> role.attach(follower.standing())).toList();
         agreement = new Agreement(node, relays, follower, lines);
@@ -380,12 +380,6 @@ public final class Replica implements Duty {
         return snapshotting != null && snapshotting.saving();
     }
 
-    private CompletableFuture<Long> freshSnapshot() {
-        return snapshotting == null
-                ? CompletableFuture.completedFuture(SnapshotOnDemand.NONE)
-                : snapshotting.freshSnapshot(node.clock().nanoTime());
-    }
-
     private Follower running(Follower orNull) {
         if (orNull == null) {
             throw new IllegalStateException(node.config().name() + " is rebuilding");
@@ -395,5 +389,27 @@ public final class Replica implements Duty {
 
     private boolean has(NodeRole role) {
         return node.config().has(role);
+    }
+
+    private final class PeersAnswers implements PeerServer.Answers {
+        @Override
+        public ChainHistory chains() {
+            return running(follower).chains();
+        }
+
+        @Override
+        public CompletableFuture<Long> freshSnapshot() {
+            return snapshotting == null
+                    ? CompletableFuture.completedFuture(SnapshotOnDemand.NONE)
+                    : snapshotting.freshSnapshot(node.clock().nanoTime());
+        }
+
+        @Override
+        public Availability availability(long lastMarker) {
+            boolean current = follower != null
+                    && follower.standing().live()
+                    && agreement.progress().current(node.clock().nanoTime());
+            return Snapshotting.availability(follower, current, lastMarker);
+        }
     }
 }

@@ -18,13 +18,6 @@ public interface ReplicaContext {
     Ingress ingress();
 
     /**
-     * Only if {@link RoleFactory#readsCore}. To be read, never changed. It runs ahead of what is certified, so an answer taken from it must be held until {@link
-     * #certified()} reaches the {@code core().sequence()} at which it was read. Let a {@code DamagedStateException}
-     * propagate: it fences the replica.
-     */
-    Core core();
-
-    /**
      * Reads the core. {@code look} runs later, on the core's thread and between two records: it must be short, touch nothing
      * that the role may change meanwhile, and return something immutable (or null). {@code answer} gets that on the role's
      * thread once the record is certified: after all output of the records up to it, before any of a later one, and with

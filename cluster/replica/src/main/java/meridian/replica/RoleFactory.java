@@ -13,10 +13,5 @@ public interface RoleFactory {
         return false;
     }
 
-    /** For a role that still calls {@link ReplicaContext#core}, and must therefore run on the core's thread. */
-    default boolean readsCore() {
-        return false;
-    }
-
     Role open(ReplicaContext replica);
 }

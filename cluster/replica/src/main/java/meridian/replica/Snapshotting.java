@@ -10,19 +10,19 @@ import meridian.replica.archive.ArchiveRefill;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.archive.OutputArchive;
 import meridian.replica.peer.ArchivedFiles;
+import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotOnDemand;
 import meridian.replica.snapshot.SnapshotSchedule;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
+import meridian.replica.snapshot.SnapshotTurns;
 import meridian.replica.snapshot.SnapshotWriter;
 import meridian.stream.ingress.Ingress;
 
-/** A snapshotter's own duty: asks for markers, saves the state at them, and archives all output. Nobody waits for it. */
+/** A snapshotter's own duty: asks for markers, saves the state at them, and archives all output. For the replica's thread. */
 final class Snapshotting {
-    private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     /** A snapshot that the peer has and we have only just passed is probably on its way from our own core. */
     private static final long OWN_COPY_GRACE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -33,10 +33,12 @@ final class Snapshotting {
     private final ArchiveRefill refill;
     private final SnapshotOnDemand onDemand;
     private final SnapshotSchedule schedule;
+    private final SnapshotTurns turns;
     private ArchiveWriter outputs;
-    private CompletableFuture<Void> writing;
-    private long nextAskNanos;
+    private CompletableFuture<Void> copying;
     private long coreStart;
+    private long passedOverMarker;
+    private boolean wantsOwnMarker;
 
     Snapshotting(
             Node node,
@@ -55,7 +57,7 @@ final class Snapshotting {
                 node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES),
                 TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S)));
         onDemand = new SnapshotOnDemand(schedule.everyMessages());
-        nextAskNanos = node.clock().nanoTime();
+        turns = new SnapshotTurns(node, peers);
         node.admin().gauge("snapshot", "The newest snapshot that this process has written", writer::published);
     }
 
@@ -72,6 +74,23 @@ final class Snapshotting {
         return onDemand.ask(nowNanos);
     }
 
+    /** For any thread. */
+    boolean savesMarkerOf(int proposerId) {
+        return turns.savesMarkerOf(proposerId);
+    }
+
+    /** @param follower null if there is no core */
+    static Availability availability(Follower follower, boolean current, long lastMarker) {
+        if (follower == null) {
+            return Availability.ABSENT;
+        }
+        boolean pastMarker = follower.applied() > lastMarker;
+        if (follower.isLentOut() || (current && !pastMarker)) {
+            return Availability.SAVING;
+        }
+        return current ? Availability.SERVING : Availability.ABSENT;
+    }
+
     /** Returns where the core's thread is to put all output after this number. */
     ArchiveWriter begin(long sequence) {
         coreStart = sequence;
@@ -83,44 +102,53 @@ final class Snapshotting {
     boolean poll(long nowNanos, Follower follower, boolean current) {
         writer.publishThrough(follower.certifier().certified());
         refill.poll(nowNanos, coreStart);
+        CoreSummary core = follower.summary();
+        long marker = core.lastMarker();
+        int proposer = core.lastMarkerProposer();
+        boolean passedOver = proposer != 0 && !turns.savesMarkerOf(proposer);
+        if (passedOver && marker > passedOverMarker) {
+            passedOverMarker = marker;
+            wantsOwnMarker = turns.nobodySavesMarkerOf(proposer);
+            onDemand.leaveToAnother(marker);
+        }
         onDemand.update(
-                nowNanos, current || saving(), follower.summary().sequence(), Math.max(coreStart, writer.published()));
+                nowNanos,
+                current || saving() || writer.isWriting(),
+                core.sequence(),
+                Math.max(coreStart, writer.published()));
         if (follower.isLentOut()) {
             return saveAndGiveBack(follower);
         }
-        CoreSummary core = follower.summary();
-        long marker = core.lastMarker();
         long sinceMarkerNanos = core.timeNanos() - core.lastMarkerTimeNanos();
-        boolean due = schedule.isDue(core.sequence() - marker, sinceMarkerNanos)
-                || onDemand.wantsMarker(marker)
-                || keeper.wantsMarker(marker);
-        if (due && core.started() && nowNanos - nextAskNanos >= 0) {
-            nextAskNanos = nowNanos + ASK_AGAIN_NANOS;
-            announcer.markSnapshot(marker);
+        boolean awaited = onDemand.wantsMarker(marker) || (passedOver && wantsOwnMarker);
+        boolean due =
+                awaited || schedule.isDue(core.sequence() - marker, sinceMarkerNanos) || keeper.wantsMarker(marker);
+        if (due && core.started() && !writer.isWriting()) {
+            turns.onDue(nowNanos, marker, proposer, awaited, () -> announcer.markSnapshot(marker));
         }
-        long ownThrough = sinceMarkerNanos > OWN_COPY_GRACE_NANOS ? marker : marker - 1;
-        keeper.poll(nowNanos, follower.applied(), ownThrough);
+        boolean ownCopyMayCome = !passedOver && (writer.isWriting() || sinceMarkerNanos <= OWN_COPY_GRACE_NANOS);
+        keeper.poll(nowNanos, follower.applied(), ownCopyMayCome ? marker - 1 : marker);
         return false;
     }
 
     /** Whether another thread is reading the core. */
     boolean saving() {
-        return writing != null && !writing.isDone();
+        return copying != null && !copying.isDone();
     }
 
     void abandon() {
-        writing = null;
+        copying = null;
         onDemand.giveUp();
         writer.discardDrafts();
         outputs.close();
     }
 
     private boolean saveAndGiveBack(Follower follower) {
-        if (writing == null) {
-            writing = writer.write(follower.core());
-        } else if (writing.isDone()) {
-            Throwable damage = writing.handle((done, failure) -> failure).join();
-            writing = null;
+        if (copying == null) {
+            copying = writer.isWriting() ? null : writer.save(follower.core());
+        } else if (copying.isDone()) {
+            Throwable damage = copying.handle((done, failure) -> failure).join();
+            copying = null;
             if (damage != null) {
                 throw new DamagedStateException("found while saving a snapshot: " + damage.getCause());
             }

@@ -1,8 +1,6 @@
 package meridian.replica.host;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -39,8 +37,6 @@ public final class RoleHost implements Duty {
     private Serving serving; // None while the role is closed.
     private long skippedThrough;
     private boolean batching;
-    /** Only for a role that {@link RoleFactory#readsCore}. */
-    Supplier<Core> core;
 
     public RoleHost(Node node, NodeRole name, RoleFactory factory, Network network, Runnable wakeCore) {
         this.node = node;
@@ -49,10 +45,6 @@ public final class RoleHost implements Duty {
         this.network = network;
         this.wakeCore = wakeCore;
         mailbox = new Mailbox(network);
-    }
-
-    public void lendCore(Supplier<Core> lent) {
-        core = lent;
     }
 
     /** For the replica's thread. The role is to serve from this core, which has yet to apply anything. */
@@ -143,7 +135,7 @@ public final class RoleHost implements Duty {
         return 1;
     }
 
-    public void dropLine() {
+    private void dropLine() {
         closeRole();
         line = null;
         recent = null;

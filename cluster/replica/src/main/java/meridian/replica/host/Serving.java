@@ -161,14 +161,6 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
-    public Core core() {
-        if (host.core == null) {
-            throw new IllegalStateException("only a role whose factory says readsCore() may touch the core");
-        }
-        return host.core.get();
-    }
-
-    @Override
     public long venueNanos() {
         return venueNanos;
     }

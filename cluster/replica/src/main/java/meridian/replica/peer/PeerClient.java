@@ -45,6 +45,12 @@ public final class PeerClient implements LinkHandler {
                 .exceptionally(failure -> 0L);
     }
 
+    public CompletableFuture<Availability> availability(NodeConfig peer, long lastMarker) {
+        return ask(peer, PeerQuestion.AVAILABILITY, lastMarker, 0, LIST_TIMEOUT_NANOS)
+                .thenApply(answer -> Availability.values()[answer[0]])
+                .exceptionally(failure -> Availability.ABSENT);
+    }
+
     public CompletableFuture<byte[]> snapshotPart(NodeConfig peer, long sequence, long offset) {
         return ask(peer, PeerQuestion.SNAPSHOT_PART, sequence, offset, BULK_TIMEOUT_NANOS);
     }

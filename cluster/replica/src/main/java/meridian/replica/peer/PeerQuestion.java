@@ -15,7 +15,9 @@ enum PeerQuestion {
     /** The last number of a chunk, and an offset. Some bytes from there, and none at its end. */
     CHUNK_PART,
     /** No arguments. The number of a snapshot taken for the asker, once it is certified; 0 if none is worth the wait. */
-    FRESH_SNAPSHOT;
+    FRESH_SNAPSHOT,
+    /** The last marker that the asker knows; answered with the ordinal of an {@link Availability}. */
+    AVAILABILITY;
 
     static final int LENGTH = 1 + 2 * Long.BYTES;
     static final byte ANSWERED = 0;

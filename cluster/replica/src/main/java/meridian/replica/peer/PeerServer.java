@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import meridian.platform.Miniature;
 import meridian.platform.net.Link;
@@ -28,10 +27,19 @@ public final class PeerServer implements LinkHandler {
     private static final int MAX_CHAINS = PART_BYTES / Long.BYTES;
     private static final int MAX_SPARE_REPLIES = 8;
 
+    /** What only the replica's thread knows. */
+    public interface Answers {
+        /** Throws if there is no core. */
+        ChainHistory chains();
+
+        CompletableFuture<Long> freshSnapshot();
+
+        Availability availability(long lastMarker);
+    }
+
     private final SnapshotStore snapshots;
-    private final Supplier<CompletableFuture<Long>> freshSnapshot;
+    private final Answers replica;
     private final Optional<ArchivedFiles> archive;
-    private final Supplier<ChainHistory> chains;
     private final Executor background;
     private final Executor replicaThread;
     /** Otherwise each snapshot that is fetched would leave its size in garbage. */
@@ -39,15 +47,13 @@ public final class PeerServer implements LinkHandler {
 
     public PeerServer(
             SnapshotStore snapshots,
-            Supplier<CompletableFuture<Long>> freshSnapshot,
+            Answers replica,
             Optional<ArchivedFiles> archive,
-            Supplier<ChainHistory> chains,
             Executor background,
             Executor replicaThread) {
         this.snapshots = snapshots;
-        this.freshSnapshot = freshSnapshot;
+        this.replica = replica;
         this.archive = archive;
-        this.chains = chains;
         this.background = background;
         this.replicaThread = replicaThread;
     }
@@ -75,7 +81,10 @@ public final class PeerServer implements LinkHandler {
                 inBackground(
                         () -> reply.put(PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second))));
             case CHUNK_PART -> inBackground(() -> readPart(archive.orElseThrow().chunkFile(first), second, reply));
-            case FRESH_SNAPSHOT -> freshSnapshot.get().thenAccept(reply::putLong);
+            case FRESH_SNAPSHOT -> replica.freshSnapshot().thenAccept(reply::putLong);
+            case AVAILABILITY ->
+                CompletableFuture.completedFuture(
+                        reply.put((byte) replica.availability(first).ordinal()));
         };
         answer.whenCompleteAsync(
                 (done, failure) ->
@@ -87,7 +96,7 @@ public final class PeerServer implements LinkHandler {
     public void onClose(Link link, String reason) {}
 
     private long[] chains(long first, long last) {
-        ChainHistory kept = chains.get();
+        ChainHistory kept = replica.chains();
         return LongStream.rangeClosed(first, Math.min(last, kept.newest()))
                 .limit(MAX_CHAINS)
                 .map(kept::at)

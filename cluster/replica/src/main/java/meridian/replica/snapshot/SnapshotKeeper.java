@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -27,6 +28,9 @@ public final class SnapshotKeeper {
 
     /** Snapshotters finish the same snapshot at slightly different times. */
     private static final int ROUNDS_BEFORE_STANDING_IN = 3;
+
+    /** Copying disturbs a witness, so it lets a snapshotter be away for five minutes first. */
+    private static final int ROUNDS_BEFORE_A_WITNESS_STANDS_IN = Miniature.size(150, ROUNDS_BEFORE_STANDING_IN);
 
     /** Inside the retention window only the oldest snapshot is needed; the rest merely shorten a replay. */
     private static final int MAX_SNAPSHOTS = 8;
@@ -131,7 +135,9 @@ public final class SnapshotKeeper {
                 .filter(sequence -> Collections.frequency(atSnapshotters, sequence) < wantedCopies)
                 .collect(Collectors.toSet());
         scarceRounds = scarce.isEmpty() ? 0 : scarceRounds + 1;
-        return holdOnly(scarce, copies, scarceRounds < ROUNDS_BEFORE_STANDING_IN ? 0 : Long.MAX_VALUE);
+        int patience =
+                node.config().has(NodeRole.MATCHING) ? ROUNDS_BEFORE_A_WITNESS_STANDS_IN : ROUNDS_BEFORE_STANDING_IN;
+        return holdOnly(scarce, copies, scarceRounds < patience ? 0 : Long.MAX_VALUE);
     }
 
     /** Retires the others, and copies the newest of these that is missing here, unless it is after {@code copyThrough}. */

@@ -23,6 +23,7 @@ public final class SnapshotOnDemand {
     private boolean able;
     private long applied;
     private long newest;
+    private long anothersMarker;
 
     public SnapshotOnDemand(long everyMessages) {
         oldAfterMessages = everyMessages / OLD_AFTER_ONE_IN;
@@ -30,7 +31,7 @@ public final class SnapshotOnDemand {
 
     /** Gives the number of a snapshot that has just been published, or {@link #NONE}. Askers share one snapshot. */
     public CompletableFuture<Long> ask(long nowNanos) {
-        if (answer == null && able && applied - newest >= oldAfterMessages) {
+        if (answer == null && able && applied - Math.max(newest, anothersMarker) >= oldAfterMessages) {
             answer = new CompletableFuture<>();
             askedAtNanos = nowNanos;
         }
@@ -57,6 +58,12 @@ public final class SnapshotOnDemand {
         } else if (answer != null && nowNanos - askedAtNanos > PATIENCE_NANOS) {
             finish(NONE);
         }
+    }
+
+    /** Another snapshotter saves this marker, so none will be worth taking here for a while. */
+    public void leaveToAnother(long marker) {
+        anothersMarker = marker;
+        finish(NONE);
     }
 
     /** For a snapshotter that has lost its core. */

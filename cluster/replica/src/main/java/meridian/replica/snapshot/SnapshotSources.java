@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -16,9 +17,6 @@ import meridian.replica.peer.PeerClient;
 
 /** Finds out which nodes hold which snapshots, and fetches them. Futures complete on the replica's thread. */
 public final class SnapshotSources {
-    /** They hold the second copy while a snapshotter is away. No order waits for them. */
-    public static final NodeRole STAND_INS = NodeRole.RISK;
-
     /** One copy of a snapshot. */
     record Copy(long sequence, NodeConfig holder) {}
 
@@ -26,19 +24,43 @@ public final class SnapshotSources {
     private final SnapshotStore store;
     private final PeerClient peers;
     private final Executor replicaThread;
+    private final List<NodeConfig> standIns;
 
     public SnapshotSources(Node node, SnapshotStore store, PeerClient peers, Executor replicaThread) {
         this.node = node;
         this.store = store;
         this.peers = peers;
         this.replicaThread = replicaThread;
+        standIns = standIns(node.cluster());
+    }
+
+    /**
+     * They hold the second copy while a snapshotter is away: the risk replicas, for which no order waits. Where those are the
+     * snapshotters, it has to be one matching replica, on another machine if there is one.
+     */
+    static List<NodeConfig> standIns(ClusterConfig cluster) {
+        List<NodeConfig> snapshotters = cluster.nodes(NodeRole.SNAPSHOTTER);
+        List<NodeConfig> risk = cluster.nodes(NodeRole.RISK);
+        if (risk.isEmpty() || !snapshotters.containsAll(risk)) {
+            return risk.stream().filter(each -> !snapshotters.contains(each)).toList();
+        }
+        return cluster.nodes(NodeRole.MATCHING).stream()
+                .filter(each -> !snapshotters.contains(each))
+                .min(Comparator.comparing(each ->
+                        snapshotters.stream().anyMatch(other -> other.host().equals(each.host()))))
+                .stream()
+                .toList();
+    }
+
+    public boolean isStandIn() {
+        return standIns.stream().anyMatch(each -> each.id() == node.config().id());
     }
 
     /** Every copy within reach: newest first, and among equals this node's own first, then this machine's. */
     CompletableFuture<List<Copy>> survey() {
         CompletableFuture<List<Copy>> copies = inBackground(store::list).thenApply(own -> copies(own, node.config()));
         for (NodeConfig peer : node.cluster().nodes()) {
-            boolean keepsSnapshots = peer.has(NodeRole.SNAPSHOTTER) || peer.has(STAND_INS);
+            boolean keepsSnapshots = peer.has(NodeRole.SNAPSHOTTER) || standIns.contains(peer);
             if (keepsSnapshots && peer.id() != node.config().id()) {
                 copies = copies.thenCombine(
                         peers.snapshots(peer),

@@ -95,12 +95,12 @@ public final class SnapshotStore {
         return unchecked(() -> Files.createTempFile(Files.createDirectories(directory), null, ".draft"));
     }
 
-    Path writeDraft(Core core) {
+    Path writeDraft(SnapshotInMemory snapshot) {
         Path draft = newDraft();
         try (FileChannel channel = openOverSpare(draft)) {
             OutputStream file = SharedDisk.inBursts(Channels.newOutputStream(channel));
             CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
-            core.writeSnapshot(checked);
+            snapshot.copyTo(checked);
             checked.flush();
             new DataOutputStream(file).writeInt((int) checked.getChecksum().getValue());
             file.flush();

@@ -1,14 +1,14 @@
 package meridian.replica.snapshot;
 
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
 import meridian.platform.Node;
 
-/** Saves a core that has stopped at a marker, and publishes the file once the witnesses have certified that number. */
+/** Copies a core that has stopped at a marker, saves the copy while the core goes on, and publishes the file once the witnesses have certified that number. */
 public final class SnapshotWriter {
     private static final int MAX_DRAFTS = 2;
 
@@ -18,38 +18,64 @@ public final class SnapshotWriter {
     private final SnapshotStore store;
     private final SnapshotSources sources;
     private final Queue<Draft> drafts = new ArrayDeque<>();
+    private boolean writing;
+    /** Tells the cores of this process apart. */
+    private int cores;
+
     private volatile long published;
+    private volatile long stoppedMillis;
 
     public SnapshotWriter(Node node, SnapshotStore store, SnapshotSources sources) {
         this.node = node;
         this.store = store;
         this.sources = sources;
+        node.admin()
+                .gauge("snapshot_stop_ms", "How long the core stood still for its last snapshot", () -> stoppedMillis);
     }
 
-    /** Nothing may touch the core until the result is complete. It fails if the core turns out to be damaged. */
-    public CompletableFuture<Void> write(Core core) {
+    /**
+     * Nothing may touch the core until the result is complete, and the writer must not be {@link #isWriting writing}. It fails
+     * if the core turns out to be damaged.
+     */
+    public CompletableFuture<Void> save(Core core) {
         long sequence = core.sequence();
-        return sources.inBackground(() -> {
-                    core.verify();
-                    return store.writeDraft(core);
-                })
-                .thenAccept(file -> {
-                    drafts.add(new Draft(sequence, file));
-                    if (drafts.size() > MAX_DRAFTS) {
-                        discard(drafts.remove());
+        long startNanos = node.clock().nanoTime();
+        return sources.inBackground(() -> SnapshotInMemory.of(core)).thenAccept(copy -> {
+            stoppedMillis = TimeUnit.NANOSECONDS.toMillis(node.clock().nanoTime() - startNanos);
+            write(copy, sequence);
+        });
+    }
+
+    /** Whether a copy is still on its way to the disk. */
+    public boolean isWriting() {
+        return writing;
+    }
+
+    private void write(SnapshotInMemory copy, long sequence) {
+        int core = cores;
+        writing = true;
+        sources.inBackground(() -> {
+                    try (copy) {
+                        return store.writeDraft(copy);
                     }
                 })
-                .exceptionallyCompose(failure -> {
-                    if (!(failure.getCause() instanceof UncheckedIOException)) {
-                        return CompletableFuture.failedFuture(failure);
+                .whenComplete((file, failure) -> {
+                    writing = false;
+                    if (failure != null) {
+                        // A snapshot can be made again, so a full disk is no reason to stop following.
+                        node.admin()
+                                .event(
+                                        "snapshot_failed",
+                                        sequence,
+                                        failure.getCause().getMessage());
+                    } else if (core != cores) {
+                        discard(new Draft(sequence, file));
+                    } else {
+                        drafts.add(new Draft(sequence, file));
+                        if (drafts.size() > MAX_DRAFTS) {
+                            discard(drafts.remove());
+                        }
                     }
-                    // A snapshot can be made again, so a full disk is no reason to stop following.
-                    node.admin()
-                            .event(
-                                    "snapshot_failed",
-                                    sequence,
-                                    failure.getCause().getMessage());
-                    return CompletableFuture.completedFuture(null);
                 });
     }
 
@@ -60,7 +86,11 @@ public final class SnapshotWriter {
                     .whenComplete((done, failure) -> {
                         if (failure == null) {
                             published = Math.max(published, draft.sequence());
-                            node.admin().event("snapshot", draft.sequence(), "saved and certified");
+                            node.admin()
+                                    .event(
+                                            "snapshot",
+                                            draft.sequence(),
+                                            "saved and certified; the core stood still for " + stoppedMillis + " ms");
                         } else {
                             node.admin()
                                     .event(
@@ -75,6 +105,7 @@ public final class SnapshotWriter {
 
     /** Drafts of a core that has been given up will never be certified. */
     public void discardDrafts() {
+        cores++;
         while (!drafts.isEmpty()) {
             discard(drafts.remove());
         }

@@ -192,7 +192,7 @@ class OutputArchiveTest {
         network.listen(
                 second.node.config().peerAddress(),
                 Wire.PEER,
-                new PeerServer(null, null, files, null, second.node.background(), tasks::add));
+                new PeerServer(null, null, files, second.node.background(), tasks::add));
         ArchiveRefill refill = snapshotters.get(1).archive.newRefill(new PeerClient(network, Clock.SYSTEM), tasks::add);
         await(() -> {
             refill.poll(System.nanoTime(), head);

@@ -109,7 +109,9 @@ public final class Cursor {
         @Override
         public void onEnd() {
             ended = true;
-            replayMessages = run.holds(from + replayMessages - 1) ? Math.min(4 * replayMessages, MOST_REPLAY_MESSAGES) : replayMessages;
+            replayMessages = run.holds(from + replayMessages - 1)
+                    ? Math.min(4 * replayMessages, MOST_REPLAY_MESSAGES)
+                    : replayMessages;
             retryNanos = run.holds(from) ? 0 : Math.min(2 * retryNanos + FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
             connection.serveSoon();
         }

@@ -48,13 +48,16 @@ final class SupplyWatch implements Asker {
         }
         heldUpAtNanos = nowNanos - cycleAtNanos > MAX_ROUND_TRIP_NANOS / 3 ? nowNanos : heldUpAtNanos;
         cycleAtNanos = nowNanos;
-        return replicas.stalledNanos(nowNanos) <= MAX_STALLED_NANOS && !hasSlowLinks(nowNanos) && nowNanos - currentAtNanos < MAX_BEHIND_NANOS;
+        return replicas.stalledNanos(nowNanos) <= MAX_STALLED_NANOS
+                && !hasSlowLinks(nowNanos)
+                && nowNanos - currentAtNanos < MAX_BEHIND_NANOS;
     }
 
     /** A round trip during which this thread was itself held up says nothing about a link. With no link at all, output soon stalls. */
     private boolean hasSlowLinks(long nowNanos) {
         long roundTripNanos = replicas.roundTripNanos(nowNanos);
-        return roundTripNanos != Long.MAX_VALUE && Math.min(roundTripNanos, nowNanos - heldUpAtNanos) > MAX_ROUND_TRIP_NANOS;
+        return roundTripNanos != Long.MAX_VALUE
+                && Math.min(roundTripNanos, nowNanos - heldUpAtNanos) > MAX_ROUND_TRIP_NANOS;
     }
 
     @Override

@@ -167,8 +167,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
         return ingress;
     }
 
-    @Override
-    public Core core() {
+    Core core() {
         return core;
     }
 

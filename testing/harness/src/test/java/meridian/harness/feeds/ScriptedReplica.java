@@ -144,11 +144,6 @@ final class ScriptedReplica implements ReplicaContext, History {
     }
 
     @Override
-    public Core core() {
-        return venue.core;
-    }
-
-    @Override
     public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
         looks++;
         nextStep.add(() -> {
