@@ -116,6 +116,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [097](097-gateways-keep-together.md) Under overload, gateways keep together
 - [098](098-an-outages-backlog-in-order.md) The backlog of an outage goes in the order that it was sent
 - [099](099-outages-and-overload-again.md) Outages and overload on separate machines, again
+- [184](184-shedding-without-folds.md) One small record for each shed order, and no folds
 
 ## Simulation and the console
 
@@ -175,6 +176,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [150](150-the-benchmarks-new-contract.md) Checking an audience, judging lag, and timing the core alone
 - [152](152-the-first-design-on-the-new-workloads.md) The first design fails the new workloads
+- [185](185-what-is-left-in-the-load.md) The load stalls in the compiler, and its cost is the kernel's
 
 ## The repository
 

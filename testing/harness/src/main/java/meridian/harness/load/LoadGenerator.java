@@ -32,6 +32,10 @@ public final class LoadGenerator implements AutoCloseable {
             "-XX:MaxTenuringThreshold=0",
             "-XX:+AlwaysPreTouch",
             "-XX:CICompilerCount=3",
+            // Code compiled without its rare branches is thrown away at the first backlog or lost connection
+            // (journal/185).
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
             "-XX:+UseCompressedOops",
             "-XX:+UseCondCardMark",
             "-Xmn384m",
