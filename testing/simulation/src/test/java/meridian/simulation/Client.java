@@ -1,5 +1,9 @@
 package meridian.simulation;
 
+import java.util.function.Supplier;
+import meridian.protocol.sbe.RejectReason;
+import meridian.client.Responses;
+import meridian.client.Response;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetSocketAddress;
@@ -28,6 +32,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** A session of the client library, with everything that passes held against the oracle at once. */
 final class Client implements SessionListener {
     private static final long LONGEST_WAIT_MILLIS = 2_000;
+    private static final long SHED_AFTER_MILLIS = 1_000;
 
     private final Oracle oracle;
     private final Trace trace;
@@ -37,7 +42,8 @@ final class Client implements SessionListener {
     private final Map<Long, Long> madeNanos = new HashMap<>();
     private final LongArrayList orderRefs = new LongArrayList();
     private Session session;
-    private boolean impatient;
+    private long impatientFromId = Long.MAX_VALUE;
+    private boolean hasQuit;
     private long lastRequestId;
     private long lastResponse;
     private byte[] lastRequest;
@@ -61,8 +67,13 @@ final class Client implements SessionListener {
         }
     }
 
+    void quit() {
+        hasQuit = true;
+        session.close();
+    }
+
     void demandPromptOutcomes() {
-        impatient = true;
+        impatientFromId = lastRequestId + 1;
     }
 
     Session session() {
@@ -85,6 +96,9 @@ final class Client implements SessionListener {
     }
 
     Optional<String> whatItAwaits() {
+        if (hasQuit) {
+            return Optional.of("session " + sessionId + " has quit, and is logged in").filter(why -> oracle.isLoggedIn(sessionId));
+        }
         long owed = oracle.output(Channel.RESPONSE, sessionId).size() - lastResponse;
         return session.canSend() && session.unanswered() == 0 && owed == 0
                 ? Optional.empty()
@@ -96,9 +110,7 @@ final class Client implements SessionListener {
     public void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {
         if (Envelope.requestId(request, offset) > lastRequestId) {
             lastRequestId++;
-            if (impatient) {
-                madeNanos.put(lastRequestId, clock.nanoTime());
-            }
+            madeNanos.put(lastRequestId, clock.nanoTime());
             lastRequest = Messages.copy(request, offset, length);
             oracle.onRequestMade(sessionId, lastRequest);
         }
@@ -120,17 +132,23 @@ final class Client implements SessionListener {
     public void onResponse(long number, DirectBuffer message, int offset, int length) {
         int template = Envelope.templateId(message, offset);
         Long sinceNanos = madeNanos.remove(Envelope.outcomeId(message, offset));
-        if (sinceNanos != null && template != RejectedDecoder.TEMPLATE_ID) {
-            long waitMillis = NANOSECONDS.toMillis(clock.nanoTime() - sinceNanos);
-            oracle.demand(
-                    waitMillis <= LONGEST_WAIT_MILLIS,
-                    () -> "session " + sessionId + " waited " + waitMillis + " ms for "
-                            + MessageText.describe(message, offset, length));
+        if (sinceNanos != null) {
+            judgeWait(Responses.decode(number, message, offset), NANOSECONDS.toMillis(clock.nanoTime() - sinceNanos));
         }
         if (template == OrderAcceptedDecoder.TEMPLATE_ID) {
             orderRefs.addLong(Envelope.outcomeId(message, offset));
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
             trace.saw("fill");
+        }
+    }
+
+    private void judgeWait(Response outcome, long waitMillis) {
+        Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + outcome;
+        if (!(outcome instanceof Response.Rejected rejected)) {
+            oracle.demand(waitMillis <= LONGEST_WAIT_MILLIS || outcome.clientOrderId() < impatientFromId, story);
+        } else if (rejected.reason() == RejectReason.Overloaded) {
+            trace.saw("shed");
+            oracle.demand(waitMillis >= SHED_AFTER_MILLIS, story);
         }
     }
 

@@ -41,7 +41,7 @@ final class Clients implements Duty {
         this.process = process;
         SimulatedNetwork network = process.newNetwork();
         List<InetSocketAddress> gateways = cluster.serviceAddresses(NodeRole.ORDERS);
-        subscribers = cluster.nodes(NodeRole.MARKETDATA).isEmpty()
+        subscribers = cluster.nodes(NodeRole.FEEDS).isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Subscribers(oracle, network, process, cluster));
         newClient = sessionId -> {
@@ -63,6 +63,13 @@ final class Clients implements Duty {
     void restartOne() {
         if (areTrading()) {
             scheduler.oneOf(traders).restart(scheduler);
+        }
+    }
+
+    /** One trader's program stops for good, whatever it is doing. */
+    void quitOne() {
+        if (traders.size() > 1) {
+            traders.remove(scheduler.between(0, traders.size() - 1)).quit();
         }
     }
 

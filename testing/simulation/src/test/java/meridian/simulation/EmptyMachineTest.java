@@ -1,5 +1,8 @@
 package meridian.simulation;
 
+import meridian.simulator.Fabric;
+import org.junit.jupiter.params.provider.Arguments;
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,14 +24,14 @@ class EmptyMachineTest {
     private static final Set<String> ON_THE_MACHINE = Set.of("relay-2", "gateway-1", "matching-1", "orders-1");
     private static final long HISTORY = 3_000;
 
-    static LongStream seeds() {
-        return LongStream.rangeClosed(1, 10);
+    static Stream<Arguments> seeds() {
+        return Stream.of(Layout.values()).flatMap(layout -> LongStream.rangeClosed(1, 10).mapToObj(seed -> Arguments.of(seed, layout)));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void itsReplicasServeAndAttestLongBeforeItsRelayHasTheHistory(long seed) {
-        try (Venue venue = new Venue(seed, (wire, server, fromServer, frame) -> frame, EmptyMachineTest::twoMachines)) {
+    void itsReplicasServeAndAttestLongBeforeItsRelayHasTheHistory(long seed, Layout layout) {
+        try (Venue venue = new Venue(seed, layout, Fabric.Tap.NONE, EmptyMachineTest::twoMachines)) {
             Simulation simulation = new Simulation(venue);
             venue.machines.forEach(Machine::start);
             simulation.awaitOpening();
@@ -43,12 +46,12 @@ class EmptyMachineTest {
             emptied.forEach(Machine::start);
             Machine relay = named(venue, "relay-2");
             relay.process().slowDisk(SECONDS.toNanos(10));
-            Machine gateway = named(venue, "gateway-1");
+            Machine gateway = venue.machines(node -> node.is(NodeRole.GATEWAY)).get(0);
             simulation.await(() -> gateway.whyNotAt(HISTORY)
                     .or(() -> named(venue, "matching-1").whyNotAt(HISTORY)));
 
-            // From here on no client is answered without the new machine's front end, gateway and witness.
-            List<Machine> stopped = venue.machines(node -> node.is(NodeRole.GATEWAY) && node != gateway
+            // From here on no client is answered without the new machine's front end and witness, or its gateway if spread.
+            List<Machine> stopped = venue.machines(node -> node.config().role() == NodeRole.GATEWAY && node != gateway
                     || node.is(NodeRole.ORDERS) && !emptied.contains(node)
                     || node.config().name().equals("matching-2"));
             stopped.forEach(node -> node.process().kill());

@@ -43,12 +43,18 @@ final class Faults {
         CORRUPT,
         SWITCH_RULES,
         CHANGE_WITNESS,
-        DRAIN
+        DRAIN,
+        GARBLE,
+        TWIN,
+        CLIENT_QUITS
     }
 
     /** Even one of these may leave no majority, or is the client's own trouble, and so excuses a long wait. */
     private static final Set<Kind> SEVERE =
             EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS);
+
+    /** These touch nothing but their victim. */
+    private static final Set<Kind> LOCAL = EnumSet.of(Kind.KILL, Kind.WIPE, Kind.DAMAGE_FILE, Kind.PAUSE, Kind.ISOLATE, Kind.RESET_LINKS, Kind.SLOW_DISK, Kind.CORRUPT, Kind.GARBLE);
 
     private static final Runnable NOTHING = () -> {};
 
@@ -75,11 +81,12 @@ final class Faults {
         return underWay == 0;
     }
 
-    void injectOne() {
+    /** Returns whether it harms one replica and nothing else. */
+    boolean injectOne() {
         Kind kind = scheduler.oneOf(kinds);
         Machine victim = chooseVictim(kind);
         if (!victim.process().isAlive()) {
-            return;
+            return false;
         }
         String name = victim.config().name();
         String label = kind.name().toLowerCase(Locale.ROOT);
@@ -94,6 +101,7 @@ final class Faults {
             undo.run();
             underWay--;
         });
+        return LOCAL.contains(kind) && victim.config().isReplica();
     }
 
     private Machine chooseVictim(Kind kind) {
@@ -105,6 +113,8 @@ final class Faults {
                     case CORRUPT ->
                         machine -> machine.is(NodeRole.SEQUENCER)
                                 || machine.config().isReplica();
+                    case GARBLE -> machine -> machine.config().isReplica() && !machine.config().servedRoles().isEmpty();
+                    case TWIN -> machine -> machine.config().isFrontEnd() || machine.is(NodeRole.GATEWAY);
                     default ->
                         venue.log.leaderId() != 0 && scheduler.oneIn(6)
                                 ? machine -> machine.config().id() == venue.log.leaderId()
@@ -117,12 +127,7 @@ final class Faults {
         SimulatedProcess process = victim.process();
         return switch (kind) {
             case KILL -> kill(victim);
-            case KILL_ROLE ->
-                undoAll(venue
-                        .machines(other -> other.is(victim.config().role())
-                                && other.process().isAlive())
-                        .stream()
-                        .map(this::kill));
+            case KILL_ROLE -> killAll(scheduler.oneOf(List.copyOf(victim.config().roles())));
             case WIPE, DAMAGE_FILE -> killAndSpoilDisk(victim, kind == Kind.WIPE);
             case OLD_DISK -> laterRestoreBackup(victim);
             case PAUSE -> process.pause();
@@ -136,6 +141,9 @@ final class Faults {
             }
             case HIT_CLIENTS -> hitClients(venue.clients.process());
             case RESTART_CLIENT -> needsNoUndoing(venue.clients::restartOne);
+            case CLIENT_QUITS -> needsNoUndoing(venue.clients::quitOne);
+            case GARBLE -> venue.garble(victim.config().serviceAddress(scheduler.oneOf(victim.config().servedRoles())));
+            case TWIN -> isFirst("twin of " + victim.config().name()) ? venue.startTwinOf(victim).process()::kill : NOTHING;
             case CHANGE_LEADER -> needsNoUndoing(venue.log::depose);
             case SKEW_CLOCK -> {
                 process.skewClock(isFirst("skew") ? HOURS.toNanos(scheduler.oneIn(2) ? 1 : -1) : 0);
@@ -156,6 +164,10 @@ final class Faults {
         victim.process().resetLinks(() -> scheduler.oneIn(3));
         victim.process().kill();
         return victim::start;
+    }
+
+    private Runnable killAll(NodeRole role) {
+        return undoAll(venue.machines(machine -> machine.is(role) && machine.process().isAlive()).stream().map(this::kill));
     }
 
     private Runnable killAndSpoilDisk(Machine victim, boolean wipe) {
@@ -185,7 +197,7 @@ final class Faults {
 
     private boolean mayLoseData(Machine victim) {
         boolean keepsIrreplaceableData = victim.is(NodeRole.SEQUENCER) || victim.is(NodeRole.SNAPSHOTTER);
-        return !keepsIrreplaceableData || isFirst("harm to a " + victim.config().role());
+        return !keepsIrreplaceableData || isFirst("harm to a " + victim.config().roles());
     }
 
     /** From some of the others, and perhaps in one direction only. */

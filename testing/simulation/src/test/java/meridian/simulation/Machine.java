@@ -1,5 +1,8 @@
 package meridian.simulation;
 
+import java.util.stream.Stream;
+import meridian.frontend.queries.QueryFrontEnd;
+import meridian.risk.Risk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,7 +109,7 @@ final class Machine implements AutoCloseable {
             switch (config.role()) {
                 case SEQUENCER -> SimulatedConsensus.start(node, venue.log);
                 case RELAY -> Relay.start(node);
-                case ORDERS, FEEDS, CLEARING -> startFrontEnd(node);
+                case ORDERS, FEEDS, QUERIES, CLEARING -> startFrontEnd(node);
                 default -> startReplica(node);
             }
         } catch (IOException | RuntimeException e) {
@@ -122,6 +125,9 @@ final class Machine implements AutoCloseable {
         if (is(NodeRole.FEEDS)) {
             Feeds.start(node, delivery);
         }
+        if (is(NodeRole.QUERIES)) {
+            QueryFrontEnd.start(node, delivery);
+        }
         if (is(NodeRole.CLEARING)) {
             Clearing.start(node, delivery);
         }
@@ -130,6 +136,7 @@ final class Machine implements AutoCloseable {
     private void startReplica(Node node) {
         Map<NodeRole, RoleFactory> roles = new EnumMap<>(Map.of(
                 NodeRole.GATEWAY, new Gateway(),
+NodeRole.RISK, new Risk(),
                 NodeRole.MARKETDATA, new MarketData(),
                 NodeRole.DROPCOPY, new DropCopy()));
         roles.keySet().retainAll(config.roles());
@@ -179,6 +186,19 @@ final class Machine implements AutoCloseable {
             why = Optional.of("has a wrong stream at " + reached);
         }
         return why.map(reason -> config.name() + ": " + reason);
+    }
+
+    /** For when no client awaits anything. What is still counted then has leaked. */
+    Optional<String> whyNotIdle() {
+        return Stream.of("requests_in_flight", "sessions_held")
+                .filter(gauge -> is(NodeRole.ORDERS) && admin().number(gauge) != 0)
+                .map(gauge -> config.name() + " still has " + admin().number(gauge) + " " + gauge)
+                .findFirst();
+    }
+
+    /** How often this life has given up on its replicas, or on clients for want of them. */
+    long interruptions() {
+        return (config.isFrontEnd() ? admin().number("output_gaps") : 0) + (is(NodeRole.ORDERS) ? admin().number("closed_cut_off") : 0);
     }
 
     private SimulatedNode node() {

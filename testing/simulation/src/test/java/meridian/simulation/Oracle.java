@@ -140,6 +140,10 @@ final class Oracle implements RecordHandler {
         return core.sequence();
     }
 
+    boolean isLoggedIn(int sessionId) {
+        return core.session(sessionId).loggedIn();
+    }
+
     ControlView control() {
         return core.control();
     }

@@ -32,7 +32,7 @@ class PowerCutTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void replicasThatStartBeforeTheSnapshottersDoNotReplayAllHistory(long seed) {
-        try (Venue venue = new Venue(seed, Fabric.Tap.NONE, PowerCutTest::keepingAllHistory)) {
+        try (Venue venue = new Venue(seed, Layout.of(seed), Fabric.Tap.NONE, PowerCutTest::keepingAllHistory)) {
             long requests = tradeUntilThePowerIsCut(venue);
 
             venue.machines(node -> !node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
@@ -55,7 +55,7 @@ class PowerCutTest {
             }
             return frame;
         };
-        try (Venue venue = new Venue(seed, tap, PowerCutTest::keepingAllHistory)) {
+        try (Venue venue = new Venue(seed, Layout.of(seed), tap, PowerCutTest::keepingAllHistory)) {
             venue.cluster
                     .nodes(NodeRole.SNAPSHOTTER)
                     .forEach(node -> ports.add(node.peerAddress().getPort()));

@@ -76,6 +76,7 @@ public final class Simulation {
         venue.clients.sendOneOrderEach();
         await(venue.clients::whatTheyAwait);
         awaitEveryNode();
+        await(() -> venue.machines.stream().flatMap(machine -> machine.whyNotIdle().stream()).findFirst().or(venue.clients::whatTheyAwait));
         venue.oracle.checkMoney();
     }
 
@@ -85,13 +86,25 @@ public final class Simulation {
         venue.clients.demandPromptOutcomes();
         Faults faults = new Faults(venue, true);
         for (int left = scheduler.between(1, 3); left > 0; left--) {
+            int storyLength = venue.trace.story().size();
             awaitEveryNode();
             scheduler.runFor(scheduler.upTo(SECONDS.toNanos(1)));
-            faults.injectOne();
+            long before = interruptions();
+            boolean hitOnlyAReplica = faults.injectOne();
             while (!faults.areOver()) {
                 advance();
             }
+            Violation.unless(!hitOnlyAReplica || interruptions() == before || ringsOverflowedSince(storyLength), () -> "one replica's fault disconnected clients");
         }
+    }
+
+    /** They are so small here that one burst of orders can close the role in every replica, which is no single fault. */
+    private boolean ringsOverflowedSince(int storyLength) {
+        return venue.trace.story().stream().skip(storyLength).anyMatch(line -> line.contains("than its memory holds"));
+    }
+
+    private long interruptions() {
+        return venue.machines.stream().mapToLong(Machine::interruptions).sum();
     }
 
     private void strikeInAStorm() {
@@ -136,6 +149,6 @@ public final class Simulation {
     void advance() {
         scheduler.runFor(CHECK_NANOS);
         venue.machines.forEach(Machine::noteCoverage);
-        venue.machines.forEach(Machine::checkSafety);
+        venue.checkSafety();
     }
 }

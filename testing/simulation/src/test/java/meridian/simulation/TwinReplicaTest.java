@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** One node runs on two machines at once, as when a replaced machine comes back. Clients trade throughout. */
 class TwinReplicaTest {
-    private final List<Machine> twins = new ArrayList<>();
     private Venue venue;
     private Simulation simulation;
 
@@ -72,8 +71,7 @@ class TwinReplicaTest {
         witnesses.get(0).process().kill();
         witnesses.get(1).start();
         long held = venue.oracle.sequence();
-        Machine gateway =
-                venue.machines(machine -> machine.is(NodeRole.GATEWAY)).get(0);
+        Machine gateway = venue.machines(machine -> machine.is(NodeRole.GATEWAY) && machine.process().isAlive()).get(0);
         await("output to be certified again", () -> gateway.admin().number("certified") > held);
 
         witnesses.get(0).start();
@@ -117,9 +115,7 @@ class TwinReplicaTest {
     }
 
     private Machine startTwinOf(Machine original) {
-        Machine twin = original.newTwin();
-        twins.add(twin);
-        twin.start();
+        Machine twin = venue.startTwinOf(original);
         await("the twin to be ready", () -> twin.admin().whyNotReady().isEmpty());
         return twin;
     }
@@ -129,10 +125,7 @@ class TwinReplicaTest {
     }
 
     private void await(String what, BooleanSupplier condition) {
-        simulation.await(() -> {
-            twins.forEach(Machine::checkSafety);
-            return condition.getAsBoolean() ? Optional.empty() : Optional.of("waiting for " + what);
-        });
+        simulation.await(() -> condition.getAsBoolean() ? Optional.empty() : Optional.of("waiting for " + what));
     }
 
     private void runFor(int seconds, Runnable check) {
@@ -145,7 +138,6 @@ class TwinReplicaTest {
 
     @AfterEach
     void close() {
-        twins.forEach(Machine::close);
         venue.close();
     }
 }

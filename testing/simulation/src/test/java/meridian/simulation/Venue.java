@@ -1,5 +1,6 @@
 package meridian.simulation;
 
+import java.util.ArrayList;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,48 +28,45 @@ final class Venue implements AutoCloseable {
     final Clients clients;
 
     private final Path directory = Disks.newDirectory();
+    private final List<InetSocketAddress> garbled = new ArrayList<>();
+    private final List<Machine> twins = new ArrayList<>();
     private final Fabric fabric;
     private final long oversleepNanos;
     private final long latencyNanos;
 
     Venue(long seed, Fabric.Tap tap) {
-        this(seed, tap, UnaryOperator.identity());
+        this(seed, Layout.of(seed), tap, UnaryOperator.identity());
     }
 
     /** @param change is made to the cluster file that the seed has drawn */
-    Venue(long seed, Fabric.Tap tap, UnaryOperator<ClusterConfig> change) {
+    Venue(long seed, Layout layout, Fabric.Tap tap, UnaryOperator<ClusterConfig> change) {
         scheduler = new Scheduler(Math.abs(seed));
         trace = new Trace(scheduler);
         oracle = new Oracle(trace);
         fabric = new Fabric(scheduler, (wire, server, fromServer, frame) -> {
             trace.mix((long) server.getPort() << Integer.SIZE | frame.length);
+            if (garbled.contains(server) && scheduler.oneIn(10)) {
+                frame[scheduler.between(0, frame.length - 1)] ^= (byte) (1 << scheduler.between(0, 7));
+            }
             return tap.onFrame(wire, server, fromServer, frame);
         });
         oversleepNanos = scheduler.nanosBetweenMicros(15_000, 60_000);
         latencyNanos = scheduler.nanosBetweenMicros(100, 5_000);
-        cluster = change.apply(drawCluster(seed));
+        cluster = change.apply(drawCluster(seed, layout));
         log = new SimulatedLog(scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
         machines = cluster.nodes().stream().map(node -> new Machine(this, node)).toList();
         clients = new Clients(scheduler, oracle, trace, newProcess("the clients", newHost(0)), cluster);
     }
 
     /** A megabyte is a kilobyte here. */
-    private ClusterConfig drawCluster(long seed) {
+    private ClusterConfig drawCluster(long seed, Layout layout) {
         // Not drawn, because one more draw would change the run of every seed, including those that once found a bug.
         int desks = seed < 0 ? 2 : 1;
-        int feeds = scheduler.oneIn(3) ? 2 : 0;
-        return new ClusterLayout(directory)
+        return layout.drawNodes(new ClusterLayout(directory), scheduler)
                 .basePort(1_000)
                 .operatorCredential(Messages.CREDENTIAL)
                 .nodes(NodeRole.SEQUENCER, scheduler.oneIn(8) ? 5 : 3)
                 .nodes(NodeRole.RELAY, scheduler.oneIn(20) ? 5 : 2)
-                .nodes(NodeRole.MATCHING, scheduler.between(3, 4))
-                .nodes(NodeRole.GATEWAY, scheduler.between(2, 3))
-                .nodes(NodeRole.MARKETDATA, feeds)
-                .nodes(NodeRole.DROPCOPY, feeds)
-                .nodes(NodeRole.SNAPSHOTTER, 2)
-                .nodes(NodeRole.ORDERS, scheduler.between(2, 3))
-                .nodes(Set.of(NodeRole.FEEDS, NodeRole.CLEARING), feeds)
                 .set(Setting.INITIAL_RULES, scheduler.between(1, 2))
                 .set(Setting.SEGMENT_MB, scheduler.between(2, 16))
                 .set(Setting.RECENT_OUTPUT_MB, 8 << scheduler.between(0, 3))
@@ -91,15 +89,30 @@ final class Venue implements AutoCloseable {
         host.setLatency(() -> scheduler.upTo(latencyNanos + extraNanos));
     }
 
+    /** Flips bits on the way to and from this port. Returns what undoes it. */
+    Runnable garble(InetSocketAddress server) {
+        garbled.add(server);
+        return () -> garbled.remove(server);
+    }
+
+    Machine startTwinOf(Machine original) {
+        Machine twin = original.newTwin();
+        twins.add(twin);
+        twin.start();
+        return twin;
+    }
+
+    void checkSafety() {
+        machines.forEach(Machine::checkSafety);
+        twins.forEach(Machine::checkSafety);
+    }
+
     SimulatedProcess newProcess(String name, Host host) {
         return new SimulatedProcess(scheduler, fabric, host, oversleepNanos, failure -> {
             throw new Violation(name + " stopped: " + failure, failure);
         });
     }
 
-    boolean isListening(InetSocketAddress address) {
-        return fabric.isListening(address);
-    }
 
     List<Machine> machines(Predicate<Machine> wanted) {
         return machines.stream().filter(wanted).toList();
@@ -108,6 +121,7 @@ final class Venue implements AutoCloseable {
     @Override
     public void close() {
         machines.forEach(Machine::close);
+        twins.forEach(Machine::close);
         Disks.wipe(directory);
     }
 }

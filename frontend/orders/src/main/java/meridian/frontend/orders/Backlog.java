@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import meridian.platform.Miniature;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -10,7 +11,7 @@ final class Backlog {
     private static final int REQUEST = 10;
 
     /** A second of the busiest session's traffic is about a quarter of this. */
-    private static final int MOST_PAGES = 2_048;
+    private static final int MOST_PAGES = Miniature.size(2_048, 4);
 
     /** A desk's memory for backlogs. It is made as it is first needed and then kept, so overload makes no garbage. */
     static final class Pages {

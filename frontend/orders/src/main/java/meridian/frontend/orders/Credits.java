@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import meridian.platform.Miniature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -17,9 +18,9 @@ final class Credits {
 
     private static final long TARGET_NANOS = MILLISECONDS.toNanos(40);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-    static final int FEWEST = 1_024;
-    private static final int MOST = 16_384;
-    private static final int INCREMENT = 256;
+    static final int FEWEST = Miniature.size(1_024, 32);
+    private static final int MOST = Miniature.size(16_384, 256);
+    private static final int INCREMENT = Miniature.size(256, 8);
 
     private int limit = FEWEST;
     private int inFlight;

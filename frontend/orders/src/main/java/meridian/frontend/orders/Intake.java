@@ -83,6 +83,11 @@ final class Intake {
         return nowNanos;
     }
 
+    /** Requests are read before a cycle starts, perhaps long after the last one did. */
+    long clockNanos() {
+        return node.clock().nanoTime();
+    }
+
     /** An estimate, which runs on through an outage. */
     long venueNanos() {
         return nowNanos + venueOffsetNanos;

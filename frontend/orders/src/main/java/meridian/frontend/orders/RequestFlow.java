@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import meridian.platform.Miniature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -23,7 +24,7 @@ final class RequestFlow {
 
     private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(250);
 
-    private static final int MOST_IN_FLIGHT = 4_096;
+    private static final int MOST_IN_FLIGHT = Miniature.size(4_096, 128);
 
     private final Intake intake;
     private final Connection connection;
@@ -79,7 +80,7 @@ final class RequestFlow {
             }
         } else {
             backlog = backlog == null ? intake.newBacklog() : backlog;
-            backlog.add(intake.nowNanos(), request, offset, length);
+            backlog.add(intake.clockNanos(), request, offset, length);
             waiting++;
             mark = intake.turns().count(mark);
         }
