@@ -52,8 +52,6 @@ public final class Replica implements Duty {
     /** With nothing to certify. The core's thread wakes this one when there is. */
     private static final long SETTLED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final String SUPERSEDED = "a later start of this gateway is running";
-
     private final Node node;
     private final Future<?> warmUp;
     private final long startNanos;
@@ -82,7 +80,6 @@ public final class Replica implements Duty {
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
     private long nextUpkeepNanos;
-    private volatile boolean standingDown;
     private long idleNanos = SETTLED_NAP_NANOS;
 
     public static void start(Node node, Map<NodeRole, RoleFactory> roles) {
@@ -139,7 +136,6 @@ public final class Replica implements Duty {
         peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
         twinWatch = new TwinWatch(node.incarnation());
-        node.admin().readiness("twin", () -> standingDown ? Optional.of(SUPERSEDED) : Optional.empty());
         status = new ReplicaStatus(node);
         fencing = new Fencing(node, peers, announcer, status, mailbox);
         SnapshotStore store = new SnapshotStore(node.config().directory().resolve("snapshots"));
@@ -175,10 +171,7 @@ public final class Replica implements Duty {
             load(nowNanos);
         }
         peers.expire(nowNanos);
-        if (!has(NodeRole.GATEWAY) || (follower != null && !standingDown)) {
-            // A gateway without a core has dropped its clients; its silence lets the others end their sessions.
-            announcer.stayAlive(nowNanos);
-        }
+        announcer.stayAlive(nowNanos);
         return work + ingress.poll(nowNanos);
     }
 
@@ -253,13 +246,10 @@ public final class Replica implements Duty {
         }
     }
 
-    /** A gateway that stands down keeps running: a supervisor would only restart it, as the later of the two. */
     private void lookForTwin() {
-        CoreSummary core = follower.summary();
-        if (twinWatch.findsTwin(core.announced(), core.timeNanos())) {
+        if (twinWatch.findsTwin(follower.summary().announced())) {
             node.admin().event("twin", 0, "another process keeps announcing itself under this node's ID");
         }
-        standingDown = has(NodeRole.GATEWAY) && twinWatch.isSuperseded();
     }
 
     private void decideWhetherLive(long nowNanos, boolean warm) {
@@ -269,10 +259,9 @@ public final class Replica implements Duty {
                         || follower.certifier().changePending())
                 && agreement.isStalled(nowNanos);
         if (!standing.live()) {
-            standing.setLive(warm && !standingDown && agreement.progress().current(nowNanos));
-        } else if (standingDown || stuck) {
-            String reason = standingDown ? SUPERSEDED : "output could not be certified in time";
-            node.admin().event("stopped_serving", follower.applied(), reason);
+            standing.setLive(warm && agreement.progress().current(nowNanos));
+        } else if (stuck) {
+            node.admin().event("stopped_serving", follower.applied(), "output could not be certified in time");
             standing.setLive(false);
         }
         ReplicaState state =

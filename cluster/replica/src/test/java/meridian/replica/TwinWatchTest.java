@@ -26,50 +26,10 @@ class TwinWatchTest {
                 .isEmpty();
         assertThat(LongStream.rangeClosed(11, 20).filter(second -> sees(second == 12 ? OTHER : OWN, second)))
                 .isEmpty();
-        assertThat(watch.isSuperseded()).isFalse();
-    }
-
-    @Test
-    void theEarlierStartGivesWayUntilTheLaterFallsSilent() {
-        takeTurnsFor(3);
-        assertThat(watch.isSuperseded()).isTrue();
-
-        hearsNothingNew(4, 6);
-        assertThat(watch.isSuperseded()).isTrue();
-        hearsNothingNew(7, 12);
-        assertThat(watch.isSuperseded()).isFalse();
-    }
-
-    @Test
-    void anOutageIsNotTheTwinsSilence() {
-        takeTurnsFor(3);
-        hearsNothingNew(60, 61);
-
-        assertThat(watch.isSuperseded()).isTrue();
-    }
-
-    @Test
-    void theLaterStartNeverGivesWay() {
-        sees(OTHER, 1);
-        takeTurnsFor(10);
-
-        assertThat(watch.isSuperseded()).isFalse();
-    }
-
-    private void takeTurnsFor(int seconds) {
-        for (int second = 1; second <= seconds; second++) {
-            sees(OWN, second);
-            sees(OTHER, second);
-        }
-    }
-
-    private void hearsNothingNew(long fromSecond, long toSecond) {
-        LongStream.rangeClosed(fromSecond, toSecond)
-                .forEach(second -> watch.findsTwin(announcement(OTHER, 3), second * SECOND));
     }
 
     private boolean sees(int incarnation, long aliveSeconds) {
-        return watch.findsTwin(announcement(incarnation, aliveSeconds), aliveSeconds * SECOND);
+        return watch.findsTwin(announcement(incarnation, aliveSeconds));
     }
 
     private static NodeView announcement(int incarnation, long aliveSeconds) {
