@@ -1,7 +1,8 @@
 package meridian.frontend.orders;
 
-import meridian.platform.Miniature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.platform.Miniature;
 
 /**
  * How many requests a desk may have in flight, which is from when they go to the sequence until their outcomes are back. That

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.SplittableRandom;
 import meridian.platform.Node;
+import meridian.platform.Setting;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -21,8 +23,9 @@ final class Intake {
 
     private static final long UPKEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
-    private static final long ALIVE_INTERVAL_NANOS = SECONDS.toNanos(1);
-    private static final long ALIVE_SPREAD_NANOS = MILLISECONDS.toNanos(100);
+    /** A replica sees only a node's newest announcement, so a twin's may hide several of ours. */
+    private static final int ANNOUNCEMENTS_PER_TIMEOUT = 8;
+
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
 
     /** A front end runs no rules, so it stands in the way of none. */
@@ -33,6 +36,8 @@ final class Intake {
     private final OutcomeTimer timer;
     private final Credits credits;
     private final Turns turns;
+    private final long aliveIntervalNanos;
+    private final SplittableRandom jitter;
     private final Backlog.Pages pages = new Backlog.Pages();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -54,6 +59,9 @@ final class Intake {
     Intake(Node node, Ingress ingress, OutcomeTimer timer) {
         this.node = node;
         this.timer = timer;
+        aliveIntervalNanos =
+                MILLISECONDS.toNanos(node.cluster().get(Setting.GATEWAY_TIMEOUT_MS)) / ANNOUNCEMENTS_PER_TIMEOUT;
+        jitter = new SplittableRandom(node.incarnation());
         this.ingress = ingress;
         nowNanos = sentNanos =
                 polledNanos = movedNanos = nextAliveNanos = node.clock().nanoTime();
@@ -177,7 +185,7 @@ final class Intake {
     private void stayAlive() {
         if (nowNanos - nextAliveNanos >= 0 && hearsLeader()) {
             // Out of step with any twin, so that neither's announcements can keep hiding behind the other's.
-            nextAliveNanos = nowNanos + ALIVE_INTERVAL_NANOS - node.incarnation() % ALIVE_SPREAD_NANOS;
+            nextAliveNanos = nowNanos + aliveIntervalNanos / 2 + jitter.nextLong(aliveIntervalNanos);
             new NodeAliveEncoder()
                     .wrapAndApplyHeader(scratch, 0, header)
                     .incarnation(node.incarnation())

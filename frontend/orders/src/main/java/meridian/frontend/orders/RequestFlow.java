@@ -1,11 +1,11 @@
 package meridian.frontend.orders;
 
-import meridian.platform.Miniature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
+import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
 
