@@ -1,9 +1,5 @@
 package meridian.simulation;
 
-import java.util.function.Supplier;
-import meridian.protocol.sbe.RejectReason;
-import meridian.client.Responses;
-import meridian.client.Response;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetSocketAddress;
@@ -12,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import meridian.client.Response;
+import meridian.client.Responses;
 import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
@@ -19,10 +18,9 @@ import meridian.platform.Clock;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
-import meridian.protocol.MessageText;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
-import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.RejectReason;
 import meridian.simulator.Scheduler;
 import meridian.simulator.Trace;
 import org.agrona.DirectBuffer;
@@ -97,7 +95,8 @@ final class Client implements SessionListener {
 
     Optional<String> whatItAwaits() {
         if (hasQuit) {
-            return Optional.of("session " + sessionId + " has quit, and is logged in").filter(why -> oracle.isLoggedIn(sessionId));
+            return Optional.of("session " + sessionId + " has quit, and is logged in")
+                    .filter(why -> oracle.isLoggedIn(sessionId));
         }
         long owed = oracle.output(Channel.RESPONSE, sessionId).size() - lastResponse;
         return session.canSend() && session.unanswered() == 0 && owed == 0

@@ -66,6 +66,13 @@ final class Clients implements Duty {
         }
     }
 
+    /** One trader sends more than its front end's credits can carry in a second. */
+    void flood() {
+        if (areTrading()) {
+            send(scheduler.oneOf(traders), scheduler.between(100, 400));
+        }
+    }
+
     /** One trader's program stops for good, whatever it is doing. */
     void quitOne() {
         if (traders.size() > 1) {
@@ -128,13 +135,17 @@ final class Clients implements Duty {
         if (!trader.session().canSend()) {
             return;
         }
-        for (int left = scheduler.oneIn(25) ? scheduler.between(10, 80) : 1; left > 0; left--) {
-            trader.send(trader.orderRefs().isEmpty() || !scheduler.oneIn(3) ? order() : amendment(trader));
-        }
+        send(trader, scheduler.oneIn(25) ? scheduler.between(10, 80) : 1);
         if (scheduler.oneIn(10)) {
             trader.repeatLastRequest();
         } else if (scheduler.oneIn(30)) {
             trader.session().changeGateway();
+        }
+    }
+
+    private void send(Client trader, int requests) {
+        for (int left = requests; left > 0 && trader.session().canSend(); left--) {
+            trader.send(trader.orderRefs().isEmpty() || !scheduler.oneIn(3) ? order() : amendment(trader));
         }
     }
 

@@ -1,8 +1,5 @@
 package meridian.simulation;
 
-import meridian.simulator.Fabric;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,11 +9,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.simulator.Fabric;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A machine comes back empty to a venue that has kept all its history, and its relay is slow to fetch that. */
@@ -25,7 +25,8 @@ class EmptyMachineTest {
     private static final long HISTORY = 3_000;
 
     static Stream<Arguments> seeds() {
-        return Stream.of(Layout.values()).flatMap(layout -> LongStream.rangeClosed(1, 10).mapToObj(seed -> Arguments.of(seed, layout)));
+        return Stream.of(Layout.values())
+                .flatMap(layout -> LongStream.rangeClosed(1, 10).mapToObj(seed -> Arguments.of(seed, layout)));
     }
 
     @ParameterizedTest
@@ -50,7 +51,8 @@ class EmptyMachineTest {
             simulation.await(() -> gateway.whyNotAt(HISTORY)
                     .or(() -> named(venue, "matching-1").whyNotAt(HISTORY)));
 
-            // From here on no client is answered without the new machine's front end and witness, or its gateway if spread.
+            // From here on no client is answered without the new machine's front end and witness, or its gateway if
+            // spread.
             List<Machine> stopped = venue.machines(node -> node.config().role() == NodeRole.GATEWAY && node != gateway
                     || node.is(NodeRole.ORDERS) && !emptied.contains(node)
                     || node.config().name().equals("matching-2"));

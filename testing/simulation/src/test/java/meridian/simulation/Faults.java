@@ -46,15 +46,25 @@ final class Faults {
         DRAIN,
         GARBLE,
         TWIN,
-        CLIENT_QUITS
+        CLIENT_QUITS,
+        FLOOD
     }
 
     /** Even one of these may leave no majority, or is the client's own trouble, and so excuses a long wait. */
     private static final Set<Kind> SEVERE =
-            EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS);
+            EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS, Kind.FLOOD);
 
     /** These touch nothing but their victim. */
-    private static final Set<Kind> LOCAL = EnumSet.of(Kind.KILL, Kind.WIPE, Kind.DAMAGE_FILE, Kind.PAUSE, Kind.ISOLATE, Kind.RESET_LINKS, Kind.SLOW_DISK, Kind.CORRUPT, Kind.GARBLE);
+    private static final Set<Kind> LOCAL = EnumSet.of(
+            Kind.KILL,
+            Kind.WIPE,
+            Kind.DAMAGE_FILE,
+            Kind.PAUSE,
+            Kind.ISOLATE,
+            Kind.RESET_LINKS,
+            Kind.SLOW_DISK,
+            Kind.CORRUPT,
+            Kind.GARBLE);
 
     private static final Runnable NOTHING = () -> {};
 
@@ -109,11 +119,13 @@ final class Faults {
                 switch (kind) {
                     case SKEW_CLOCK -> machine -> machine.is(NodeRole.SEQUENCER);
                     case CHANGE_WITNESS -> machine -> machine.is(NodeRole.MATCHING);
-                    case DRAIN -> machine -> machine.is(NodeRole.ORDERS);
+                    case DRAIN, CLIENT_QUITS -> machine -> machine.is(NodeRole.ORDERS);
                     case CORRUPT ->
                         machine -> machine.is(NodeRole.SEQUENCER)
                                 || machine.config().isReplica();
-                    case GARBLE -> machine -> machine.config().isReplica() && !machine.config().servedRoles().isEmpty();
+                    case GARBLE ->
+                        machine -> machine.config().isReplica()
+                                && !machine.config().servedRoles().isEmpty();
                     case TWIN -> machine -> machine.config().isFrontEnd() || machine.is(NodeRole.GATEWAY);
                     default ->
                         venue.log.leaderId() != 0 && scheduler.oneIn(6)
@@ -127,7 +139,8 @@ final class Faults {
         SimulatedProcess process = victim.process();
         return switch (kind) {
             case KILL -> kill(victim);
-            case KILL_ROLE -> killAll(scheduler.oneOf(List.copyOf(victim.config().roles())));
+            case KILL_ROLE ->
+                killAll(scheduler.oneOf(List.copyOf(victim.config().roles())));
             case WIPE, DAMAGE_FILE -> killAndSpoilDisk(victim, kind == Kind.WIPE);
             case OLD_DISK -> laterRestoreBackup(victim);
             case PAUSE -> process.pause();
@@ -141,9 +154,18 @@ final class Faults {
             }
             case HIT_CLIENTS -> hitClients(venue.clients.process());
             case RESTART_CLIENT -> needsNoUndoing(venue.clients::restartOne);
-            case CLIENT_QUITS -> needsNoUndoing(venue.clients::quitOne);
-            case GARBLE -> venue.garble(victim.config().serviceAddress(scheduler.oneOf(victim.config().servedRoles())));
-            case TWIN -> isFirst("twin of " + victim.config().name()) ? venue.startTwinOf(victim).process()::kill : NOTHING;
+            case CLIENT_QUITS -> {
+                venue.clients.quitOne();
+                yield scheduler.oneIn(2) ? kill(victim) : NOTHING; // Perhaps nobody is left to log it out.
+            }
+            case FLOOD -> needsNoUndoing(venue.clients::flood);
+            case GARBLE ->
+                venue.garble(victim.config()
+                        .serviceAddress(scheduler.oneOf(victim.config().servedRoles())));
+            case TWIN ->
+                isFirst("twin of " + victim.config().name())
+                        ? venue.startTwinOf(victim).process()::kill
+                        : NOTHING;
             case CHANGE_LEADER -> needsNoUndoing(venue.log::depose);
             case SKEW_CLOCK -> {
                 process.skewClock(isFirst("skew") ? HOURS.toNanos(scheduler.oneIn(2) ? 1 : -1) : 0);
@@ -167,7 +189,9 @@ final class Faults {
     }
 
     private Runnable killAll(NodeRole role) {
-        return undoAll(venue.machines(machine -> machine.is(role) && machine.process().isAlive()).stream().map(this::kill));
+        return undoAll(
+                venue.machines(machine -> machine.is(role) && machine.process().isAlive()).stream()
+                        .map(this::kill));
     }
 
     private Runnable killAndSpoilDisk(Machine victim, boolean wipe) {

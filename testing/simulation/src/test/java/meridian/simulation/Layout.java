@@ -37,7 +37,8 @@ enum Layout {
                     .nodes(SNAPSHOTTER, 2)
                     .nodes(ORDERS, orders);
         }
-        cluster.nodes(Set.of(MATCHING, GATEWAY, MARKETDATA, DROPCOPY), witnesses).nodes(Set.of(RISK, SNAPSHOTTER), 2);
+        cluster.nodes(Set.of(MATCHING, GATEWAY, MARKETDATA, DROPCOPY), witnesses)
+                .nodes(Set.of(RISK, SNAPSHOTTER), 2);
         return switch (scheduler.between(1, 3)) {
             case 1 -> cluster.nodes(ORDERS, orders);
             case 2 -> cluster.nodes(ORDERS, orders).nodes(Set.of(FEEDS, QUERIES, CLEARING), 2);

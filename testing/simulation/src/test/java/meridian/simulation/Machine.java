@@ -1,8 +1,5 @@
 package meridian.simulation;
 
-import java.util.stream.Stream;
-import meridian.frontend.queries.QueryFrontEnd;
-import meridian.risk.Risk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,11 +10,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import meridian.delivery.DeliveryStatus;
 import meridian.dropcopy.DropCopy;
 import meridian.frontend.clearing.Clearing;
 import meridian.frontend.feeds.Feeds;
 import meridian.frontend.orders.OrderFrontEnd;
+import meridian.frontend.queries.QueryFrontEnd;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
 import meridian.platform.Node;
@@ -25,6 +24,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
+import meridian.risk.Risk;
 import meridian.sequencer.consensus.SimulatedConsensus;
 import meridian.simulator.Host;
 import meridian.simulator.SimulatedAdmin;
@@ -135,10 +135,14 @@ final class Machine implements AutoCloseable {
 
     private void startReplica(Node node) {
         Map<NodeRole, RoleFactory> roles = new EnumMap<>(Map.of(
-                NodeRole.GATEWAY, new Gateway(),
-NodeRole.RISK, new Risk(),
-                NodeRole.MARKETDATA, new MarketData(),
-                NodeRole.DROPCOPY, new DropCopy()));
+                NodeRole.GATEWAY,
+                new Gateway(),
+                NodeRole.RISK,
+                new Risk(),
+                NodeRole.MARKETDATA,
+                new MarketData(),
+                NodeRole.DROPCOPY,
+                new DropCopy()));
         roles.keySet().retainAll(config.roles());
         Replica.start(
                 node, roles, CompletableFuture.completedFuture(null), tail -> new MisreadTail(node, pace.apply(tail)));
@@ -198,7 +202,8 @@ NodeRole.RISK, new Risk(),
 
     /** How often this life has given up on its replicas, or on clients for want of them. */
     long interruptions() {
-        return (config.isFrontEnd() ? admin().number("output_gaps") : 0) + (is(NodeRole.ORDERS) ? admin().number("closed_cut_off") : 0);
+        return (config.isFrontEnd() ? admin().number("output_gaps") : 0)
+                + (is(NodeRole.ORDERS) ? admin().number("closed_cut_off") : 0);
     }
 
     private SimulatedNode node() {

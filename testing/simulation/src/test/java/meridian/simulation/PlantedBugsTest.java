@@ -37,7 +37,38 @@ class PlantedBugsTest {
                 "row == Table.ABSENT",
                 "next request"),
         NO_RESEND_TO_A_NEW_LEADER("cluster/stream", "stream/ingress/SequencerClient", "outbox.rewind();", "", "stuck"),
-        ONE_SEQUENCER_IS_ENOUGH("cluster/stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", "");
+        ONE_SEQUENCER_IS_ENOUGH("cluster/stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", ""),
+        SECOND_COPY_PASSED_ON("cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", ""),
+        GAP_NOT_NOTICED("cluster/delivery", "delivery/ReplicaPair", "frame.first() <= position", "true", ""),
+        CLIENTS_KEPT_ACROSS_A_GAP(
+                "frontend/orders",
+                "frontend/orders/FrontDesk",
+                "sendEverybodyAway(\"this front end has missed some output; log in again\");",
+                "",
+                ""),
+        READERS_KEPT_ACROSS_A_GAP("frontend/common", "frontend/common/FrontEnd", "if (started) {", "if (false) {", ""),
+        CHECKSUM_IGNORED("cluster/delivery", "delivery/Frame", "bytes.getInt(0) == checksum()", "true", "is not"),
+        DESKS_FORGOTTEN_BY_A_NEW_REPLICA(
+                "roles/gateway", "gateway/ResponseRouter", "session == null ? 0 : session.gatewayId()", "0", ""),
+        DEAD_FRONT_ENDS_SESSIONS_KEPT(
+                "roles/gateway",
+                "gateway/AbandonedSessions",
+                "replica.ingress().logout(session.id(), session.epoch());",
+                "",
+                "has quit"),
+        CANCELS_SHED(
+                "frontend/orders",
+                "frontend/orders/RequestFlow",
+                "isOrder && overdue && !expired",
+                "overdue && !expired",
+                "next request"),
+        REQUEST_PASSES_ITS_BACKLOG(
+                "frontend/orders",
+                "frontend/orders/RequestFlow",
+                "waiting == 0 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce())",
+                "intake.credits().areLeft()",
+                ""),
+        IN_FLIGHT_LEAKS("frontend/orders", "frontend/orders/RequestFlow", "release(inFlight);", "", "");
 
         private final Path source;
         private final String right;
@@ -80,10 +111,10 @@ class PlantedBugsTest {
         try (URLClassLoader loader =
                 new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
             Optional<?> violation = (Optional<?>) loader.loadClass(Simulation.class.getName())
-                    .getMethod("firstViolation", long.class)
-                    .invoke(null, SEEDS);
+                    .getMethod("firstViolation", long.class, String.class)
+                    .invoke(null, SEEDS, bug.alarm);
             System.out.println(bug + ": " + violation.orElse(null));
-            assertThat(violation).isPresent().get().asString().contains(bug.alarm);
+            assertThat(violation).isPresent();
         }
     }
 }

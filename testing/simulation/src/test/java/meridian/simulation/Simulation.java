@@ -49,13 +49,14 @@ public final class Simulation {
         }
     }
 
-    /** The first violation among these seeds, for a caller in another class loader. */
-    public static Optional<String> firstViolation(long seeds) {
+    /** The first violation that says this, for a caller in another class loader. */
+    public static Optional<String> firstViolation(long seeds, String alarm) {
         return LongStream.rangeClosed(1, seeds)
                 .mapToObj(Simulation::run)
                 .filter(outcome -> outcome.violation() != null)
-                .findFirst()
-                .map(Outcome::toString);
+                .map(Outcome::toString)
+                .filter(violation -> violation.contains(alarm))
+                .findFirst();
     }
 
     private void run() {
@@ -76,7 +77,10 @@ public final class Simulation {
         venue.clients.sendOneOrderEach();
         await(venue.clients::whatTheyAwait);
         awaitEveryNode();
-        await(() -> venue.machines.stream().flatMap(machine -> machine.whyNotIdle().stream()).findFirst().or(venue.clients::whatTheyAwait));
+        await(() -> venue.machines.stream()
+                .flatMap(machine -> machine.whyNotIdle().stream())
+                .findFirst()
+                .or(venue.clients::whatTheyAwait));
         venue.oracle.checkMoney();
     }
 
@@ -94,7 +98,9 @@ public final class Simulation {
             while (!faults.areOver()) {
                 advance();
             }
-            Violation.unless(!hitOnlyAReplica || interruptions() == before || ringsOverflowedSince(storyLength), () -> "one replica's fault disconnected clients");
+            Violation.unless(
+                    !hitOnlyAReplica || interruptions() == before || ringsOverflowedSince(storyLength),
+                    () -> "one replica's fault disconnected clients");
         }
     }
 

@@ -37,8 +37,8 @@ class SimulationTest {
             "stream_torn",
             "cut_off",
             "output_gap",
-"damaged_frame",
-"shed",
+            "damaged_frame",
+            "shed",
             "no_majority",
             "archive_read",
             "history_expired");

@@ -3,7 +3,6 @@ package meridian.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +70,9 @@ class TwinReplicaTest {
         witnesses.get(0).process().kill();
         witnesses.get(1).start();
         long held = venue.oracle.sequence();
-        Machine gateway = venue.machines(machine -> machine.is(NodeRole.GATEWAY) && machine.process().isAlive()).get(0);
+        Machine gateway = venue.machines(machine ->
+                        machine.is(NodeRole.GATEWAY) && machine.process().isAlive())
+                .get(0);
         await("output to be certified again", () -> gateway.admin().number("certified") > held);
 
         witnesses.get(0).start();

@@ -1,10 +1,9 @@
 package meridian.simulation;
 
-import java.util.ArrayList;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import meridian.platform.ClusterConfig;
@@ -112,7 +111,6 @@ final class Venue implements AutoCloseable {
             throw new Violation(name + " stopped: " + failure, failure);
         });
     }
-
 
     List<Machine> machines(Predicate<Machine> wanted) {
         return machines.stream().filter(wanted).toList();
