@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
 import meridian.client.marketdata.MarketDataClient;
@@ -31,6 +32,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     private final Oracle oracle;
     private final MarketDataClient marketData;
     private final DropCopyClient dropCopy;
+    private final List<Viewer> viewers;
     private final long[] feedMessages = new long[Listings.BOOKS + 1];
     private long lastReport;
 
@@ -51,12 +53,16 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
                 Messages.PASSWORD,
                 1,
                 this);
+        viewers = Stream.of(BookView.Conflated, BookView.Orders)
+                .map(view -> new Viewer(oracle, network, clock, cluster, view))
+                .toList();
         IntStream.rangeClosed(1, Listings.BOOKS).forEach(book -> marketData.subscribe(book, BookView.Orders, 1));
     }
 
     void doWork(long nowNanos) {
         marketData.doWork(nowNanos);
         dropCopy.doWork(nowNanos);
+        viewers.forEach(viewer -> viewer.doWork(nowNanos));
     }
 
     Optional<String> whatTheyAwait() {
@@ -65,7 +71,11 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
                 return Optional.of("feed " + book + " has stopped at " + feedMessages[book]);
             }
         }
-        return nextReport() == 0 ? Optional.empty() : Optional.of("drop copy has stopped at " + lastReport);
+        return nextReport() == 0
+                ? viewers.stream()
+                        .flatMap(viewer -> viewer.whatItAwaits().stream())
+                        .findFirst()
+                : Optional.of("drop copy has stopped at " + lastReport);
     }
 
     /** The number of the first fill that has not been reported, or 0. Other numbers go to FIX's own messages. */

@@ -192,6 +192,42 @@ class MarketDataTest {
         assertGotTheWholeFeed();
     }
 
+    /** Both copies of the feed together are about 1,500 bytes a step. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 400, 800, 1_200})
+    void aFrontEndWithASlowLinkLetsItsSubscribersGoBeforeTheyAreTwoSecondsBehind(int bytesPerStep) {
+        client.subscribe(1, BookView.Orders, 1);
+        awaitEnd(subscriber, 1);
+        InetSocketAddress first = client.replica();
+        venue.frontEndAt(first).network.bytesPerStep = bytesPerStep;
+
+        List<Long> lastNumbers = new ArrayList<>();
+        for (int step = 0; step < 6_000; step++) {
+            venue.churn(8, 1);
+            lastNumbers.add(venue.core.lastNumber(Channel.FEED, 1));
+            venue.run(1);
+            assertThat(subscriber.book(1).number())
+                    .isGreaterThanOrEqualTo(step < 2_000 ? 0 : lastNumbers.get(step - 2_000));
+        }
+        awaitEnd(subscriber, 1);
+        assertThat(client.replica()).isNotEqualTo(first);
+        assertGotTheWholeFeed();
+    }
+
+    @Test
+    void aSubscriberThatIsFarBehindOutrunsABusyFeedThoughReplaysAreSlow() {
+        venue.churn(100_000, 1);
+        venue.replicas.forEach(replica -> replica.replaySteps = 60);
+        venue.run(10);
+        long[] heard = {0};
+        MarketDataClient late = new MarketDataClient(
+                venue, venue, frontEnds, 11, PASSWORD, (book, message, offset, length) -> heard[0]++);
+        venue.clients.add(late);
+        late.subscribe(1, BookView.Orders, 1);
+        tradeFor(1_500);
+        assertThat(venue.core.lastNumber(Channel.FEED, 1) - heard[0]).isLessThan(1_000);
+    }
+
     @Test
     void replicasThatAreBehindButMovingKeepTheSubscribersForAWhile() {
         client.subscribe(1, BookView.Orders, 1);

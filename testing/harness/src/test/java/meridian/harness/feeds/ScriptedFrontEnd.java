@@ -15,6 +15,7 @@ import meridian.protocol.RecordKind;
 /** A real front end of one thread, which the venue steps. */
 final class ScriptedFrontEnd {
     final AdminRegistry admin;
+    final NarrowNetwork network;
     boolean frozen;
 
     private final ScriptedVenue venue;
@@ -28,6 +29,7 @@ final class ScriptedFrontEnd {
         this.cluster = cluster;
         this.config = config;
         admin = new AdminRegistry(config, venue, false);
+        network = new NarrowNetwork(venue);
         incarnation = config.id() << Short.SIZE;
         start();
     }
@@ -40,12 +42,12 @@ final class ScriptedFrontEnd {
         Node node = Stubs.node(cluster, config, venue, admin, ++incarnation);
         DeliveryStatus delivery = new DeliveryStatus(admin);
         duty = switch (config.role()) {
-            case FEEDS -> new Feeds(Feeds.port(node, delivery), venue);
-            case QUERIES -> new QueryFrontEnd(node, venue, delivery);
+            case FEEDS -> new Feeds(Feeds.port(node, delivery), network);
+            case QUERIES -> new QueryFrontEnd(node, network, delivery);
             default ->
                 new Clearing(
                         node,
-                        venue,
+                        network,
                         delivery,
                         Stubs.ingress(message ->
                                 venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity())));
@@ -63,6 +65,7 @@ final class ScriptedFrontEnd {
 
     void step(long nowNanos) {
         if (duty != null && !frozen) {
+            network.step();
             duty.doWork(nowNanos);
         }
     }

@@ -35,6 +35,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     int submitted;
     int looks;
     int replays;
+    int replaySteps = 1;
 
     private final ScriptedVenue venue;
     private final ClusterConfig cluster;
@@ -106,7 +107,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public void read(Channel channel, int key, long from, int limit, Reader reader) {
         replays++;
-        nextStep.add(() -> {
+        after(replaySteps, () -> {
             if (from < oldestRetained) {
                 reader.onGone(oldestRetained);
                 return;
@@ -170,6 +171,10 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public History history() {
         return this;
+    }
+
+    private void after(int steps, Runnable task) {
+        nextStep.add(steps == 1 ? task : () -> after(steps - 1, task));
     }
 
     private void submit(DirectBuffer message) {
