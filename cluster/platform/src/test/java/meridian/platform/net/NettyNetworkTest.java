@@ -9,6 +9,7 @@ import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -126,11 +127,32 @@ class NettyNetworkTest {
         pollUntil(() -> server.heard.size() > 1);
         pollForAWhile();
         assertThat(server.heard).containsExactly("open", "one");
+        assertThat(server.link.isEnding() || transport == Transport.NIO).isTrue();
 
         server.afterFrame = link -> {};
         server.link.pauseReading(false);
         pollUntil(() -> server.heard.contains("close"));
         assertThat(server.heard).containsExactly("open", "one", "two", "three", "close");
+    }
+
+    @Test
+    void aClientThatIsReadSlowlyCannotMakeItsLinkHoardWhatItSends() {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.afterFrame = link -> link.pauseReading(true);
+        String[] megabyte = Collections.nCopies(1_000, "x".repeat(1_000)).toArray(String[]::new);
+        int megabytes = 0;
+        for (int frame = 1; frame <= 1_000; frame++) {
+            if (client.link.queuedBytes() == 0) {
+                client.say(megabyte);
+                megabytes++;
+            }
+            server.link.pauseReading(false);
+            int heard = 1 + frame;
+            pollUntil(() -> server.heard.size() == heard);
+        }
+        assertThat(megabytes)
+                .as("one that was delivered, and what the kernel holds")
+                .isLessThan(50);
     }
 
     @Test

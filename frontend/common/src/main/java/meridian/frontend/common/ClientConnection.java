@@ -177,6 +177,9 @@ public abstract class ClientConnection {
     }
 
     final int poll(long nowNanos) {
+        if (link.isEnding()) {
+            close(); // Nobody is left to hear the answers to what it still asks.
+        }
         if (!link.isOpen()) {
             return 0;
         }

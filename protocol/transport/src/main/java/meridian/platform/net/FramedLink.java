@@ -16,6 +16,9 @@ abstract class FramedLink implements Link {
 
     private static final int LARGEST_FIRST_FRAME_BYTES = 64 << 10;
 
+    /** A paused link is read only once its peer has gone. A client must not leave the kernel's megabytes to be copied and kept. */
+    private static final int MOST_KEPT_BYTES = 256 << 10;
+
     final NettyClientNetwork network;
     final Wire wire;
 
@@ -34,6 +37,7 @@ abstract class FramedLink implements Link {
     private boolean closeReported;
     private boolean closedLocally;
     private boolean paused;
+    private boolean socketPaused;
     private String endReason;
     private Object attachment;
     /** Only an accepted link with a handshake to make has one. */
@@ -159,17 +163,32 @@ abstract class FramedLink implements Link {
             return;
         }
         paused = pause;
-        if (endReason == null) {
-            onPauseChanged();
+        if (pause || unread == null) {
+            pauseSocket(pause);
         }
         if (!pause && (unread != null || endReason != null)) {
             network.reportSoon(this);
         }
     }
 
+    /** The socket stays paused until what was read before has been delivered, or each short resumption would add to that. */
+    private void pauseSocket(boolean pause) {
+        if (socketPaused != pause) {
+            socketPaused = pause;
+            if (endReason == null) {
+                onPauseChanged();
+            }
+        }
+    }
+
     @Override
     public final boolean isOpen() {
         return openReported && !closedLocally && !closeReported;
+    }
+
+    @Override
+    public final boolean isEnding() {
+        return isOpen() && endReason != null;
     }
 
     @Override
@@ -200,7 +219,7 @@ abstract class FramedLink implements Link {
     }
 
     final boolean isPaused() {
-        return paused;
+        return socketPaused;
     }
 
     final boolean hasEnded() {
@@ -266,6 +285,15 @@ abstract class FramedLink implements Link {
             return;
         }
         keepUnread();
+        if (socketPaused
+                && accepted
+                && wire != Wire.PEER
+                && unread != null
+                && unread.readableBytes() > MOST_KEPT_BYTES) {
+            closedLocally = true;
+            end("closed by the peer, with too much unread");
+            return;
+        }
         if (unread == null) {
             unread = bytes;
             unreadIsLent = true;
@@ -324,6 +352,7 @@ abstract class FramedLink implements Link {
         if (unread != null) {
             reportFrames();
         }
+        pauseSocket(paused);
         // What the peer sent before it closed is still owed to a handler that has paused.
         if (endReason != null && !closeReported && unread == null) {
             closeReported = true;

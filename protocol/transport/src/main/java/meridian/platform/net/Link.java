@@ -33,6 +33,11 @@ public interface Link {
 
     boolean isOpen();
 
+    /** Whether it is open only because frames that came before the connection ended wait for a pause to end. */
+    default boolean isEnding() {
+        return false;
+    }
+
     InetSocketAddress remoteAddress();
 
     /** Writes what the socket takes at once, then closes. No further frame is delivered. */
