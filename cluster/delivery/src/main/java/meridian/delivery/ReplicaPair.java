@@ -28,6 +28,9 @@ public final class ReplicaPair {
     /** Two replicas that are equally slow are never behind each other, so they are also held to the clock. */
     private static final double SLOWEST_PACE = 0.98;
 
+    /** A better replica is of use only once the lag has been worked off, so it must be looked for early. */
+    private static final long MOST_SLIP_NANOS = MILLISECONDS.toNanos(300);
+
     /** For the link that is bringing what a new one lacks, while it makes progress. */
     private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(1_500);
 
@@ -247,7 +250,7 @@ public final class ReplicaPair {
     /** One link at a time is given up, and never the better, since losing both would leave a gap. */
     private void replaceSources(long nowNanos) {
         Source kept = mostUseful(nowNanos);
-        boolean stalled = slippedNanos > STALLED_NANOS;
+        boolean stalled = slippedNanos > MOST_SLIP_NANOS;
         for (int place = 0; place < sources.length; place++) {
             Source source = sources[place];
             boolean behind = source.behindNanos(nowNanos, venueNanos - BEHIND_NANOS) > BEHIND_NANOS;

@@ -17,13 +17,21 @@ final class Credits {
      */
     static final int PARTS = 4;
 
-    private static final long TARGET_NANOS = MILLISECONDS.toNanos(40);
+    /** The queue that is aimed at, on top of the round trip of an idle venue. */
+    private static final long QUEUE_NANOS = MILLISECONDS.toNanos(40);
+
+    private static final long LONGEST_IDLE_TRIP_NANOS = MILLISECONDS.toNanos(250);
+    private static final long IDLE_TRIP_GROWTH_NANOS = MILLISECONDS.toNanos(1) / 10;
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-    static final int FEWEST = Miniature.size(1_024, 32);
+    private static final int FEWEST = Miniature.size(256, 8);
+
+    /** Where the limit drifts while it is not reached, so that a burst or a slow fsync finds room. */
+    static final int USUAL = Miniature.size(1_024, 32);
+
     private static final int MOST = Miniature.size(16_384, 256);
     private static final int INCREMENT = Miniature.size(256, 8);
 
-    private int limit = FEWEST;
+    private int limit = USUAL;
     private int inFlight;
     private long returned;
     private boolean ranOut;
@@ -33,6 +41,11 @@ final class Credits {
 
     private long startedNanos;
     private long roundTripNanos;
+    private boolean tripHasRequests;
+
+    /** The shortest round trip. It may grow only while the limit is not reached, or a standing queue would pass for distance. */
+    private long idleTripNanos = LONGEST_IDLE_TRIP_NANOS;
+
     private long reviewedNanos;
 
     Credits(long nowNanos) {
@@ -59,15 +72,19 @@ final class Credits {
             return;
         }
         roundTripNanos = nowNanos - startedNanos;
+        idleTripNanos = tripHasRequests ? Math.min(idleTripNanos, roundTripNanos) : idleTripNanos;
+        tripHasRequests = inFlight > 0;
         startedNanos = nowNanos;
         returnedAtEnd = returned + inFlight;
         if (nowNanos - reviewedNanos >= REVIEW_INTERVAL_NANOS) {
             reviewedNanos = nowNanos;
             // An outage says nothing about the venue's speed, and it is one round trip, so it can do no more than halve
             // the limit.
-            double factor = Math.max(0.5, Math.min(1.5, (double) TARGET_NANOS / Math.max(1, roundTripNanos)));
-            double wanted = ranOut ? limit * factor + INCREMENT : limit * Math.min(0.95, factor);
+            double factor =
+                    Math.max(0.5, Math.min(1.5, (double) (idleTripNanos + QUEUE_NANOS) / Math.max(1, roundTripNanos)));
+            double wanted = ranOut ? limit * factor + INCREMENT : limit + (USUAL - limit) / 16.0;
             limit = (int) Math.max(FEWEST, Math.min(MOST, wanted));
+            idleTripNanos = Math.min(LONGEST_IDLE_TRIP_NANOS, idleTripNanos + (ranOut ? 0 : IDLE_TRIP_GROWTH_NANOS));
             ranOut = false;
         }
     }

@@ -38,6 +38,7 @@ final class Intake {
     private final Turns turns;
     private final long aliveIntervalNanos;
     private final SplittableRandom jitter;
+    private final Patience patience;
     private final Backlog.Pages pages = new Backlog.Pages();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -68,6 +69,7 @@ final class Intake {
         reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
         credits = new Credits(nowNanos);
         turns = new Turns(credits, nowNanos);
+        patience = new Patience(nowNanos);
     }
 
     OutcomeTimer timer() {
@@ -80,6 +82,10 @@ final class Intake {
 
     Turns turns() {
         return turns;
+    }
+
+    Patience patience() {
+        return patience;
     }
 
     Backlog newBacklog() {

@@ -17,7 +17,7 @@ import meridian.platform.Node;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Int2IntCounterMap;
 
 /** Takes a Login Request through the password check, and into the sequence. */
 final class Logins {
@@ -33,8 +33,10 @@ final class Logins {
     private static final long RECHECK_NANOS = MILLISECONDS.toNanos(5);
     private static final long SEARCH_NANOS = MILLISECONDS.toNanos(100);
 
-    /** A session that logs in often gets one login in each such period. Only who has its password can bring that about. */
-    private static final long RATION_NANOS = MILLISECONDS.toNanos(50);
+    /** A session that logs in often gets so many logins in each period. Only who has its password can bring that about. */
+    private static final int RATION = 20;
+
+    private static final long RATION_NANOS = SECONDS.toNanos(1);
 
     private record Delayed(LoginAttempt attempt, long untilNanos) {}
 
@@ -48,7 +50,7 @@ final class Logins {
     private final Queue<Delayed> penalized = new ArrayDeque<>();
     private final Queue<Search> searches = new ArrayDeque<>();
     private final Map<String, Integer> penalizedByHost = new HashMap<>();
-    private final IntHashSet rationed = new IntHashSet();
+    private final Int2IntCounterMap rationed = new Int2IntCounterMap(0);
 
     private int checks;
     private long rationedNanos;
@@ -144,7 +146,7 @@ final class Logins {
     private void onAdmitted(LoginAttempt attempt, Standing standing) {
         LoginVerdict verdict = standing.verdict();
         long first = attempt.firstResponse();
-        if (standing.logsInOften() && !rationed.add(attempt.sessionId())) {
+        if (standing.logsInOften() && rationed.incrementAndGet(attempt.sessionId()) > RATION) {
             // Not kept for later, when it would evict a newer login made elsewhere.
             attempt.tryAgain("this session logs in too often");
         } else if (verdict.holder() == 0 || first == 0 || first == verdict.lastResponse() + 1) {

@@ -1,7 +1,6 @@
 package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
@@ -19,9 +18,6 @@ final class RequestFlow {
     /** Late requests cost the venue little and must get their outcomes now, so only the others count towards this. */
     private static final int TIMELY_REQUESTS_PER_TURN = 16;
 
-    /** Longer than any failover, and it leaves a rejection another second to arrive. */
-    private static final long SHED_AFTER_NANOS = SECONDS.toNanos(1);
-
     private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(250);
 
     private static final int MOST_IN_FLIGHT = Miniature.size(4_096, 128);
@@ -38,6 +34,7 @@ final class RequestFlow {
     private int inFlight;
     private int creditParts;
     private boolean awaitsTurn;
+    private boolean quiet;
     /** See {@link Turns#count}. */
     private double mark;
     /** Time that the session's own waste has cost it earns it no free rejections. */
@@ -92,12 +89,12 @@ final class RequestFlow {
         awaitsTurn = false;
         int sent = 0;
         boolean late = false;
-        // When turns come too seldom for the deadline, they are made cheaper until they come often enough.
-        boolean onlyLate = waiting > 0 && oldestWaitNanos() > SHED_AFTER_NANOS + LONGEST_ROUND_NANOS;
+        // When turns come too seldom, they are made cheaper until they come often enough.
+        boolean onlyLate = waiting > 0 && isOverdue(oldestWaitNanos() - LONGEST_ROUND_NANOS);
         for (int timely = 0;
                 timely < TIMELY_REQUESTS_PER_TURN && sent < LONGEST_TURN && waiting > 0 && maySend();
                 sent++) {
-            if (onlyLate && oldestWaitNanos() < SHED_AFTER_NANOS) {
+            if (onlyLate && !isOverdue(oldestWaitNanos())) {
                 break;
             }
             late = sendOldest(late);
@@ -112,7 +109,7 @@ final class RequestFlow {
         DirectBuffer request = backlog.oldest();
         int offset = backlog.oldestOffset();
         int length = backlog.oldestLength();
-        boolean overdue = oldestWaitNanos() >= SHED_AFTER_NANOS;
+        boolean overdue = isOverdue(oldestWaitNanos());
         boolean isOrder = Envelope.isSheddable(request, offset, length);
         boolean expired = isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos();
         if (isOrder && overdue && !expired) {
@@ -125,6 +122,10 @@ final class RequestFlow {
         boolean late = overdue || (isOrder ? expired : lastWasLate);
         onSent(late);
         return late;
+    }
+
+    private boolean isOverdue(long waitedNanos) {
+        return intake.patience().isOver(waitedNanos, quiet, intake.nowNanos());
     }
 
     private long oldestWaitNanos() {
@@ -188,7 +189,7 @@ final class RequestFlow {
     private void review() {
         if (waiting > 0 && !awaitsTurn && maySend()) {
             awaitsTurn = true;
-            intake.turns().join(this, mark);
+            quiet = intake.turns().join(this, mark);
         }
         boolean reads = maySend() && !leaving && (waiting == 0 || !backlog.isFull());
         // Some room first, or each outcome would cost two system calls.

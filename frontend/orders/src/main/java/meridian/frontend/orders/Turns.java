@@ -43,8 +43,11 @@ final class Turns {
         return Math.min(quietMark + LONGEST_MEMORY, Math.max(mark, quietMark - QUIET_BURST) + 1);
     }
 
-    void join(RequestFlow session, double mark) {
-        (mark <= quietMark ? quiet : busy).add(session);
+    /** Returns whether it counts as quiet. */
+    boolean join(RequestFlow session, double mark) {
+        boolean isQuiet = mark <= quietMark;
+        (isQuiet ? quiet : busy).add(session);
+        return isQuiet;
     }
 
     /** Returns how many turns there were. */

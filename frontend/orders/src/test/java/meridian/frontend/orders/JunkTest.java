@@ -144,7 +144,7 @@ class JunkTest {
         venue.quorum = false;
         restless.orders(1_001, 5_000);
         venue.runMillis(10);
-        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isGreaterThanOrEqualTo(Credits.FEWEST);
+        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isGreaterThanOrEqualTo(Credits.USUAL);
     }
 
     @Test
