@@ -58,7 +58,8 @@ final class Reception {
         double fitting =
                 (double) Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_DESK / Math.max(1, sharing);
         // A simulation must not depend on the machine that it runs on.
-        return (int) (set > 0 ? set : Miniature.ON ? 1 : Math.min(MOST_DESKS_BY_DEFAULT, Math.ceil(fitting)));
+        return (int)
+                (set > 0 ? set : Miniature.ON ? 1 : Math.min(MOST_DESKS_BY_DEFAULT, Math.max(1, Math.round(fitting))));
     }
 
     DeliveryStatus delivery() {
