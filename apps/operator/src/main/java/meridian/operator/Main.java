@@ -8,6 +8,7 @@ import meridian.client.RejectedException;
 import meridian.client.SessionException;
 import meridian.client.query.QueryException;
 import meridian.operator.cli.Commands;
+import meridian.operator.cli.nodes.Preloading;
 import meridian.platform.Daemons;
 import meridian.platform.config.ConfigException;
 import picocli.CommandLine;
@@ -50,6 +51,9 @@ public final class Main {
     boolean help;
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("node")) {
+            Preloading.start();
+        }
         System.exit(commandLine(arguments).execute(arguments));
     }
 

@@ -33,7 +33,7 @@ public final class ClusterFile {
 
     /** @throws ConfigException if the file is missing or wrong */
     public static ClusterConfig read(Path file) {
-        TomlTable top = new TomlTable(file.toString(), parse(file));
+        TomlTable top = new TomlTable(file.toString(), parse(file, content(file)));
         top.allowOnly(List.of("name", "operator_credential", "keys", "settings", "node"));
         String credential = top.text("operator_credential", "<hex>");
         if (!credential.matches("(\\p{XDigit}{2})*")) {
@@ -51,16 +51,27 @@ public final class ClusterFile {
                         : Optional.empty());
     }
 
-    private static JsonNode parse(Path file) {
+    /** Lets another thread pay for the parser's first use. */
+    public static void loadParser() {
+        parse(Path.of("example"), "name = \"example\"\n[[node]]\nid = 1\nroles = [\"relay\"]");
+    }
+
+    private static String content(Path file) {
         try {
-            return new TomlMapper().readTree(Files.readString(file));
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new ConfigException(
+                    "cannot read the cluster file " + file + " (" + e.getClass().getSimpleName() + ")");
+        }
+    }
+
+    private static JsonNode parse(Path file, String toml) {
+        try {
+            return new TomlMapper().readTree(toml);
         } catch (JacksonException e) {
             String line =
                     e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
             throw new ConfigException(file + line + " is not valid TOML: " + e.getOriginalMessage());
-        } catch (IOException e) {
-            throw new ConfigException(
-                    "cannot read the cluster file " + file + " (" + e.getClass().getSimpleName() + ")");
         }
     }
 

@@ -7,6 +7,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLContext;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
@@ -35,7 +37,7 @@ public final class ClusterTls {
 
     private static Tls forNode(Keys.Identity node, Path authority) {
         return new Tls(
-                Tls.build(client(authority).keyManager(readable(node.certificate()), readable(node.privateKey()))),
+                Tls.build(client(authority).keyManager(privateKey(node), certificate(node))),
                 Tls.build(server(node).trustManager(readable(authority)).clientAuth(ClientAuth.REQUIRE)),
                 Tls.build(server(node)));
     }
@@ -52,7 +54,7 @@ public final class ClusterTls {
         SslContextBuilder builder = client(keys.nodeAuthority().certificate());
         Keys.Identity operator = keys.operator(operatorName);
         if (Files.exists(operator.privateKey())) {
-            builder.keyManager(readable(operator.certificate()), readable(operator.privateKey()));
+            builder.keyManager(privateKey(operator), certificate(operator));
         }
         return ((JdkSslContext) Tls.build(builder)).context();
     }
@@ -62,7 +64,15 @@ public final class ClusterTls {
     }
 
     private static SslContextBuilder server(Keys.Identity identity) {
-        return SslContextBuilder.forServer(readable(identity.certificate()), readable(identity.privateKey()));
+        return SslContextBuilder.forServer(privateKey(identity), certificate(identity));
+    }
+
+    private static PrivateKey privateKey(Keys.Identity identity) {
+        return Pem.privateKey(readable(identity.privateKey()));
+    }
+
+    private static X509Certificate certificate(Keys.Identity identity) {
+        return Pem.certificate(readable(identity.certificate()));
     }
 
     private static File readable(Path file) {

@@ -49,6 +49,7 @@ public final class NodeCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
+        Preloading.await();
         ClusterConfig cluster = ClusterFile.read(target.file());
         NodeConfig config =
                 cluster.node(name).orElseThrow(() -> new ConfigException(Cluster.noSuchNode(cluster, name)));
