@@ -50,7 +50,7 @@ public final class Replica implements Duty {
     private static final long RELOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     /** With nothing to certify. The core's thread wakes this one when there is. */
-    private static final long SETTLED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long SETTLED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final Node node;
     private final Future<?> warmUp;

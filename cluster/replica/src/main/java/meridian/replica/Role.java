@@ -21,9 +21,12 @@ public interface Role extends OutputHandler, AutoCloseable {
     /** Once in each duty cycle, after that cycle's output: the time to flush. Returns the work done. */
     int poll(long nowNanos);
 
-    /** How long its timers can wait. Output, answers and sockets have it polled sooner. */
+    /**
+     * How long its timers can wait. Output, answers and sockets have it polled sooner, and it is polled within 10 ms of any cycle
+     * in which it did work, and of any rise in what is certified.
+     */
     default long idleNanos() {
-        return 10_000_000;
+        return 50_000_000;
     }
 
     /** Drops every client and stops listening, without sending anything more. */

@@ -29,7 +29,7 @@ public final class Risk implements RoleFactory {
 
         @Override
         public long idleNanos() {
-            return liquidator.isBusy() ? Liquidator.STEP_NANOS : Role.super.idleNanos();
+            return queries.idleNanos(Math.min(liquidator.idleNanos(), Role.super.idleNanos()));
         }
 
         @Override

@@ -21,8 +21,7 @@ import meridian.stream.ingress.SequencerClient;
  */
 public final class RoleHost implements Duty {
     private static final long CLOSED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    /** A busy role that no order waits for takes its output in batches, at this pace, instead of being woken for each. */
-    private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long OPENING_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Node node;
     private final NodeRole name;
@@ -36,7 +35,6 @@ public final class RoleHost implements Duty {
     private RecentOutput recent;
     private Serving serving; // None while the role is closed.
     private long skippedThrough;
-    private boolean batching;
 
     public RoleHost(Node node, NodeRole name, RoleFactory factory, Network network, Runnable wakeCore) {
         this.node = node;
@@ -97,9 +95,9 @@ public final class RoleHost implements Duty {
     @Override
     public long idleNanos() {
         if (serving == null) {
-            return line != null && line.standing().live() ? BATCH_NANOS : CLOSED_NAP_NANOS;
+            return line != null && line.standing().live() ? OPENING_NAP_NANOS : CLOSED_NAP_NANOS;
         }
-        return batching ? Math.min(BATCH_NANOS, serving.idleNanos()) : serving.idleNanos();
+        return Math.min(line.pace().napNanos, serving.idleNanos());
     }
 
     /** The role opens at the end of a record that is certified, and after which no output has been lost. */
@@ -120,8 +118,7 @@ public final class RoleHost implements Duty {
     }
 
     private int serve(long nowNanos) {
-        batching = !factory.onOrderPath() && serving.isBusy(nowNanos);
-        line.setWantsWaking(!batching);
+        line.setPace(serving.pace(nowNanos, factory.onOrderPath()));
         // In this order, so that a loss in any record that is certified has been seen.
         long certified = line.standing().certified();
         if (line.ring().lostThrough() > serving.certified()) {

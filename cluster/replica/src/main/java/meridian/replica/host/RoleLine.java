@@ -13,7 +13,7 @@ public final class RoleLine {
     private volatile Looks<Core> looks;
 
     private volatile long openedAfter;
-    private volatile boolean wantsWaking = true;
+    private volatile Pace pace = Pace.ATTENTIVE;
 
     RoleLine(Standing standing, OutputRing ring, Network roleThread) {
         this.standing = standing;
@@ -53,7 +53,10 @@ public final class RoleLine {
     /** For the replica's thread, once more has been certified. */
     public void onCertified() {
         Looks<Core> open = looks;
-        if (wantsWaking && open != null && (ring.hasUntaken() || open.nextAnswer() != null)) {
+        if (open == null || pace == Pace.BATCHING) {
+            return;
+        }
+        if (pace == Pace.ASLEEP || ring.hasUntaken() || open.nextAnswer() != null) {
             roleThread.wakeUp();
         }
     }
@@ -64,10 +67,14 @@ public final class RoleLine {
     }
 
     /** The role's thread must say so before it reads how far the output is certified, or it could miss the news. */
-    void setWantsWaking(boolean wanted) {
-        if (wantsWaking != wanted) {
-            wantsWaking = wanted;
+    void setPace(Pace newPace) {
+        if (pace != newPace) {
+            pace = newPace;
         }
+    }
+
+    Pace pace() {
+        return pace;
     }
 
     void onOpened(long afterSequence, Looks<Core> itsLooks) {

@@ -35,6 +35,7 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
 
     private long certified;
     private long outputAtNanos;
+    private long activeAtNanos;
     private long caughtUpAtNanos;
     private boolean current = true;
     private long venueNanos;
@@ -50,6 +51,7 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         network = new GuardedNetwork(host.network(), standing::fail);
         certified = afterSequence;
         outputAtNanos = nowNanos - BUSY_NANOS;
+        activeAtNanos = nowNanos;
         caughtUpAtNanos = nowNanos;
         venueNanos = standing.appliedNanos();
     }
@@ -63,6 +65,7 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
 
     int poll(long nowNanos, long newlyCertified) {
         long releasedBytes = recent.releasedBytes();
+        boolean news = newlyCertified > certified;
         int work = releaseAndAnswer(newlyCertified);
         if (recent.releasedBytes() != releasedBytes) {
             outputAtNanos = nowNanos;
@@ -75,7 +78,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         current = standing.current() && nowNanos - caughtUpAtNanos < LONGEST_BACKLOG_NANOS;
         followVenueTime();
         work += archive == null ? 0 : archive.poll(nowNanos);
-        return work + role.poll(nowNanos);
+        work += role.poll(nowNanos);
+        if (news || work > 0) {
+            activeAtNanos = nowNanos;
+        }
+        return work;
     }
 
     /** Returns the number of answers. */
@@ -106,8 +113,12 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         }
     }
 
-    boolean isBusy(long nowNanos) {
-        return nowNanos - outputAtNanos < BUSY_NANOS;
+    Pace pace(long nowNanos, boolean onOrderPath) {
+        if (!onOrderPath && nowNanos - outputAtNanos < BUSY_NANOS) {
+            return Pace.BATCHING;
+        }
+        boolean quiet = standing.certified() == certified && nowNanos - activeAtNanos >= Pace.ATTENTIVE.napNanos;
+        return quiet ? Pace.ASLEEP : Pace.ATTENTIVE;
     }
 
     long idleNanos() {

@@ -23,10 +23,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * answers are certified, which matters because the core cannot check the ranking of counterparties.
  */
 public final class Liquidator {
-    public static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    /** An idle role is polled this seldom, and a pass must not begin late for that. */
-    private static final long BUSY_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final int REVIEWS_PER_STEP = 32;
     /** Being looked at, or waiting for their proposal's turn. */
@@ -89,9 +86,9 @@ public final class Liquidator {
         return send();
     }
 
-    /** Whether it wants its next step on time. */
-    public boolean isBusy() {
-        return !distressed.isEmpty() || scanRestsUntilNanos - stepAtNanos < BUSY_AHEAD_NANOS;
+    /** How long it can do without a poll. */
+    public long idleNanos() {
+        return distressed.isEmpty() ? Math.max(STEP_NANOS, scanRestsUntilNanos - stepAtNanos) : STEP_NANOS;
     }
 
     private void step(long nowNanos) {

@@ -38,6 +38,10 @@ public final class Queries {
         return frontEnds.outlets().poll(nowNanos) + looks.poll(nowNanos);
     }
 
+    public long idleNanos(long otherwise) {
+        return looks.idleNanos(otherwise);
+    }
+
     public void close() {
         frontEnds.outlets().close();
     }
