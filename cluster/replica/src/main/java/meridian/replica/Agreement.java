@@ -59,10 +59,10 @@ final class Agreement {
 
     /**
      * Stopping the core gives the witnesses time. If they are ahead, their next word lies further on, and only going on helps.
-     * A witness never stops: the venue may be waiting for it.
+     * A witness stops only while it is the foremost, and has attested all that it has applied, so nobody is waiting for it.
      */
     boolean mayWaitForWitnesses() {
-        return standing.live() && !isWitness() && !certifier.witnessesAreAhead();
+        return standing.live() && !(isWitness() ? certifier.anyWitnessIsAhead() : certifier.witnessesAreAhead());
     }
 
     boolean awaitsWitnesses() {

@@ -90,7 +90,6 @@ public final class Simulation {
         venue.clients.demandPromptOutcomes();
         Faults faults = new Faults(venue, true);
         for (int left = scheduler.between(1, 3); left > 0; left--) {
-            int storyLength = venue.trace.story().size();
             awaitEveryNode();
             scheduler.runFor(scheduler.upTo(SECONDS.toNanos(1)));
             long before = interruptions();
@@ -99,14 +98,8 @@ public final class Simulation {
                 advance();
             }
             Violation.unless(
-                    !hitOnlyAReplica || interruptions() == before || ringsOverflowedSince(storyLength),
-                    () -> "one replica's fault disconnected clients");
+                    !hitOnlyAReplica || interruptions() == before, () -> "one replica's fault disconnected clients");
         }
-    }
-
-    /** They are so small here that one burst of orders can close the role in every replica, which is no single fault. */
-    private boolean ringsOverflowedSince(int storyLength) {
-        return venue.trace.story().stream().skip(storyLength).anyMatch(line -> line.contains("than its memory holds"));
     }
 
     private long interruptions() {

@@ -66,11 +66,19 @@ public final class Certifier implements StreamTail.AttestationHandler {
 
     /** Whether a majority has attested numbers that this replica has yet to reach. */
     public boolean witnessesAreAhead() {
+        return countAhead() >= majority();
+    }
+
+    public boolean anyWitnessIsAhead() {
+        return countAhead() > 0;
+    }
+
+    private int countAhead() {
         int ahead = 0;
         for (int witness : witnesses) {
             ahead += testimony(witness).hasPending() ? 1 : 0;
         }
-        return ahead >= majority();
+        return ahead;
     }
 
     public boolean changePending() {
