@@ -158,7 +158,11 @@ public final class Replica implements Duty {
                         Optional.ofNullable(snapshotting).map(Snapshotting::archivedFiles),
                         node.background(),
                         mailbox));
-        ReplicaActions.register(node.admin(), mailbox, () -> running(follower), announcer);
+        ReplicaActions.register(
+                node.admin(),
+                mailbox,
+                () -> running(follower),
+                snapshotting == null ? announcer::markSnapshot : snapshotting::wantMarkerAfter);
     }
 
     @Override
@@ -395,10 +399,13 @@ public final class Replica implements Duty {
 
         @Override
         public Availability availability(long lastMarker) {
+            long nowNanos = node.clock().nanoTime();
             boolean current = follower != null
                     && follower.standing().live()
-                    && agreement.progress().current(node.clock().nanoTime());
-            return Snapshotting.availability(follower, current, lastMarker);
+                    && agreement.progress().current(nowNanos);
+            return follower == null || snapshotting == null
+                    ? Availability.ABSENT
+                    : snapshotting.availability(nowNanos, follower, current, lastMarker);
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.platform.Admin;
@@ -19,7 +20,8 @@ final class ReplicaActions {
 
     private ReplicaActions() {}
 
-    static void register(Admin admin, Executor replicaThread, Supplier<Follower> follower, Announcer announcer) {
+    static void register(
+            Admin admin, Executor replicaThread, Supplier<Follower> follower, LongConsumer askForMarkerAfter) {
         admin.action(
                 "hash",
                 parameters -> on(replicaThread, () -> {
@@ -32,7 +34,7 @@ final class ReplicaActions {
                 "snapshot",
                 parameters -> on(replicaThread, () -> {
                     long previous = follower.get().summary().lastMarker();
-                    announcer.markSnapshot(previous);
+                    askForMarkerAfter.accept(previous);
                     return Map.of("previous_marker", previous);
                 }));
     }

@@ -37,6 +37,7 @@ final class ReplicaStatus {
     private volatile boolean uncertified;
     private volatile boolean outOfTouch;
     private volatile boolean starved;
+    private volatile boolean stoppedToSave;
     private long headMovedNanos;
     private long appliedMovedNanos;
 
@@ -55,6 +56,7 @@ final class ReplicaStatus {
                 () -> IntStream.of(witnesses).filter(id -> id == nodeId).count());
         admin.gauge(
                 "uncertified", "1 while output is stopped for want of agreeing witnesses", () -> uncertified ? 1 : 0);
+        admin.gauge("stopped_to_save", "1 while the core stands still for a snapshot", () -> stoppedToSave ? 1 : 0);
         admin.gauge("witnesses_named", "How many witnesses there are", () -> witnesses.length);
         admin.gauge("rules", "The rule version last activated", () -> rules);
         admin.gauge("rules_max", "The newest rule version in this binary", Core::newestRules);
@@ -87,6 +89,7 @@ final class ReplicaStatus {
         applied = core.sequence();
         appliedTimeNanos = core.timeNanos();
         head = newHead;
+        stoppedToSave = follower.isLentOut();
         starved = applied > 0 && !follower.isLentOut() && nowNanos - appliedMovedNanos > STILL_NANOS;
         certified = Math.min(applied, follower.certifier().certified());
         certifiedChain = follower.chains().atOr(certified, 0);

@@ -38,7 +38,7 @@ final class Snapshotting {
     private CompletableFuture<Void> copying;
     private long coreStart;
     private long passedOverMarker;
-    private boolean wantsOwnMarker;
+    private long wantedAfterMarker = -1;
 
     Snapshotting(
             Node node,
@@ -79,13 +79,16 @@ final class Snapshotting {
         return turns.savesMarkerOf(proposerId);
     }
 
-    /** @param follower null if there is no core */
-    static Availability availability(Follower follower, boolean current, long lastMarker) {
-        if (follower == null) {
-            return Availability.ABSENT;
-        }
+    /** For an operator. This node would stop at its own marker, so it must wait for its turn. */
+    void wantMarkerAfter(long lastMarker) {
+        wantedAfterMarker = lastMarker;
+    }
+
+    Availability availability(long nowNanos, Follower follower, boolean current, long lastMarker) {
+        boolean mayStopSoon =
+                current || turns.awaitsOwnMarker(nowNanos, follower.summary().lastMarker());
         boolean pastMarker = follower.applied() > lastMarker;
-        if (follower.isLentOut() || (current && !pastMarker)) {
+        if (follower.isLentOut() || (mayStopSoon && !pastMarker)) {
             return Availability.SAVING;
         }
         return current ? Availability.SERVING : Availability.ABSENT;
@@ -108,7 +111,7 @@ final class Snapshotting {
         boolean passedOver = proposer != 0 && !turns.savesMarkerOf(proposer);
         if (passedOver && marker > passedOverMarker) {
             passedOverMarker = marker;
-            wantsOwnMarker = turns.nobodySavesMarkerOf(proposer);
+            wantedAfterMarker = turns.nobodySavesMarkerOf(proposer) ? marker : -1;
             onDemand.leaveToAnother(marker);
         }
         onDemand.update(
@@ -120,7 +123,7 @@ final class Snapshotting {
             return saveAndGiveBack(follower);
         }
         long sinceMarkerNanos = core.timeNanos() - core.lastMarkerTimeNanos();
-        boolean awaited = onDemand.wantsMarker(marker) || (passedOver && wantsOwnMarker);
+        boolean awaited = onDemand.wantsMarker(marker) || marker == wantedAfterMarker;
         boolean due =
                 awaited || schedule.isDue(core.sequence() - marker, sinceMarkerNanos) || keeper.wantsMarker(marker);
         if (due && core.started() && !writer.isWriting()) {

@@ -24,6 +24,9 @@ public final class SnapshotTurns {
 
     private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** One that has not reached its own marker in this time is cut off, and must not keep the others from saving for ever. */
+    private static final long OWN_MARKER_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final Node node;
     private final PeerClient peers;
     private final boolean takesTurns;
@@ -32,6 +35,8 @@ public final class SnapshotTurns {
     private long dueAfterMarker = -1;
     private long dueSinceNanos;
     private long nextAskNanos;
+    private long askedAfterMarker = -1;
+    private long firstAskedNanos;
 
     public SnapshotTurns(Node node, PeerClient peers) {
         this.node = node;
@@ -78,12 +83,21 @@ public final class SnapshotTurns {
                 .toList();
         CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new)).thenRun(() -> {
             if (mayStop(asked.stream().map(CompletableFuture::join).toList(), awaited || dueNanos >= ALONE_NANOS)) {
+                if (askedAfterMarker != lastMarker) {
+                    askedAfterMarker = lastMarker;
+                    firstAskedNanos = nowNanos;
+                }
                 askForMarker.run();
             }
         });
     }
 
-    static boolean mayStop(List<Availability> others, boolean evenAlone) {
+    /** Whether this node has asked for a marker that its core, being behind, may have yet to reach. */
+    public boolean awaitsOwnMarker(long nowNanos, long lastMarkerApplied) {
+        return askedAfterMarker == lastMarkerApplied && nowNanos - firstAskedNanos < OWN_MARKER_NANOS;
+    }
+
+    private static boolean mayStop(List<Availability> others, boolean evenAlone) {
         return !others.contains(Availability.SAVING)
                 && (evenAlone || others.isEmpty() || others.contains(Availability.SERVING));
     }
