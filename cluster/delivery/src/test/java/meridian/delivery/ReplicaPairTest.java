@@ -71,6 +71,20 @@ class ReplicaPairTest {
     }
 
     @Test
+    void theStatusNamesAReplicaThatServesAlone() {
+        assertThat(frontEnd.admin().value("depends_on")).isEqualTo(List.of());
+
+        FakeReplica last = serving(0);
+        replicas.stream()
+                .filter(replica -> replica != last)
+                .forEach(replica -> replica.node.process().kill());
+        runMillis(200);
+
+        assertThat(frontEnd.admin().value("depends_on"))
+                .isEqualTo(List.of(last.node.config().name()));
+    }
+
+    @Test
     void aPausedReplicaIsReplaced() {
         FakeReplica paused = serving(0);
         paused.node.process().pause();

@@ -13,16 +13,21 @@ final class RiskWatch {
     private final String name;
     private final List<Delay> delays = new CopyOnWriteArrayList<>();
     private long stampNanos;
+    private boolean seen;
 
     RiskWatch(String name, long nowNanos) {
         this.name = name;
         stampNanos = nowNanos;
     }
 
-    /** One that does not answer, or is loading a snapshot, is taken to be where it was last seen. */
+    /**
+     * One that does not answer, or has gone back to a snapshot, is taken to be at the furthest that it was seen. Otherwise it
+     * would seem to have been behind ever since that snapshot, although it was seen to be current.
+     */
     void onStatus(NodeStatus status, long askedNanos) {
         long reportedNanos = TimeUnit.MILLISECONDS.toNanos(status.number("sequence_time_ms"));
-        stampNanos = reportedNanos == 0 ? stampNanos : reportedNanos;
+        stampNanos = reportedNanos == 0 ? stampNanos : seen ? Math.max(stampNanos, reportedNanos) : reportedNanos;
+        seen |= reportedNanos != 0;
         if (askedNanos - stampNanos > TwoSeconds.NANOS) {
             delays.add(new Delay(NodeRole.RISK, name, stampNanos, askedNanos));
         }

@@ -31,6 +31,22 @@ class RiskWatchTest {
         assertThat(watch.delays()).containsExactly(new Delay(NodeRole.RISK, "risk-1", 11 * SECOND, 14 * SECOND));
     }
 
+    @Test
+    void oneThatGoesBackToASnapshotIsBehindOnlyFromWhenItWasLastCurrent() {
+        watch.onStatus(at(20_000), 20 * SECOND);
+        watch.onStatus(at(1_000), 21 * SECOND);
+        watch.onStatus(at(5_000), 23 * SECOND);
+
+        assertThat(watch.delays()).containsExactly(new Delay(NodeRole.RISK, "risk-1", 20 * SECOND, 23 * SECOND));
+    }
+
+    @Test
+    void oneThatIsBehindAtTheFirstLookCounts() {
+        watch.onStatus(at(1_000), 10 * SECOND);
+
+        assertThat(watch.delays()).containsExactly(new Delay(NodeRole.RISK, "risk-1", SECOND, 10 * SECOND));
+    }
+
     private static NodeStatus at(long millis) {
         return new NodeStatus(null, JsonNodeFactory.instance.objectNode().put("sequence_time_ms", millis));
     }
