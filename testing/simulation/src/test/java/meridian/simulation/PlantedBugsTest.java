@@ -68,6 +68,14 @@ class PlantedBugsTest {
                 "waiting == 0 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce())",
                 "intake.credits().areLeft()",
                 ""),
+        CONFLATION_KEEPS_EMPTY_LEVELS(
+                "frontend/feeds", "frontend/feeds/PriceLevels", "remove(index);", "", "Conflated view"),
+        SNAPSHOT_MISSES_WHAT_CAME_MEANWHILE(
+                "frontend/feeds",
+                "frontend/feeds/snapshot/BookCopies",
+                "copy.onFeed(message, offset, length);",
+                "",
+                "view of book"),
         IN_FLIGHT_LEAKS("frontend/orders", "frontend/orders/RequestFlow", "release(inFlight);", "", "");
 
         private final Path source;
