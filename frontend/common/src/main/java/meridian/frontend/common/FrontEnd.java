@@ -74,10 +74,13 @@ public abstract class FrontEnd implements Duty {
     @Override
     public final int doWork(long nowNanos) {
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
-        boolean fresh = supply.isFresh(nowNanos);
-        if (serving != fresh) {
-            serving = fresh;
-            dropAll();
+        String trouble = supply.trouble(nowNanos);
+        if (serving != (trouble == null)) {
+            serving = trouble == null;
+            if (!serving) {
+                port.node.admin().event("stopped_serving", replicas.position(), port.role.label() + ": " + trouble);
+                dropAll();
+            }
         }
         int work = poll(nowNanos) + connections.poll(nowNanos) + logins.poll(nowNanos) + replays.poll(nowNanos);
         replicas.poll(nowNanos);

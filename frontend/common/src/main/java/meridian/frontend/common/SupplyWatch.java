@@ -40,7 +40,8 @@ final class SupplyWatch implements Asker {
         cycleAtNanos = nowNanos;
     }
 
-    boolean isFresh(long nowNanos) {
+    /** Why clients should go elsewhere, or null if they should not. */
+    String trouble(long nowNanos) {
         if (!probing && replicas.hasStarted() && nowNanos - probedAtNanos >= PROBE_INTERVAL_NANOS) {
             probing = true;
             probedAtNanos = nowNanos;
@@ -48,9 +49,13 @@ final class SupplyWatch implements Asker {
         }
         heldUpAtNanos = nowNanos - cycleAtNanos > MAX_ROUND_TRIP_NANOS / 3 ? nowNanos : heldUpAtNanos;
         cycleAtNanos = nowNanos;
-        return replicas.stalledNanos(nowNanos) <= MAX_STALLED_NANOS
-                && !hasSlowLinks(nowNanos)
-                && nowNanos - currentAtNanos < MAX_BEHIND_NANOS;
+        if (replicas.stalledNanos(nowNanos) > MAX_STALLED_NANOS) {
+            return "no output is coming";
+        }
+        if (hasSlowLinks(nowNanos)) {
+            return "the links to its replicas are slow";
+        }
+        return nowNanos - currentAtNanos < MAX_BEHIND_NANOS ? null : "its replicas are behind";
     }
 
     /** A round trip during which this thread was itself held up says nothing about a link. With no link at all, output soon stalls. */
