@@ -14,6 +14,10 @@ import meridian.protocol.soup.Notice;
 final class Connections {
     private static final int MAX_STRANGERS = 1_024;
     private static final int SERVED_PER_CYCLE = 128;
+
+    /** On a thread that is short of processor time a round then takes longer, instead of crowding out everything else. */
+    private static final int VISITED_PER_CYCLE = 64;
+
     private static final long VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
     /** Those who have asked to log in are kept apart, so that idle sockets do not displace them even from the same address. */
@@ -89,8 +93,12 @@ final class Connections {
         long elapsedNanos = Math.min(Math.abs(nowNanos - roundStartedNanos), VISIT_INTERVAL_NANOS);
         int work = 0;
         unvisited = Math.min(unvisited, all.size());
-        while (unvisited > roundSize - roundSize * elapsedNanos / VISIT_INTERVAL_NANOS) {
+        long dueDownTo = roundSize - roundSize * elapsedNanos / VISIT_INTERVAL_NANOS;
+        for (int left = VISITED_PER_CYCLE; left > 0 && unvisited > dueDownTo; left--) {
             work += all.get(--unvisited).poll(nowNanos);
+        }
+        if (unvisited > dueDownTo) {
+            return work + 1;
         }
         if (elapsedNanos == VISIT_INTERVAL_NANOS) {
             roundStartedNanos = nowNanos;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
@@ -154,6 +155,25 @@ class StrangersTest {
                 .isBetween(400, 810);
     }
 
+    /** Otherwise a thread that is short of processor time spends it all on heartbeats, in cycles that grow ever longer. */
+    @Test
+    void heartbeatsThatAreAllOverdueAreSpreadOverCycles() {
+        IntStream.range(100, 200).forEach(id -> venue.openTrader(id, 0, 1));
+        List<Caller> audience = IntStream.range(0, 1_000)
+                .mapToObj(number -> new Caller(HOME).logIn(100 + number % 100, PASSWORD))
+                .toList();
+        venue.run(150);
+        venue.frontEnds.get(0).frozen = true;
+        venue.run(400);
+        venue.frontEnds.get(0).frozen = false;
+
+        venue.run(2);
+        assertThat(audience.stream().filter(caller -> caller.heartbeats > 0).count())
+                .isLessThan(200);
+        venue.run(50);
+        assertThat(audience).allMatch(caller -> caller.heartbeats == 1);
+    }
+
     /** A client whose socket is only this object, and which reads at once. */
     private final class Caller implements Link {
         private final InetSocketAddress address;
@@ -162,6 +182,7 @@ class StrangersTest {
         private boolean paused;
         private boolean accepted;
         private int messages;
+        private int heartbeats;
 
         Caller(String host) {
             address = new InetSocketAddress(host, 1);
@@ -203,6 +224,7 @@ class StrangersTest {
         @Override
         public void send(DirectBuffer frame, int offset, int length) {
             accepted |= frame.getByte(offset) == Soup.LOGIN_ACCEPTED;
+            heartbeats += frame.getByte(offset) == Soup.SERVER_HEARTBEAT ? 1 : 0;
             messages += frame.getByte(offset) == Soup.SEQUENCED_DATA ? 1 : 0;
         }
 
