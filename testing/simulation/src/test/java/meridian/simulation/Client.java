@@ -18,6 +18,7 @@ import meridian.platform.Clock;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.MessageText;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -74,6 +75,10 @@ final class Client implements SessionListener {
         impatientFromId = lastRequestId + 1;
     }
 
+    int sessionId() {
+        return sessionId;
+    }
+
     Session session() {
         return session;
     }
@@ -125,6 +130,10 @@ final class Client implements SessionListener {
     @Override
     public void onReceived(DirectBuffer message, int offset, int length, long nowNanos) {
         oracle.checkOutput(Channel.RESPONSE, sessionId, ++lastResponse, Messages.copy(message, offset, length));
+        oracle.demand(
+                Envelope.sequence(message, offset) <= oracle.accessLostAt(sessionId),
+                () -> "session " + sessionId + " has lost its access, and hears "
+                        + MessageText.describe(message, offset, length));
     }
 
     @Override
@@ -158,6 +167,9 @@ final class Client implements SessionListener {
 
     @Override
     public void onFailed(String reason) {
-        oracle.demand(false, () -> "session " + sessionId + " gave up: " + reason);
+        oracle.demand(
+                oracle.accessLostAt(sessionId) != Long.MAX_VALUE, () -> "session " + sessionId + " gave up: " + reason);
+        trace.saw("access_lost");
+        hasQuit = true;
     }
 }

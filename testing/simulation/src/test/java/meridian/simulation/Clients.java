@@ -9,7 +9,11 @@ import java.util.stream.IntStream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
 import meridian.platform.NodeRole;
+import meridian.protocol.Credential;
 import meridian.protocol.sbe.CancelOrderEncoder;
+import meridian.protocol.sbe.ChangeCredentialEncoder;
+import meridian.protocol.sbe.DisableSessionEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
@@ -77,6 +81,28 @@ final class Clients implements Duty {
     void quitOne() {
         if (traders.size() > 1) {
             traders.remove(scheduler.between(0, traders.size() - 1)).quit();
+        }
+    }
+
+    /** The operator shuts one trader out. Its program goes on sending and logging in until it is told to give up. */
+    void revokeOne() {
+        if (traders.size() < 2 || !operator.session().canSend()) {
+            return;
+        }
+        Client thief = traders.remove(scheduler.between(0, traders.size() - 1));
+        int id = thief.sessionId();
+        operator.send(
+                scheduler.oneIn(2)
+                        ? Messages.of(
+                                new DisableSessionEncoder(),
+                                it -> it.sessionId(id).disabled(Flag.Yes))
+                        : Messages.of(
+                                new ChangeCredentialEncoder(),
+                                it -> it.sessionId(id)
+                                        .putCredential(new byte[Credential.LENGTH], 0, Credential.LENGTH)));
+        send(thief, scheduler.between(0, 5));
+        if (scheduler.oneIn(2)) {
+            thief.session().changeGateway();
         }
     }
 

@@ -47,7 +47,8 @@ final class Faults {
         GARBLE,
         TWIN,
         CLIENT_QUITS,
-        FLOOD
+        FLOOD,
+        REVOKE_ACCESS
     }
 
     /** Even one of these may leave no majority, or is the client's own trouble, and so excuses a long wait. */
@@ -158,6 +159,7 @@ final class Faults {
                 venue.clients.quitOne();
                 yield scheduler.oneIn(2) ? kill(victim) : NOTHING; // Perhaps nobody is left to log it out.
             }
+            case REVOKE_ACCESS -> needsNoUndoing(venue.clients::revokeOne);
             case FLOOD -> needsNoUndoing(venue.clients::flood);
             case GARBLE ->
                 venue.garble(victim.config()

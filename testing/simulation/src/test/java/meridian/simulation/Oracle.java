@@ -16,6 +16,8 @@ import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ChangeCredentialDecoder;
+import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.ShedEncoder;
@@ -44,6 +46,7 @@ final class Oracle implements RecordHandler {
     private final Map<Long, Long> digests = new HashMap<>(Map.of(0L, Block.INITIAL_DIGEST));
     private final Map<Long, List<byte[]>> outputs = new HashMap<>();
     private final Map<Integer, Queue<byte[]>> unsequenced = new HashMap<>();
+    private final Map<Integer, Long> accessLostAt = new HashMap<>();
     private boolean judging = true;
 
     Oracle(Trace trace) {
@@ -97,6 +100,23 @@ final class Oracle implements RecordHandler {
         model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         chains.addLong(core.chain());
+        if (kind == RecordKind.REQUEST && writerId == Listings.OPERATOR) {
+            noteLossOfAccess(sequence, payload, offset);
+        }
+    }
+
+    private void noteLossOfAccess(long sequence, DirectBuffer request, int offset) {
+        int template = Envelope.templateId(request, offset);
+        if (template == ChangeCredentialDecoder.TEMPLATE_ID || template == DisableSessionDecoder.TEMPLATE_ID) {
+            // Both name the session in the same place.
+            int at = offset + Envelope.HEADER_BYTES + DisableSessionDecoder.sessionIdEncodingOffset();
+            accessLostAt.putIfAbsent(request.getInt(at), sequence);
+        }
+    }
+
+    /** The record that disabled the session or changed its password, or else the largest number. */
+    long accessLostAt(int sessionId) {
+        return accessLostAt.getOrDefault(sessionId, Long.MAX_VALUE);
     }
 
     /** A front end may shed a new order or a replace, and nothing else. */

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The simulation must be able to fail. Each case compiles one real class with a bug in it, and waits for the alarm. */
 class PlantedBugsTest {
-    private static final long SEEDS = 300;
+    private static final long SEEDS = 1_000;
 
     private enum Bug {
         OUTPUT_BEFORE_CERTIFICATION(
@@ -76,6 +76,12 @@ class PlantedBugsTest {
                 "copy.onFeed(message, offset, length);",
                 "",
                 "view of book"),
+        PASSWORD_CHECKED_ONLY_ONCE(
+                "frontend/orders",
+                "frontend/orders/Sessions",
+                "if (!standing.verdict().admits())",
+                "if (false)",
+                "lost its access"),
         IN_FLIGHT_LEAKS("frontend/orders", "frontend/orders/RequestFlow", "release(inFlight);", "", "");
 
         private final Path source;

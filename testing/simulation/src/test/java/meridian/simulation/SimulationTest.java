@@ -39,6 +39,7 @@ class SimulationTest {
             "output_gap",
             "damaged_frame",
             "shed",
+            "access_lost",
             "no_majority",
             "archive_read",
             "history_expired");

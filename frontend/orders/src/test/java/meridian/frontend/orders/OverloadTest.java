@@ -145,6 +145,27 @@ class OverloadTest {
     }
 
     @Test
+    void norOfWhatManySessionsSendTogether() {
+        List<BareClient> crowd = IntStream.rangeClosed(SteppedVenue.FIRST_OF_CROWD, LAST_OF_CROWD)
+                .mapToObj(id -> BareClient.loggedIn(venue, 1, id, 0))
+                .toList();
+        venue.quorum = false;
+        long sentBytes = 0;
+        for (int millis = 0; millis < 200; millis++) {
+            for (BareClient flooder : crowd) {
+                flooder.orders(200L * millis + 1, 200L * millis + 200);
+                sentBytes += 200L * (1 + Messages.order(0).capacity());
+            }
+            venue.runMillis(1);
+        }
+        long unreadBytes =
+                crowd.stream().mapToLong(flooder -> flooder.link.queuedBytes()).sum();
+
+        assertThat(sentBytes).isGreaterThan(80 << 20);
+        assertThat(sentBytes - unreadBytes).isLessThan(64 << 20);
+    }
+
+    @Test
     void aReplicaFarSlowerThanTheRestDoesNotSetThePace() {
         List<LibraryClient> loud = connect(90);
         setSpeeds(3, 12, 12);

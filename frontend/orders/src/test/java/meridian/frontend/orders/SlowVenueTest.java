@@ -49,18 +49,24 @@ class SlowVenueTest {
         assertThat(crowd).allMatch(client -> client.logins == 1);
     }
 
-    @Test
-    void aStallOfEveryCoreMovesNobody() {
-        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStallOfEveryCoreMovesNobody(boolean twoAreTooBusyToAnswer) {
+        List<BareClient> clients = IntStream.rangeClosed(1, 3)
+                .mapToObj(frontEnd -> loggedIn(venue, frontEnd, FIRST_OF_CROWD + frontEnd, 0))
+                .toList();
         venue.runMillis(1_000);
         venue.replicas().forEach(replica -> replica.cutFromStream = true);
-        alice.orders(1, 1);
+        replica(2).frozen = replica(3).frozen = twoAreTooBusyToAnswer;
+        clients.forEach(client -> client.orders(1, 1));
         venue.runMillis(1_500);
-        venue.releaseReplicas();
-        venue.runMillis(1_000);
+        assertThat(clients).noneMatch(client -> client.closed);
 
-        assertThat(alice.closed).isFalse();
-        assertThat(alice.outcomes()).containsExactly(1L);
+        venue.releaseReplicas();
+        replica(2).frozen = replica(3).frozen = false;
+        venue.runMillis(1_000);
+        assertThat(clients)
+                .allMatch(client -> !client.closed && client.outcomes().size() == 1);
     }
 
     @Test
