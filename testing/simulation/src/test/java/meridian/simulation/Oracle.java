@@ -7,9 +7,13 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import meridian.core.Core;
+import meridian.core.view.AccountView;
+import meridian.core.view.BalanceView;
 import meridian.core.view.ControlView;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
@@ -47,6 +51,10 @@ final class Oracle implements RecordHandler {
     private final Map<Long, List<byte[]>> outputs = new HashMap<>();
     private final Map<Integer, Queue<byte[]>> unsequenced = new HashMap<>();
     private final Map<Integer, Long> accessLostAt = new HashMap<>();
+    /** Those of the account that is asked about, by the record that changed them. */
+    private final NavigableMap<Long, List<BalanceView>> balances = new TreeMap<>(Map.of(0L, List.of()));
+
+    private long readersDisconnected;
     private boolean judging = true;
 
     Oracle(Trace trace) {
@@ -100,6 +108,10 @@ final class Oracle implements RecordHandler {
         model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         chains.addLong(core.chain());
+        AccountView watched = core.account(Enquirer.ACCOUNT);
+        if (watched != null && !watched.balances().equals(balances.lastEntry().getValue())) {
+            balances.put(sequence, watched.balances());
+        }
         if (kind == RecordKind.REQUEST && writerId == Listings.OPERATOR) {
             noteLossOfAccess(sequence, payload, offset);
         }
@@ -140,6 +152,29 @@ final class Oracle implements RecordHandler {
         demand(
                 number <= expected.size() && Arrays.equals(message, expected.get((int) number - 1)),
                 () -> "number " + number + " of " + channel + " " + key + " is not " + Messages.text(message));
+    }
+
+    void checkBalances(long sequence, List<BalanceView> reported) {
+        trace.saw("query");
+        demand(
+                sequence <= sequence()
+                        && reported.equals(balances.floorEntry(sequence).getValue()),
+                () -> "the balances at " + sequence + " are not " + reported);
+    }
+
+    long balancesChangedAt() {
+        return balances.lastKey();
+    }
+
+    /** The client library would hide a gap by going to another front end. */
+    void onReaderDisconnected(String reason) {
+        demand(!reason.contains("did not continue"), () -> reason);
+        trace.note("a reader", "disconnected", reason);
+        readersDisconnected++;
+    }
+
+    long readersDisconnected() {
+        return readersDisconnected;
     }
 
     void checkChain(String replica, long sequence, String chain) {

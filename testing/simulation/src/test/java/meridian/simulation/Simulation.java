@@ -103,7 +103,7 @@ public final class Simulation {
     }
 
     private long interruptions() {
-        return venue.machines.stream().mapToLong(Machine::interruptions).sum();
+        return venue.machines.stream().mapToLong(Machine::interruptions).sum() + venue.oracle.readersDisconnected();
     }
 
     private void strikeInAStorm() {

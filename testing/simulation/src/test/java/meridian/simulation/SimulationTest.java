@@ -39,6 +39,7 @@ class SimulationTest {
             "output_gap",
             "damaged_frame",
             "shed",
+            "query",
             "access_lost",
             "no_majority",
             "archive_read",

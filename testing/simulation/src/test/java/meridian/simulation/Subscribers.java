@@ -33,6 +33,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     private final MarketDataClient marketData;
     private final DropCopyClient dropCopy;
     private final List<Viewer> viewers;
+    private final Enquirer enquirer;
     private final long[] feedMessages = new long[Listings.BOOKS + 1];
     private long lastReport;
 
@@ -53,6 +54,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
                 Messages.PASSWORD,
                 1,
                 this);
+        enquirer = new Enquirer(oracle, network, clock, cluster.serviceAddresses(NodeRole.QUERIES), this);
         viewers = Stream.of(BookView.Conflated, BookView.Orders)
                 .map(view -> new Viewer(oracle, network, clock, cluster, view))
                 .toList();
@@ -62,6 +64,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     void doWork(long nowNanos) {
         marketData.doWork(nowNanos);
         dropCopy.doWork(nowNanos);
+        enquirer.poll(nowNanos);
         viewers.forEach(viewer -> viewer.doWork(nowNanos));
     }
 
@@ -75,6 +78,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
                 ? viewers.stream()
                         .flatMap(viewer -> viewer.whatItAwaits().stream())
                         .findFirst()
+                        .or(enquirer::whatItAwaits)
                 : Optional.of("drop copy has stopped at " + lastReport);
     }
 
@@ -101,10 +105,9 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
         marketData.subscribe(book, BookView.Orders, feedMessages[book] + 1);
     }
 
-    /** The client would hide a gap by going to another replica. */
     @Override
     public void onDisconnected(InetSocketAddress replica, String reason) {
-        oracle.demand(!reason.contains("did not continue"), () -> reason);
+        oracle.onReaderDisconnected(reason);
     }
 
     @Override

@@ -82,7 +82,7 @@ final class Viewer implements MarketDataListener {
 
     @Override
     public void onDisconnected(InetSocketAddress frontEnd, String reason) {
-        oracle.demand(!reason.contains("did not continue"), () -> reason);
+        oracle.onReaderDisconnected(reason);
     }
 
     private void compare(int book) {
