@@ -1,15 +1,9 @@
 package meridian.simulation;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import meridian.client.Response;
 import meridian.client.Responses;
 import meridian.client.SessionConfig;
 import meridian.client.session.Session;
@@ -21,7 +15,6 @@ import meridian.protocol.Envelope;
 import meridian.protocol.MessageText;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
-import meridian.protocol.sbe.RejectReason;
 import meridian.simulator.Scheduler;
 import meridian.simulator.Trace;
 import org.agrona.DirectBuffer;
@@ -30,28 +23,31 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A session of the client library, with everything that passes held against the oracle at once. */
 final class Client implements SessionListener {
-    private static final long LONGEST_WAIT_MILLIS = 2_000;
-    private static final long SHED_AFTER_MILLIS = 1_000;
 
     private final Oracle oracle;
     private final Trace trace;
     private final int sessionId;
-    private final Clock clock;
+    private final Waits waits;
     private final LongFunction<Session> sessionResumingFrom;
-    private final Map<Long, Long> madeNanos = new HashMap<>();
     private final LongArrayList orderRefs = new LongArrayList();
     private Session session;
-    private long impatientFromId = Long.MAX_VALUE;
     private boolean hasQuit;
     private long lastRequestId;
     private long lastResponse;
     private byte[] lastRequest;
 
-    Client(Oracle oracle, Trace trace, Network network, Clock clock, List<InetSocketAddress> gateways, int sessionId) {
+    Client(
+            Oracle oracle,
+            Waits waits,
+            Trace trace,
+            Network network,
+            Clock clock,
+            List<InetSocketAddress> gateways,
+            int sessionId) {
         this.oracle = oracle;
         this.trace = trace;
         this.sessionId = sessionId;
-        this.clock = clock;
+        this.waits = waits;
         SessionConfig config = new SessionConfig(gateways, sessionId, Messages.PASSWORD);
         sessionResumingFrom = number -> new Session(network, clock, config.resumingFrom(number), this);
         session = sessionResumingFrom.apply(1);
@@ -69,10 +65,6 @@ final class Client implements SessionListener {
     void quit() {
         hasQuit = true;
         session.close();
-    }
-
-    void demandPromptOutcomes() {
-        impatientFromId = lastRequestId + 1;
     }
 
     int sessionId() {
@@ -114,7 +106,7 @@ final class Client implements SessionListener {
     public void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {
         if (Envelope.requestId(request, offset) > lastRequestId) {
             lastRequestId++;
-            madeNanos.put(lastRequestId, clock.nanoTime());
+            waits.onRequest(sessionId, lastRequestId);
             lastRequest = Messages.copy(request, offset, length);
             oracle.onRequestMade(sessionId, lastRequest);
         }
@@ -139,24 +131,11 @@ final class Client implements SessionListener {
     @Override
     public void onResponse(long number, DirectBuffer message, int offset, int length) {
         int template = Envelope.templateId(message, offset);
-        Long sinceNanos = madeNanos.remove(Envelope.outcomeId(message, offset));
-        if (sinceNanos != null) {
-            judgeWait(Responses.decode(number, message, offset), NANOSECONDS.toMillis(clock.nanoTime() - sinceNanos));
-        }
+        waits.onResponse(sessionId, Responses.decode(number, message, offset));
         if (template == OrderAcceptedDecoder.TEMPLATE_ID) {
             orderRefs.addLong(Envelope.outcomeId(message, offset));
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
             trace.saw("fill");
-        }
-    }
-
-    private void judgeWait(Response outcome, long waitMillis) {
-        Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + outcome;
-        if (!(outcome instanceof Response.Rejected rejected)) {
-            oracle.demand(waitMillis <= LONGEST_WAIT_MILLIS || outcome.clientOrderId() < impatientFromId, story);
-        } else if (rejected.reason() == RejectReason.Overloaded) {
-            trace.saw("shed");
-            oracle.demand(waitMillis >= SHED_AFTER_MILLIS, story);
         }
     }
 

@@ -30,6 +30,7 @@ final class Clients implements Duty {
     private final Scheduler scheduler;
     private final SimulatedProcess process;
     private final IntFunction<Client> newClient;
+    private final Waits waits;
     private final Client operator;
     private final List<Client> traders = new ArrayList<>();
     private final List<Client> everybody = new ArrayList<>();
@@ -43,13 +44,14 @@ final class Clients implements Duty {
     Clients(Scheduler scheduler, Oracle oracle, Trace trace, SimulatedProcess process, ClusterConfig cluster) {
         this.scheduler = scheduler;
         this.process = process;
+        waits = new Waits(oracle, trace, process);
         SimulatedNetwork network = process.newNetwork();
         List<InetSocketAddress> gateways = cluster.serviceAddresses(NodeRole.ORDERS);
         subscribers = cluster.nodes(NodeRole.FEEDS).isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Subscribers(oracle, network, process, cluster));
         newClient = sessionId -> {
-            everybody.add(new Client(oracle, trace, network, process, gateways, sessionId));
+            everybody.add(new Client(oracle, waits, trace, network, process, gateways, sessionId));
             return everybody.get(everybody.size() - 1);
         };
         operator = newClient.apply(Listings.OPERATOR);
@@ -58,9 +60,8 @@ final class Clients implements Duty {
         process.run(network, this);
     }
 
-    /** From now on, an outcome that is no rejection must come within two seconds. */
     void demandPromptOutcomes() {
-        traders.forEach(Client::demandPromptOutcomes);
+        waits.demandPromptOutcomes();
     }
 
     /** One trader's program starts again, and asks for responses that it has had. */

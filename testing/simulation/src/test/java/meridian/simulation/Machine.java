@@ -43,6 +43,7 @@ final class Machine implements AutoCloseable {
     private final List<SimulatedNode> lives = new ArrayList<>();
     private UnaryOperator<StreamTail> pace = UnaryOperator.identity();
     private boolean corrupted;
+    private long stoppedByRecord = Long.MAX_VALUE;
 
     Machine(Venue venue, NodeConfig config) {
         this.venue = venue;
@@ -104,6 +105,7 @@ final class Machine implements AutoCloseable {
         SimulatedNode node = new SimulatedNode(
                 venue.cluster, config, venue.newProcess(config.name(), host), venue.trace, incarnation);
         lives.add(node);
+        stoppedByRecord = Long.MAX_VALUE;
         try {
             Files.createDirectories(config.directory());
             switch (config.role()) {
@@ -155,6 +157,14 @@ final class Machine implements AutoCloseable {
         } else if (is(NodeRole.SNAPSHOTTER) && admin().number("archive_reads") > 0) {
             venue.trace.saw("archive_read");
         }
+    }
+
+    /** No life of it has seen a later record. */
+    long reachedAtMost() {
+        if (!process().isAlive()) {
+            stoppedByRecord = Math.min(stoppedByRecord, venue.oracle.sequence());
+        }
+        return stoppedByRecord;
     }
 
     /** Holds at every moment. */

@@ -54,6 +54,7 @@ final class Oracle implements RecordHandler {
     /** Those of the account that is asked about, by the record that changed them. */
     private final NavigableMap<Long, List<BalanceView>> balances = new TreeMap<>(Map.of(0L, List.of()));
 
+    private long newestHeard;
     private long readersDisconnected;
     private boolean judging = true;
 
@@ -149,6 +150,7 @@ final class Oracle implements RecordHandler {
 
     void checkOutput(Channel channel, int key, long number, byte[] message) {
         List<byte[]> expected = output(channel, key);
+        newestHeard = Math.max(newestHeard, Envelope.sequence(new UnsafeBuffer(message), 0));
         demand(
                 number <= expected.size() && Arrays.equals(message, expected.get((int) number - 1)),
                 () -> "number " + number + " of " + channel + " " + key + " is not " + Messages.text(message));
@@ -156,10 +158,16 @@ final class Oracle implements RecordHandler {
 
     void checkBalances(long sequence, List<BalanceView> reported) {
         trace.saw("query");
+        newestHeard = Math.max(newestHeard, sequence);
         demand(
                 sequence <= sequence()
                         && reported.equals(balances.floorEntry(sequence).getValue()),
                 () -> "the balances at " + sequence + " are not " + reported);
+    }
+
+    /** Uncertified output is nearly always right, so its bytes seldom give it away. */
+    void checkNothingWasHeardAfter(long attestable) {
+        demand(newestHeard <= attestable, () -> "a client has heard of " + newestHeard + " before two witnesses did");
     }
 
     long balancesChangedAt() {

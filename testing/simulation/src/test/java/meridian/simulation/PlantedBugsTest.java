@@ -82,6 +82,12 @@ class PlantedBugsTest {
                 "if (!standing.verdict().admits())",
                 "if (false)",
                 "lost its access"),
+        ANSWER_BEFORE_CERTIFICATION(
+                "cluster/replica",
+                "replica/host/Serving",
+                "&& answer.sequence() <= newlyCertified",
+                "",
+                "two witnesses"),
         IN_FLIGHT_LEAKS("frontend/orders", "frontend/orders/RequestFlow", "release(inFlight);", "", "");
 
         private final Path source;

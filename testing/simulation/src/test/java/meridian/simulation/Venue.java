@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -104,6 +105,12 @@ final class Venue implements AutoCloseable {
     void checkSafety() {
         machines.forEach(Machine::checkSafety);
         twins.forEach(Machine::checkSafety);
+        long[] reached = Stream.concat(machines.stream(), twins.stream())
+                .filter(machine -> machine.is(NodeRole.MATCHING))
+                .mapToLong(Machine::reachedAtMost)
+                .sorted()
+                .toArray();
+        oracle.checkNothingWasHeardAfter(reached[reached.length - 2]);
     }
 
     SimulatedProcess newProcess(String name, Host host) {
