@@ -88,6 +88,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [066](066-what-a-login-costs.md) What a login costs, and what it may break
 - [067](067-several-desks.md) Several desks in a gateway, and fewer gateways
 - [068](068-what-a-socket-costs.md) What a socket costs, and how little of that is ours
+- [187](187-holding-order-entry-to-its-promises.md) What the old tests found in the new order entry
 
 ## Risk and the feeds
 
@@ -122,6 +123,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 - [100](100-a-simulation-in-miniature.md) The simulation runs the real classes in miniature
 - [101](101-what-the-simulation-found.md) What the simulation and the fuzzers found
+- [188](188-front-ends-in-the-simulation.md) Front ends in the simulation
 - [102](102-a-slow-gateway-going-first.md) Letting a slow gateway's backlog go first did not help
 - [103](103-a-calm-venue-is-scanned-less.md) A calm venue's margins are looked at once a second
 - [105](105-the-console-has-no-server.md) The console has no server of its own
