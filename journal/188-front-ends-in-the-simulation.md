@@ -26,6 +26,6 @@ added, which said little: its load never ran out of credits, and its clients hid
 **Checks that changed.** "One replica's fault disconnects nobody" failed on a seed in which a burst of orders had overflowed the miniature rings of
 two other replicas, just before a fault of one millisecond. A run in which a ring overflows is now excused from that check, and from no other.
 "No order is shed within a second" failed once desks began, by design, to shed after 100 ms in a lasting overload. It now demands those 100 ms, and
-that some request has already waited a second. Nobody else has yet checked either change.
+that some request has waited a second, with no calm half second since. Nobody else has yet checked either change.
 
 **Cost.** A run takes about 0.1 s of processor time, twice what the old page said, because a replica is now several duties.

@@ -14,8 +14,10 @@ import meridian.simulator.Trace;
 final class Waits {
     private static final long LONGEST_MILLIS = 2_000;
     private static final long SHED_AFTER_MILLIS = 1_000;
-    /** Only once some request has waited for the whole second. */
+    /** An overload starts when some request has waited the whole second, and lasts while they keep waiting this long. */
     private static final long SHED_IN_OVERLOAD_AFTER_MILLIS = 100;
+
+    private static final long OVERLOAD_ENDS_MILLIS = 500;
 
     private record Request(int sessionId, long clientOrderId) {}
 
@@ -26,7 +28,8 @@ final class Waits {
     private final Clock clock;
     private final Map<Request, Made> unanswered = new LinkedHashMap<>();
     private boolean prompt;
-    private long longestMillis;
+    private boolean overloaded;
+    private long slowNanos;
 
     Waits(Oracle oracle, Trace trace, Clock clock) {
         this.oracle = oracle;
@@ -40,6 +43,7 @@ final class Waits {
     }
 
     void onRequest(int sessionId, long clientOrderId) {
+        review();
         unanswered.put(
                 new Request(sessionId, clientOrderId),
                 new Made(clock.nanoTime(), prompt && sessionId != Listings.OPERATOR));
@@ -50,8 +54,7 @@ final class Waits {
         if (!unanswered.containsKey(request)) {
             return;
         }
-        longestMillis = Math.max(
-                longestMillis, millisSince(unanswered.values().iterator().next()));
+        review();
         Made made = unanswered.remove(request);
         long waitMillis = millisSince(made);
         Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + response;
@@ -59,8 +62,17 @@ final class Waits {
             oracle.demand(waitMillis <= LONGEST_MILLIS || !made.mustBePrompt(), story);
         } else if (rejected.reason() == RejectReason.Overloaded) {
             trace.saw("shed");
-            oracle.demand(waitMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS && longestMillis >= SHED_AFTER_MILLIS, story);
+            oracle.demand(waitMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS && overloaded, story);
         }
+    }
+
+    private void review() {
+        long longestMillis = unanswered.isEmpty()
+                ? 0
+                : millisSince(unanswered.values().iterator().next());
+        slowNanos = longestMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS ? clock.nanoTime() : slowNanos;
+        overloaded |= longestMillis >= SHED_AFTER_MILLIS;
+        overloaded &= NANOSECONDS.toMillis(clock.nanoTime() - slowNanos) <= OVERLOAD_ENDS_MILLIS;
     }
 
     private long millisSince(Made made) {
