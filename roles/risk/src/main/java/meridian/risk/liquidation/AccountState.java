@@ -5,7 +5,6 @@ import meridian.core.Core;
 import meridian.core.view.AccountView;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
-import meridian.protocol.sbe.InstrumentStatus;
 
 /**
  * An account below its maintenance margin, as one look at the core found it.
@@ -15,14 +14,14 @@ import meridian.protocol.sbe.InstrumentStatus;
  */
 record AccountState(AccountView account, List<PositionView> closable, Ranking.Opponents opponents) {
     /** Null if the account is healthy. */
-    static AccountState look(Core core, int accountId, Proposal last, Ranking ranking) {
+    static AccountState look(Core core, OpenBooks open, int accountId, Proposal last, Ranking ranking) {
         if (!core.belowMaintenance(accountId)) {
             return null;
         }
         AccountView account = core.account(accountId);
         List<PositionView> closable = account.positions().stream()
                 .filter(position -> position.size() != 0)
-                .filter(position -> core.instrument(position.instrumentId()).status() == InstrumentStatus.Open)
+                .filter(position -> open.has(position.instrumentId()))
                 .toList();
         long size = ranking == null ? 0 : core.positionSize(accountId, last.instrumentId());
         boolean opposed = size != 0 && ranking.opposes(size) && isUrgent(account);

@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
 import meridian.core.view.PositionView;
@@ -52,14 +52,14 @@ final class DistressedAccount {
     }
 
     /** Returns the look that {@link #review} needs. The account is not due again before {@link #endReview}. */
-    Function<Core, AccountState> beginReview(long nowNanos) {
+    BiFunction<Core, OpenBooks, AccountState> beginReview(long nowNanos) {
         underReview = true;
         dueAtNanos = nowNanos + CHECK_NANOS;
         Proposal proposal = last;
         boolean mayDeleverage = proposal != null && proposal.counterparties().length == 0;
         Ranking ranking =
                 mayDeleverage ? deleveraging.of(BookSide.opposing(proposal.instrumentId(), proposal.size())) : null;
-        return core -> AccountState.look(core, id, proposal, ranking);
+        return (core, open) -> AccountState.look(core, open, id, proposal, ranking);
     }
 
     /** For when there was nothing to propose, or the proposal has been sent. */

@@ -7,7 +7,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import meridian.core.Core;
 import meridian.platform.Admin;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -105,9 +105,15 @@ public final class Liquidator {
     private void onSlice(Scan.Slice slice) {
         scanRestsUntilNanos = slice.restUntilNanos();
         for (Scan.Found found : slice.distressed()) {
-            if (distressed.lacks(found.accountId(), found.maintenance())) {
-                distressed.add(
-                        new DistressedAccount(deleveraging, found.accountId(), stepAtNanos), found.maintenance());
+            if (!distressed.lacks(found.accountId(), found.maintenance())) {
+                continue;
+            }
+            DistressedAccount account = new DistressedAccount(deleveraging, found.accountId(), stepAtNanos);
+            distressed.add(account, found.maintenance());
+            if (found.state() != null && unsent.size() < PROPOSALS_PER_STEP && proposer.hasRoom()) {
+                underReview++;
+                account.beginReview(stepAtNanos);
+                review(account, found.state());
             }
         }
     }
@@ -115,7 +121,7 @@ public final class Liquidator {
     /** In turn, so that an account that cannot be closed keeps no other waiting. */
     private void beginReviews(long nowNanos) {
         List<DistressedAccount> accounts = new ArrayList<>();
-        List<Function<Core, AccountState>> accountLooks = new ArrayList<>();
+        List<BiFunction<Core, OpenBooks, AccountState>> accountLooks = new ArrayList<>();
         for (int left = Math.min(REVIEWS_PER_STEP, distressed.size());
                 left > 0 && underReview < MOST_UNDER_REVIEW;
                 left--) {
@@ -128,13 +134,18 @@ public final class Liquidator {
             }
         }
         if (!accounts.isEmpty()) {
-            looks.ask(
-                    core -> accountLooks.stream().map(look -> look.apply(core)).toList(), states -> {
-                        for (int i = 0; i < accounts.size(); i++) {
-                            review(accounts.get(i), states.get(i));
-                        }
-                    });
+            looks.ask(core -> lookAtAll(core, accountLooks), states -> {
+                for (int i = 0; i < accounts.size(); i++) {
+                    review(accounts.get(i), states.get(i));
+                }
+            });
         }
+    }
+
+    private static List<AccountState> lookAtAll(
+            Core core, List<BiFunction<Core, OpenBooks, AccountState>> accountLooks) {
+        OpenBooks open = new OpenBooks(core);
+        return accountLooks.stream().map(look -> look.apply(core, open)).toList();
     }
 
     private void review(DistressedAccount account, AccountState state) {

@@ -8,7 +8,11 @@ import meridian.core.Core;
 final class Scan {
     private static final int ACCOUNTS_PER_SLICE = 512;
 
-    record Found(int accountId, long maintenance) {}
+    /** So that the first to be found can be proposed without a second look. Any more would wait for their turn anyway. */
+    private static final int STATES_PER_SLICE = 4;
+
+    /** @param state null for all but the first few */
+    record Found(int accountId, long maintenance, AccountState state) {}
 
     /** @param restUntilNanos another slice would find nothing to do before this */
     record Slice(List<Found> distressed, long restUntilNanos) {}
@@ -26,10 +30,14 @@ final class Scan {
             passes = new PassSchedule(core::markPrice, startNanos);
         }
         List<Found> found = new ArrayList<>();
+        OpenBooks open = new OpenBooks(core);
         int last = Math.min(nextAccountId + ACCOUNTS_PER_SLICE - 1, core.highestAccountId());
         for (; nextAccountId <= last; nextAccountId++) {
             if (core.belowMaintenance(nextAccountId)) {
-                found.add(new Found(nextAccountId, core.margin(nextAccountId).maintenance()));
+                AccountState state = found.size() < STATES_PER_SLICE
+                        ? AccountState.look(core, open, nextAccountId, null, null)
+                        : null;
+                found.add(new Found(nextAccountId, core.margin(nextAccountId).maintenance(), state));
             }
         }
         if (nextAccountId <= core.highestAccountId()) {
