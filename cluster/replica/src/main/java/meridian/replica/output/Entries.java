@@ -7,6 +7,7 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** How a message lies in an {@link OutputRing}: its stream and number, links to earlier ones, a checksum, and its bytes. */
 final class Entries {
@@ -41,6 +42,24 @@ final class Entries {
         return BitUtil.align(MESSAGE + plausible(messageLength), Long.BYTES);
     }
 
+    /** All but the links. It sums each word as it copies it, which is cheaper than two passes ({@code journal/164}). */
+    static void write(
+            UnsafeBuffer entries, int at, int stream, long number, DirectBuffer message, int offset, int length) {
+        long lengthAndStream = length | (long) stream << Integer.SIZE;
+        entries.putLong(at + LENGTH, lengthAndStream);
+        entries.putLong(at + NUMBER, number);
+        long sum = mix(mix(0, lengthAndStream), number);
+        int lastWord = length - Long.BYTES;
+        for (int word = 0; word < lastWord; word += Long.BYTES) {
+            long value = message.getLong(offset + word);
+            entries.putLong(at + MESSAGE + word, value);
+            sum = mix(sum, value);
+        }
+        long last = message.getLong(offset + lastWord);
+        entries.putLong(at + MESSAGE + lastWord, last);
+        entries.putLong(at + CHECKSUM, mix(sum, last));
+    }
+
     static void deliver(DirectBuffer entries, int at, OutputHandler handler) {
         int stream = entries.getInt(at + STREAM);
         long number = entries.getLong(at + NUMBER);
@@ -57,8 +76,8 @@ final class Entries {
         }
     }
 
-    /** Without the links, which are mixed in when they are known. */
-    static long checksum(long lengthAndStream, long number, DirectBuffer message, int offset, int length) {
+    /** As {@link #write} makes it. The links are mixed in when they are known. */
+    private static long checksum(long lengthAndStream, long number, DirectBuffer message, int offset, int length) {
         long sum = mix(mix(0, lengthAndStream), number);
         int lastWord = length - Long.BYTES;
         for (int word = 0; word < lastWord; word += Long.BYTES) {

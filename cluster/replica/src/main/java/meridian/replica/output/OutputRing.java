@@ -1,10 +1,5 @@
 package meridian.replica.output;
 
-import static meridian.replica.output.Entries.CHECKSUM;
-import static meridian.replica.output.Entries.LENGTH;
-import static meridian.replica.output.Entries.MESSAGE;
-import static meridian.replica.output.Entries.NUMBER;
-
 import java.lang.invoke.VarHandle;
 import java.util.Set;
 import meridian.core.DamagedStateException;
@@ -84,12 +79,7 @@ public final class OutputRing implements OutputHandler {
                 return;
             }
         }
-        int at = index(head);
-        long lengthAndStream = length | (long) Entries.stream(channel, key) << Integer.SIZE;
-        ring.putLong(at + LENGTH, lengthAndStream);
-        ring.putLong(at + NUMBER, number);
-        ring.putLong(at + CHECKSUM, Entries.checksum(lengthAndStream, number, message, offset, length));
-        ring.putBytes(at + MESSAGE, message, offset, length);
+        Entries.write(ring, index(head), Entries.stream(channel, key), number, message, offset, length);
         if (page(end) != page(head)) {
             pageEnds[page(head)] = end;
             pageLastSequences[page(head)] = sequenceOf(message, offset);
