@@ -174,6 +174,12 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [145](145-retention-in-bytes.md) Retention in bytes
 - [146](146-status-names-the-cause.md) `status` names the cause
 
+## Replicas with several roles
+
+- [164](164-a-replicas-threads.md) A replica has a thread for its core, one for agreement, and one for each role
+- [165](165-taking-turns-to-save.md) Snapshotters that also serve take turns, and stop only to copy
+- [166](166-the-liquidator-looks.md) The liquidator decides on its own thread, and still reads on the core's
+
 ## The benchmark
 
 - [150](150-the-benchmarks-new-contract.md) Checking an audience, judging lag, and timing the core alone
