@@ -143,7 +143,7 @@ for name, attackers in ATTACKS.items():
     [process.start() for process in processes]
     waits, until = collections.defaultdict(list), time.monotonic() + SECONDS
     while time.monotonic() < until or not samples.empty():
-        kind, wait = samples.get()
+        kind, wait = samples.get(timeout=10)
         waits[kind].append(wait * 1e3)
         if time.monotonic() > until - 1:  # Leaving all at once is part of the attack.
             [process.kill() for process in processes]

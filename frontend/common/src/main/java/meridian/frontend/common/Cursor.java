@@ -119,7 +119,7 @@ public final class Cursor {
         @Override
         public void onGone(long oldest) {
             ended = true;
-            if (isWanted() && next == from) {
+            if (next == from) {
                 oldestRetained = oldest;
             }
             connection.serveSoon();

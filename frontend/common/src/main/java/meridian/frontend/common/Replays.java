@@ -8,6 +8,8 @@ import java.util.Queue;
 import meridian.delivery.Replay;
 import meridian.delivery.ReplicaPair;
 import meridian.platform.Allowance;
+import meridian.platform.Miniature;
+import org.agrona.DirectBuffer;
 
 /** Puts one thread's requests for history to the replicas, in turn, and at a pace that leaves the links to live output. */
 final class Replays {
@@ -16,11 +18,15 @@ final class Replays {
     private static final long BURST_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_PER_CONNECTION = 4;
 
+    /** A few megabytes. Live output waits behind the answers, and a replica closes a link that has too much queued. */
+    private static final int MAX_MESSAGES_ASKED = Miniature.size(32_768, 64);
+
     private record Waiting(Replay wanted, Replay.Reader reader) {}
 
     private final ReplicaPair replicas;
     private final Allowance allowance;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private int messagesAsked;
 
     /** One connection's share. A turn lasts until what it brought has been sent, so it bounds memory too. */
     final class Turns {
@@ -48,13 +54,53 @@ final class Replays {
     int poll(long nowNanos) {
         int asked = 0;
         while (!waiting.isEmpty() && allowance.isLeft(nowNanos)) {
-            Waiting next = waiting.remove();
+            Waiting next = waiting.element();
             if (next.reader().isWanted()) {
-                allowance.spend(Math.max(LEAST_COST_NANOS, next.wanted().limit() * MESSAGE_COST_NANOS), nowNanos);
-                replicas.replay(next.wanted(), next.reader());
+                int messages = next.wanted().limit();
+                if (messagesAsked + messages > MAX_MESSAGES_ASKED) {
+                    break;
+                }
+                messagesAsked += messages;
+                allowance.spend(Math.max(LEAST_COST_NANOS, messages * MESSAGE_COST_NANOS), nowNanos);
+                replicas.replay(next.wanted(), new Counted(next.reader(), messages));
                 asked++;
             }
+            waiting.remove();
         }
         return asked;
+    }
+
+    /** It is never withdrawn, since its answer may be on the link already and must still count. */
+    private final class Counted implements Replay.Reader {
+        private final Replay.Reader reader;
+        private final int messages;
+
+        Counted(Replay.Reader reader, int messages) {
+            this.reader = reader;
+            this.messages = messages;
+        }
+
+        @Override
+        public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+            if (reader.isWanted()) {
+                reader.onMessage(key, number, message, offset, length);
+            }
+        }
+
+        @Override
+        public void onEnd() {
+            messagesAsked -= messages;
+            if (reader.isWanted()) {
+                reader.onEnd();
+            }
+        }
+
+        @Override
+        public void onGone(long oldestRetained) {
+            messagesAsked -= messages;
+            if (reader.isWanted()) {
+                reader.onGone(oldestRetained);
+            }
+        }
     }
 }

@@ -68,10 +68,12 @@ public final class Bench {
             }
             progress("the console is at " + Console.address(testbed.cluster().config()));
             if (options.loadPort != 0) {
-                progress("waiting for " + (shares + 1 + sizing.audienceShares()) + " load processes");
+                progress("waiting for " + (shares + sizing.subscriberShares() + sizing.audienceShares())
+                        + " load processes");
             }
             LoadGenerator load = workspace.hosts(new LoadGenerator(
                     shares,
+                    sizing.subscriberShares(),
                     sizing.audienceShares(),
                     sizing.sharesPerLoadProcess(shares),
                     options.loadPort,

@@ -24,6 +24,8 @@ record Sizing(Workload workload, int cores) {
     private static final int RATE_PER_LOAD_SHARE = 37_500;
 
     private static final int CORES_PER_LOAD_SHARE = 2;
+    private static final int RATE_PER_SUBSCRIBER_SHARE = 100_000;
+    private static final int CORES_PER_SUBSCRIBER_SHARE = 8;
     private static final int LEVEL_FEEDS_PER_SHARE = 1_250;
     private static final int LEVEL_FEEDS_PER_ORDER_FEED = 25;
     private static final int CORES_PER_AUDIENCE_SHARE = 4;
@@ -54,6 +56,11 @@ record Sizing(Workload workload, int cores) {
     /** Enough that the others can take the connections of one that fails. */
     private static int frontEnds(int connections) {
         return Math.max(1, ceilDiv(connections, MAX_SESSIONS_PER_PROCESS)) + 1;
+    }
+
+    /** In a falling market, reading the clearing firms' FIX is more work than one thread can do beside the feeds. */
+    int subscriberShares() {
+        return Math.max(1, threads(RATE_PER_SUBSCRIBER_SHARE, CORES_PER_SUBSCRIBER_SHARE));
     }
 
     int audienceShares() {

@@ -16,7 +16,7 @@ import meridian.platform.net.Tls;
 /**
  * All that a load process needs to know.
  *
- * @param share of the traders or of the audience
+ * @param share of that part
  * @param recording where to record; null for a process on another machine, which sends its recording at the end
  * @param venueCertificate the authority to trust, in PEM; null for plain TCP
  */

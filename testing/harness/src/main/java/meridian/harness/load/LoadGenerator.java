@@ -21,7 +21,7 @@ import meridian.operator.local.Jvm;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 
-/** The load processes of a run, as its benchmark sees them: one for the subscribers, and one for each share of the traders and of the audience. */
+/** The load processes of a run, as its benchmark sees them: one for each share of the traders, of the subscribers and of the audience. */
 public final class LoadGenerator implements AutoCloseable {
     /** A pause here would be reported as the venue's latency, so the young space holds a whole run's garbage (journal/085). */
     private static final List<String> JVM_FLAGS = List.of(
@@ -58,6 +58,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** @param remotePort where processes started by hand on other machines report; 0 to start them here */
     public LoadGenerator(
             int shares,
+            int subscriberShares,
             int audienceShares,
             int sharesPerProcess,
             int remotePort,
@@ -67,7 +68,7 @@ public final class LoadGenerator implements AutoCloseable {
             Path logs)
             throws IOException {
         addJobs(Assignment.Part.TRADERS, shares);
-        addJobs(Assignment.Part.SUBSCRIBERS, 1);
+        addJobs(Assignment.Part.SUBSCRIBERS, subscriberShares);
         addJobs(Assignment.Part.AUDIENCE, audienceShares);
         this.remotePort = remotePort;
         this.evidence = evidence;

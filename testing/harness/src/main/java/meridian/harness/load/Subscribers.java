@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.marketdata.MarketDataListener;
 import meridian.harness.traffic.Market;
+import meridian.harness.traffic.Share;
 import meridian.harness.traffic.Timeline;
 import meridian.harness.workload.Workload;
 import meridian.platform.Duty;
@@ -25,7 +27,7 @@ import meridian.protocol.sbe.RefusalReason;
 import meridian.reference.record.Recorder;
 import org.agrona.DirectBuffer;
 
-/** Every book's feed and every clearing firm's drop copy, spread over the replicas. Lag runs from the sequencer's stamp. */
+/** Every book's feed and every clearing firm's drop copy, spread over the front ends. The first share has the feeds, and any others share the firms. Lag runs from the sequencer's stamp. */
 final class Subscribers implements Load {
     private static final long IDLE_NANOS = 5_000_000;
     /** Drop copy has no request whose answer would come behind all reports, so silence has to stand for their end. */
@@ -43,6 +45,7 @@ final class Subscribers implements Load {
     /** By instrument ID less one: the sequence number of its newest index update. */
     private final long[] newestUpdates;
 
+    private final List<Integer> firms;
     private Step step = Step.FINISH;
     private long stepNanos;
     private long awaitedSequence;
@@ -57,7 +60,12 @@ final class Subscribers implements Load {
         Timeline timeline = new Timeline(workload.phases());
         feedLag = new LagMeter(NodeRole.MARKETDATA, timeline);
         clearingLag = new LagMeter(NodeRole.DROPCOPY, timeline);
-        newestUpdates = new long[workload.instruments()];
+        Share share = assignment.share();
+        newestUpdates = new long[share.index() == 0 ? workload.instruments() : 0];
+        firms = IntStream.range(0, Market.CLEARING_SESSIONS)
+                .filter(firm -> share.count() == 1 || share.index() == 1 + firm % (share.count() - 1))
+                .boxed()
+                .toList();
     }
 
     @Override
@@ -79,7 +87,7 @@ final class Subscribers implements Load {
     }
 
     private void connectClearing() {
-        for (int firm = 0; firm < Market.CLEARING_SESSIONS; firm++) {
+        for (int firm : firms) {
             int sessionId = Market.clearingSessionId(firm);
             clients.add(new DropCopyClient(
                     network,
@@ -95,7 +103,7 @@ final class Subscribers implements Load {
     /** From the first message, or with 0 from a snapshot. */
     private void subscribe(long fromNumber) {
         int subscribers = Math.min(
-                workload.instruments(),
+                newestUpdates.length,
                 assignment.services().get(NodeRole.MARKETDATA).size());
         for (int index = 0; index < subscribers; index++) {
             int sessionId = Market.clearingSessionId(index);
@@ -129,7 +137,7 @@ final class Subscribers implements Load {
             return true;
         }
         boolean feedsCurrent = Arrays.stream(newestUpdates).allMatch(sequence -> sequence > awaitedSequence);
-        boolean clearingCurrent = connectedFirms.cardinality() == Market.CLEARING_SESSIONS
+        boolean clearingCurrent = connectedFirms.cardinality() == firms.size()
                 && nowNanos - Math.max(stepNanos, lastReportNanos) > CLEARING_QUIET_NANOS;
         boolean stalled = nowNanos - Math.max(stepNanos, lastProgressNanos) > PATIENCE_NANOS;
         if (stalled) {

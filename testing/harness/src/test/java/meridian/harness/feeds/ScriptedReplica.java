@@ -36,6 +36,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     int looks;
     int replays;
     int replaySteps = 1;
+    int mostMessagesAsked;
 
     private final ScriptedVenue venue;
     private final ClusterConfig cluster;
@@ -47,6 +48,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     private long certified;
     private long attested;
     private int released;
+    private int messagesAsked;
 
     ScriptedReplica(ScriptedVenue venue, ClusterConfig cluster, NodeConfig config, RoleFactory factory) {
         this.venue = venue;
@@ -107,7 +109,10 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public void read(Channel channel, int key, long from, int limit, Reader reader) {
         replays++;
+        messagesAsked += limit;
+        mostMessagesAsked = Math.max(mostMessagesAsked, messagesAsked);
         after(replaySteps, () -> {
+            messagesAsked -= limit;
             if (from < oldestRetained) {
                 reader.onGone(oldestRetained);
                 return;

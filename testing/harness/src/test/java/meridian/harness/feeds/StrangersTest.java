@@ -15,6 +15,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.SubscribeEncoder;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Soup;
@@ -153,6 +154,24 @@ class StrangersTest {
         assertThat(trader.messages).isEqualTo(1 + 100);
         assertThat(venue.replicas.stream().mapToInt(replica -> replica.replays).sum())
                 .isBetween(400, 810);
+    }
+
+    /** Otherwise the answers fill the links, until the replicas close them and everybody is disconnected. */
+    @Test
+    void onlySoMuchHistoryIsOnItsWayAtOnce() {
+        venue.churn(60_000, 1);
+        venue.run(10);
+        venue.place(10, 1, Side.Buy, 9_000, 1);
+        List<Caller> greedy = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, PASSWORD))
+                .limit(32)
+                .toList();
+        venue.replicas.forEach(replica -> replica.replaySteps = 15);
+        venue.run(30);
+        greedy.forEach(caller -> caller.subscribe(1, 1));
+
+        long last = venue.core.lastNumber(Channel.FEED, 1);
+        venue.runUntil("the whole feed", () -> greedy.stream().allMatch(caller -> caller.messages > last));
+        assertThat(venue.replicas).allMatch(replica -> replica.mostMessagesAsked <= 32_768);
     }
 
     /** Otherwise a thread that is short of processor time spends it all on heartbeats, in cycles that grow ever longer. */
