@@ -18,13 +18,15 @@ import meridian.stream.ingress.Ingress;
 import meridian.stream.log.StreamSize;
 
 /**
- * A snapshotter's housekeeping, in rounds: checks one of its files, copies from a peer what it lacks, and lets go of
+ * A snapshotter's housekeeping, in rounds: checks some of its files, copies from a peer what it lacks, and lets go of
  * history that snapshots safely replace. A stand-in does the same for just those snapshots that too few snapshotters hold,
  * so that history can go on being dropped while one is away.
  */
 public final class SnapshotKeeper {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int ROUNDS_PER_CHECK = 5;
+    /** A check takes the files in turn until it has read this much, so a small venue has all of them checked each time. */
+    private static final int BYTES_PER_CHECK = Miniature.size(16 << 20, 1);
 
     /** Snapshotters finish the same snapshot at slightly different times. */
     private static final int ROUNDS_BEFORE_STANDING_IN = 3;
@@ -45,6 +47,7 @@ public final class SnapshotKeeper {
     private boolean busy;
     private long nextRoundNanos;
     private long rounds;
+    private long checks;
     private long released;
     private long scarceRounds;
     private volatile StreamSize streamSize = StreamSize.UNKNOWN;
@@ -65,7 +68,7 @@ public final class SnapshotKeeper {
         busy = true;
         long round = rounds++;
         sources.runInBackground(() -> {
-                    checkOne(round);
+                    checkSome(round);
                     streamSize = measureStream();
                 })
                 .thenCompose(checked -> sources.survey())
@@ -93,12 +96,17 @@ public final class SnapshotKeeper {
                 .orElse(StreamSize.UNKNOWN);
     }
 
-    private void checkOne(long round) {
-        long[] held = store.list();
-        if (round % ROUNDS_PER_CHECK != 0 || held.length == 0) {
-            return;
+    private void checkSome(long round) {
+        long[] held = round % ROUNDS_PER_CHECK == 0 ? store.list() : new long[0];
+        long bytes = 0;
+        for (int count = 0; count < held.length && bytes < BYTES_PER_CHECK; count++) {
+            long sequence = held[held.length - 1 - (int) (checks++ % held.length)];
+            bytes += store.file(sequence).toFile().length();
+            check(sequence);
         }
-        long sequence = held[held.length - 1 - (int) (round / ROUNDS_PER_CHECK % held.length)];
+    }
+
+    private void check(long sequence) {
         try {
             SnapshotStore.verify(store.file(sequence));
         } catch (UncheckedIOException e) {
