@@ -64,9 +64,7 @@ class RoleThreadsTest {
         long until = venue.attested() + MANY_RECORDS;
 
         await(() -> gateway.certified > until && dropCopy.certified > until);
-
-        assertThat(gateway.answers.get()).isGreaterThan(100);
-        assertThat(dropCopy.answers.get()).isGreaterThan(100);
+        await(() -> gateway.answers.get() > 1_000 && dropCopy.answers.get() > 1_000);
     }
 
     @Test
