@@ -57,6 +57,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [037](037-seating.md) The processors are divided among the roles
 - [038](038-the-raft-log-reuses-its-files.md) A busy Raft log goes round the same files
 - [039](039-who-needs-the-next-processor.md) The sequencers and the sockets both wanted one more processor
+- [180](180-a-small-venue-and-a-quick-start.md) A small venue, and a quick start
+- [181](181-a-collector-for-front-ends.md) A collector for front ends
+- [182](182-roles-in-the-tools.md) Several roles to a node, in the tools
 
 ## The core
 

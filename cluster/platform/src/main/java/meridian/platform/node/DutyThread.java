@@ -18,23 +18,22 @@ final class DutyThread implements AutoCloseable {
     private final Thread thread;
     private volatile boolean running = true;
 
-    DutyThread(String name, Runnable onStart, Network network, Duty duty, Clock clock, Consumer<Throwable> onFailure) {
+    DutyThread(String name, Network network, Duty duty, Clock clock, Consumer<Throwable> onFailure) {
         this.network = network;
         this.duty = duty;
         this.clock = clock;
         this.onFailure = onFailure;
-        this.thread = NettyNetwork.newPollingThread(name, () -> cycleUntilStopped(onStart));
+        this.thread = NettyNetwork.newPollingThread(name, this::cycleUntilStopped);
     }
 
     void start() {
         thread.start();
     }
 
-    private void cycleUntilStopped(Runnable onStart) {
+    private void cycleUntilStopped() {
         try (network;
                 duty) {
             try {
-                onStart.run();
                 while (running) {
                     int work = duty.doWork(clock.nanoTime());
                     network.poll(work > 0 ? 0 : duty.idleNanos());

@@ -21,7 +21,6 @@ import meridian.platform.Duty;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
-import meridian.platform.Processors;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
 import meridian.platform.disk.DiskRoom;
@@ -46,7 +45,6 @@ public final class LiveNode implements Node, AutoCloseable {
     private final NodeConfig config;
     private final boolean ownsProcess;
     private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
-    private final Processors processors;
     private final Tls tls;
     private final Forwarding forwarding;
     private final AdminRegistry admin;
@@ -88,7 +86,6 @@ public final class LiveNode implements Node, AutoCloseable {
         this.cluster = cluster;
         this.config = config;
         this.ownsProcess = ownsProcess;
-        this.processors = ownsProcess ? Processors.ofThisProcess() : new Processors("");
         this.forwarding = new Forwarding(cluster);
         this.tls = ClusterTls.forNode(cluster, config.name());
         try {
@@ -190,8 +187,7 @@ public final class LiveNode implements Node, AutoCloseable {
 
     @Override
     public void run(String name, Network network, Duty duty) {
-        var thread = new DutyThread(
-                config.name() + "/" + name, () -> processors.takeSeat(name), network, duty, clock(), this::fail);
+        var thread = new DutyThread(config.name() + "/" + name, network, duty, clock(), this::fail);
         onStop(thread);
         thread.start();
     }
@@ -237,10 +233,7 @@ public final class LiveNode implements Node, AutoCloseable {
     }
 
     private Thread newBackgroundThread(Runnable task) {
-        Thread thread = new Daemons(config.name() + "/background").newThread(() -> {
-            processors.takeSeat("background");
-            task.run();
-        });
+        Thread thread = new Daemons(config.name() + "/background").newThread(task);
         thread.setUncaughtExceptionHandler((failed, failure) -> fail(failure));
         return thread;
     }

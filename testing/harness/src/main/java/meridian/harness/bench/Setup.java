@@ -10,7 +10,6 @@ import meridian.harness.workload.Fault;
 import meridian.operator.local.Layout;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
-import meridian.platform.Processors;
 import meridian.platform.Setting;
 
 /** How the venue was run: its layout, and everything that differs from what a user gets. */
@@ -26,21 +25,9 @@ record Setup(String layout, Map<String, Object> settings) {
         if (cluster.keys().isPresent()) {
             settings.put("tls", true);
         }
-        String pinning = "-D" + Processors.PROPERTY + "=";
-        Map<String, String> pinned = new TreeMap<>();
         Set<String> otherFlags = new TreeSet<>();
-        for (NodeConfig node : cluster.nodes()) {
-            for (String flag : jvmFlags.apply(node)) {
-                if (flag.startsWith(pinning)) {
-                    pinned.put(node.name(), flag.substring(pinning.length()));
-                } else if (!flag.isEmpty()) {
-                    otherFlags.add(flag);
-                }
-            }
-        }
-        if (!pinned.isEmpty()) {
-            settings.put("pinned_processors", pinned);
-        }
+        cluster.nodes().forEach(node -> otherFlags.addAll(jvmFlags.apply(node)));
+        otherFlags.remove("");
         if (!otherFlags.isEmpty()) {
             settings.put("jvm_flags", otherFlags);
         }

@@ -15,7 +15,6 @@ import java.util.concurrent.Executors;
 import meridian.harness.load.ControlLink.Command;
 import meridian.operator.Subcommand;
 import meridian.platform.Daemons;
-import meridian.platform.Processors;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.reference.record.Recorder;
@@ -100,7 +99,6 @@ public final class LoadProcess implements Subcommand {
             new Daemons("control")
                     .newThread(() -> listen(control, commands, network))
                     .start();
-            Processors.ofThisProcess().takeSeat("load");
             obey(load, commands, network, control);
             return load.measurements();
         }
