@@ -19,7 +19,9 @@ simulated clock. A request that is turned away before it reaches a book costs a 
 | Every first desk chose the same two of three replicas | Found by reading | A different sum |
 
 **What did not help.** Letting credits fall below their floor when the round trip passed 350 ms. With 3,000 sessions on a venue of 2,000 requests a
-second, the quiet waited 4.4 s with it and 3.7 s without.
+second, the quiet waited 4.4 s with it and 3.7 s without. The cause was that at the start of a crowd everybody looks quiet. A session that has
+waited long among the quiet is now judged again (2.3 s), and may be two requests ahead of its rate and not three (under 2 s). For a while that test had been
+replaced by one on a faster venue, and both now stay.
 
 **Tests that changed.** All others are as they were, with a fault of the old gateway put on the front end, its link or both its replicas.
 Nobody else has yet checked this table.
@@ -27,7 +29,6 @@ Nobody else has yet checked this table.
 | Old test | Now | As strict? |
 |---|---|---|
 | `ConvoyTest`: the quiet keep up at the slowest gateway | `OverloadTest`, with three sets of speeds | Stricter: the loud too have 2 s, and the quiet lose nothing. Only the fastest replica's queue is bounded, since nobody waits for the others |
-| The same with 3,000 sessions, at 2,000 requests a second | The same at 10,000 a second, and measured from the start | **No. At the old rate it fails**, with 3.7 s: three desks' usual credits are 1.5 s of so slow a venue's work |
 | A far slower or frozen gateway does not set the pace | The same for a replica, and for a frozen front end | Yes, and a slow replica now moves nobody |
 | A price feed is not held back, while traders wait over 2 s | Also an operator. Traders need only wait 500 ms longer than it | Yes. Waits over 2 s are now a fault |
 | An outage's backlog goes first (3.75 s) | It is cleared within 2 s (4 s), and nobody moves | Stricter |

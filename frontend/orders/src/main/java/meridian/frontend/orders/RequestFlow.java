@@ -84,6 +84,12 @@ final class RequestFlow {
         review();
     }
 
+    /** It is asked again only if even the quiet have had to wait long, so a short burst costs a quiet session nothing. */
+    boolean isStillQuiet(double quietMark) {
+        quiet = mark <= quietMark || waiting == 0 || oldestWaitNanos() < LONGEST_ROUND_NANOS;
+        return quiet;
+    }
+
     /** Returns how many requests it sent. */
     int takeTurn() {
         awaitsTurn = false;

@@ -13,7 +13,7 @@ final class Turns {
     private static final int QUIET_REQUESTS_PER_BUSY = 3;
 
     /** A quiet session may be this many requests ahead of its rate. */
-    private static final int QUIET_BURST = 3;
+    private static final int QUIET_BURST = 2;
 
     /** One that stops flooding is soon quiet again. */
     private static final int LONGEST_MEMORY = 16;
@@ -54,7 +54,9 @@ final class Turns {
     int give(long nowNanos) {
         int turns = 0;
         for (; waiting() > 0 && credits.areLeft(); turns++) {
-            if (busy.isEmpty()) {
+            if (!quiet.isEmpty() && !quiet.element().isStillQuiet(quietMark)) {
+                busy.add(quiet.remove()); // At the start of a crowd everybody looks quiet.
+            } else if (busy.isEmpty()) {
                 owedToBusy = 0;
                 quiet.remove().takeTurn();
             } else if (quiet.isEmpty() || owedToBusy > 0) {

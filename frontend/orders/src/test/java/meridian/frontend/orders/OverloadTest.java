@@ -187,6 +187,27 @@ class OverloadTest {
         assertFullSpeed(loud, 1_000);
     }
 
+    /** Two requests from each of so many sessions would be three seconds of queue. */
+    @Test
+    void theQuietKeepUpWhenVeryManySessionsLoadAVerySlowVenue() {
+        List<LibraryClient> quiet = connect(60);
+        List<LibraryClient> loud = connect(3_000);
+        setSpeeds(2, 2, 2);
+
+        for (int millis = 0; millis < 10_000; millis++) {
+            send(quiet, millis % 50 == 0 ? 1 : 0);
+            send(loud, 6);
+            venue.runMillis(1);
+            if (millis == 5_000) { // By now it is known who is quiet.
+                quiet.forEach(client -> client.longestWaitMillis = 0);
+            }
+        }
+        finish();
+
+        assertThat(longestWaitMillis(quiet)).isLessThan(2_000);
+        assertNobodyMovedOrWaits();
+    }
+
     /** One full turn for each of so many sessions would take five seconds, and most have nothing in flight. */
     @Test
     void theQuietKeepUpWhenTheLoadComesFromVeryManySessions() {
