@@ -98,6 +98,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [070](070-snapshots-while-trading.md) A book's snapshot is copied in steps and patched by the feed
 - [071](071-fix-numbers-in-the-sequence.md) FIX message numbers come from the sequence
 - [072](072-finding-accounts-to-liquidate.md) Risk replicas scan, and rank counterparties only on demand
+- [167](167-feeds-from-front-ends.md) Market data, queries and drop copy from front ends
+- [168](168-conflated-levels.md) Conflated levels are the best twenty, ten times a second
+- [169](169-strangers-at-the-feeds.md) Strangers at the ports for market data, queries and drop copy
 
 ## The harness
 

@@ -1,6 +1,5 @@
 package meridian.frontend.common;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -13,7 +12,9 @@ import org.agrona.DirectBuffer;
 
 /** Puts one thread's requests for history to the replicas, in turn, and at a pace that leaves the links to live output. */
 final class Replays {
-    private static final long LEAST_COST_NANOS = MICROSECONDS.toNanos(250);
+    /** A replica searches for the first message, so even a short replay is counted as this many. */
+    private static final int LEAST_MESSAGES = Miniature.size(4_096, 8);
+
     private static final long MESSAGE_COST_NANOS = 125;
     private static final long BURST_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_PER_CONNECTION = 4;
@@ -56,12 +57,12 @@ final class Replays {
         while (!waiting.isEmpty() && allowance.isLeft(nowNanos)) {
             Waiting next = waiting.element();
             if (next.reader().isWanted()) {
-                int messages = next.wanted().limit();
+                int messages = Math.max(LEAST_MESSAGES, next.wanted().limit());
                 if (messagesAsked + messages > MAX_MESSAGES_ASKED) {
                     break;
                 }
                 messagesAsked += messages;
-                allowance.spend(Math.max(LEAST_COST_NANOS, messages * MESSAGE_COST_NANOS), nowNanos);
+                allowance.spend(messages * MESSAGE_COST_NANOS, nowNanos);
                 replicas.replay(next.wanted(), new Counted(next.reader(), messages));
                 asked++;
             }

@@ -153,7 +153,7 @@ class StrangersTest {
 
         assertThat(trader.messages).isEqualTo(1 + 100);
         assertThat(venue.replicas.stream().mapToInt(replica -> replica.replays).sum())
-                .isBetween(400, 810);
+                .isBetween(200, 400);
     }
 
     /** Otherwise the answers fill the links, until the replicas close them and everybody is disconnected. */
