@@ -34,10 +34,15 @@ public record Replay(int key, long from, int limit) {
             length = Messages.put(bytes, length, key, number, message, offset, messageLength);
         }
 
-        /** @param oldestRetained 0 unless the first message asked for is gone */
+        /**
+         * Leaves it empty, for another question.
+         *
+         * @param oldestRetained 0 unless the first message asked for is gone
+         */
         public void answer(Question question, long oldestRetained) {
             bytes.putLong(0, oldestRetained);
             question.answer(bytes, 0, length);
+            length = Long.BYTES;
         }
     }
 

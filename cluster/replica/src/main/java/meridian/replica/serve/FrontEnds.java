@@ -26,6 +26,9 @@ public final class FrontEnds {
     private final Outlets outlets;
     private final UnsafeBuffer verdictBytes = new UnsafeBuffer(new byte[LoginVerdict.BYTES]);
 
+    /** Garbage stops the core too when it is collected, and clients decide how much history is read. */
+    private Replay.Result spareResult;
+
     /** @param channel the one that replays are read from; null for a role without output */
     public FrontEnds(ReplicaContext replica, NodeRole role, Channel channel, Consumer<Question> ownTopics) {
         this.replica = replica;
@@ -84,7 +87,8 @@ public final class FrontEnds {
 
     private void replay(Question question) {
         Replay wanted = Replay.decode(question.body());
-        Replay.Result result = new Replay.Result();
+        Replay.Result result = spareResult == null ? new Replay.Result() : spareResult;
+        spareResult = null;
         replica.history().read(channel, wanted.key(), wanted.from(), wanted.limit(), new History.Reader() {
             @Override
             public void onOutput(Channel of, int key, long number, DirectBuffer message, int offset, int length) {
@@ -99,6 +103,7 @@ public final class FrontEnds {
             @Override
             public void onEnd() {
                 result.answer(question, 0);
+                spareResult = result;
             }
 
             @Override

@@ -58,7 +58,7 @@ public final class Cursor {
     public MessageRun fetch(long nowNanos) {
         MessageRun run = stream.runWith(next);
         if (replay != null) {
-            if (run == null && replay.run.holds(next)) {
+            if (run == null && replay.holds(next)) {
                 return replay.run;
             }
             if (run != null || replay.ended || !isBehind()) {
@@ -82,18 +82,22 @@ public final class Cursor {
     /** Gives up any replay. Call it when the cursor is no longer behind, or no longer wanted. */
     public void stop() {
         if (replay != null) {
+            connection.replayTurns.giveBack(replay.run);
             replay = null;
-            connection.replayTurns.giveBack();
         }
     }
 
     private final class Replaying implements Replay.Reader {
-        final MessageRun run = new MessageRun();
         final long from;
+        MessageRun run;
         boolean ended;
 
         Replaying(long from) {
             this.from = from;
+        }
+
+        boolean holds(long number) {
+            return run != null && run.holds(number);
         }
 
         @Override
@@ -103,16 +107,17 @@ public final class Cursor {
 
         @Override
         public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+            run = run == null ? connection.replayTurns.emptyRun() : run;
             run.append(number, message, offset, length, stream.encoding);
         }
 
         @Override
         public void onEnd() {
             ended = true;
-            replayMessages = run.holds(from + replayMessages - 1)
+            replayMessages = holds(from + replayMessages - 1)
                     ? Math.min(4 * replayMessages, MOST_REPLAY_MESSAGES)
                     : replayMessages;
-            retryNanos = run.holds(from) ? 0 : Math.min(2 * retryNanos + FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
+            retryNanos = holds(from) ? 0 : Math.min(2 * retryNanos + FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
             connection.serveSoon();
         }
 

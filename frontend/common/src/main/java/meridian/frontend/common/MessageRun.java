@@ -38,9 +38,12 @@ public final class MessageRun {
 
     /** Returns an empty run: this one, unless it is left with far more memory than it last needed. */
     MessageRun recycle() {
-        boolean oversized = bytes.capacity() > 4 * length() + 1024;
+        return bytes.capacity() > 4 * length() + 1024 ? new MessageRun() : clear();
+    }
+
+    MessageRun clear() {
         count = 0;
-        return oversized ? new MessageRun() : this;
+        return this;
     }
 
     boolean holds(long number) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import meridian.delivery.Replay;
 import meridian.delivery.ReplicaPair;
 import meridian.platform.Allowance;
@@ -13,11 +14,12 @@ import org.agrona.DirectBuffer;
 /** Puts one thread's requests for history to the replicas, in turn, and at a pace that leaves the links to live output. */
 final class Replays {
     /** A replica searches for the first message, so even a short replay is counted as this many. */
-    private static final int LEAST_MESSAGES = Miniature.size(4_096, 8);
+    private static final int LEAST_MESSAGES = Miniature.size(2_048, 8);
 
-    private static final long MESSAGE_COST_NANOS = 125;
+    private static final long MESSAGE_COST_NANOS = 250;
     private static final long BURST_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_PER_CONNECTION = 4;
+    private static final int SPARE_RUNS = 8;
 
     /** A few megabytes. Live output waits behind the answers, and a replica closes a link that has too much queued. */
     private static final int MAX_MESSAGES_ASKED = Miniature.size(32_768, 64);
@@ -28,6 +30,9 @@ final class Replays {
     private final Allowance allowance;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private int messagesAsked;
+
+    /** Replays bring hundreds of megabytes a second, which would otherwise all be garbage. */
+    private final Queue<MessageRun> spareRuns = new ArrayBlockingQueue<>(SPARE_RUNS);
 
     /** One connection's share. A turn lasts until what it brought has been sent, so it bounds memory too. */
     final class Turns {
@@ -42,8 +47,16 @@ final class Replays {
             waiting.add(new Waiting(wanted, reader));
         }
 
-        void giveBack() {
+        MessageRun emptyRun() {
+            return spareRuns.isEmpty() ? new MessageRun() : spareRuns.remove().clear();
+        }
+
+        /** @param run null if the turn brought nothing */
+        void giveBack(MessageRun run) {
             taken--;
+            if (run != null) {
+                spareRuns.offer(run);
+            }
         }
     }
 
