@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /** How this replica is getting on: whether it is close to the head and being certified. */
 final class Progress {
-    /** About a tenth of a second at peak. At low rates it is {@link RecentHead} that decides. */
-    private static final long CLOSE_BEHIND = 30_000;
+    /** More than credits let queue up in an overload, when liquidations and feeds must go on. At low rates {@link RecentHead} decides. */
+    private static final long CLOSE_BEHIND = 150_000;
 
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);

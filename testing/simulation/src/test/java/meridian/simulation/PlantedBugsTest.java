@@ -59,14 +59,14 @@ class PlantedBugsTest {
         CANCELS_SHED(
                 "frontend/orders",
                 "frontend/orders/RequestFlow",
-                "isOrder && overdue && !expired",
-                "overdue && !expired",
+                "late && isOrder && !expired",
+                "late && !expired",
                 "next request"),
         REQUEST_PASSES_ITS_BACKLOG(
                 "frontend/orders",
                 "frontend/orders/RequestFlow",
-                "waiting == 0 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce())",
-                "intake.credits().areLeft()",
+                "waiting == 0 && mayGoAtOnce",
+                "intake.turns().credits(false).areLeft()",
                 ""),
         CONFLATION_KEEPS_EMPTY_LEVELS(
                 "frontend/feeds", "frontend/feeds/PriceLevels", "remove(index);", "", "Conflated view"),
@@ -88,7 +88,8 @@ class PlantedBugsTest {
                 "&& answer.sequence() <= newlyCertified",
                 "",
                 "two witnesses"),
-        IN_FLIGHT_LEAKS("frontend/orders", "frontend/orders/RequestFlow", "release(inFlight);", "", "");
+        IN_FLIGHT_LEAKS(
+                "frontend/orders", "frontend/orders/RequestFlow", "while (inFlight > 0)", "while (inFlight < 0)", "");
 
         private final Path source;
         private final String right;

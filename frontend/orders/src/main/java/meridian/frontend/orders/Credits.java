@@ -11,25 +11,18 @@ import meridian.platform.Miniature;
  * limits without hearing of each other. See {@code journal/161}.
  */
 final class Credits {
-    /**
-     * A request takes so many parts, and a late one a single part, since it costs the venue little. If it took as many, a desk
-     * with more load than the others could not even have its excess rejected.
-     */
-    static final int PARTS = 4;
-
-    /** The queue that is aimed at, on top of the round trip of an idle venue. */
-    private static final long QUEUE_NANOS = MILLISECONDS.toNanos(40);
 
     private static final long LONGEST_IDLE_TRIP_NANOS = MILLISECONDS.toNanos(250);
     private static final long IDLE_TRIP_GROWTH_NANOS = MILLISECONDS.toNanos(1) / 10;
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-    private static final int FEWEST = Miniature.size(256, 8);
 
     /** Where the limit drifts while it is not reached, so that a burst or a slow fsync finds room. */
     static final int USUAL = Miniature.size(1_024, 32);
 
     private static final int MOST = Miniature.size(16_384, 256);
-    private static final int INCREMENT = Miniature.size(256, 8);
+    private static final int INCREMENT = Miniature.size(64, 8);
+
+    private final int fewest;
 
     private int limit = USUAL;
     private int inFlight;
@@ -47,27 +40,33 @@ final class Credits {
     private long idleTripNanos = LONGEST_IDLE_TRIP_NANOS;
 
     private long reviewedNanos;
+    private long polledNanos;
+    private long longestCycleNanos;
 
-    Credits(long nowNanos) {
-        startedNanos = reviewedNanos = nowNanos;
+    Credits(int fewest, long nowNanos) {
+        this.fewest = fewest;
+        startedNanos = reviewedNanos = polledNanos = nowNanos;
     }
 
     boolean areLeft() {
-        ranOut |= inFlight >= PARTS * limit;
-        return inFlight < PARTS * limit;
+        ranOut |= inFlight >= limit;
+        return inFlight < limit;
     }
 
     /** A turn that has begun may overdraw. */
-    void take(int parts) {
-        inFlight += parts;
+    void take() {
+        inFlight++;
     }
 
-    void giveBack(int parts) {
-        inFlight -= parts;
-        returned += parts;
+    void giveBack() {
+        inFlight--;
+        returned++;
     }
 
-    void poll(long nowNanos) {
+    /** The target is the round trip of an idle venue, and a queue on top of it. */
+    void poll(long nowNanos, long idleNanos, long queueNanos) {
+        longestCycleNanos = Math.max(longestCycleNanos, nowNanos - polledNanos);
+        polledNanos = nowNanos;
         if (returned < returnedAtEnd) {
             return;
         }
@@ -78,20 +77,28 @@ final class Credits {
         returnedAtEnd = returned + inFlight;
         if (nowNanos - reviewedNanos >= REVIEW_INTERVAL_NANOS) {
             reviewedNanos = nowNanos;
-            // An outage says nothing about the venue's speed, and it is one round trip, so it can do no more than halve
-            // the limit.
-            double factor =
-                    Math.max(0.5, Math.min(1.5, (double) (idleTripNanos + QUEUE_NANOS) / Math.max(1, roundTripNanos)));
-            double wanted = ranOut ? limit * factor + INCREMENT : limit + (USUAL - limit) / 16.0;
-            limit = (int) Math.max(FEWEST, Math.min(MOST, wanted));
-            idleTripNanos = Math.min(LONGEST_IDLE_TRIP_NANOS, idleTripNanos + (ranOut ? 0 : IDLE_TRIP_GROWTH_NANOS));
-            ranOut = false;
+            // The desk's own cycle is no queue that credits could shorten.
+            review(Math.max(idleNanos, longestCycleNanos) + queueNanos);
         }
+    }
+
+    private void review(long targetNanos) {
+        // An outage is one round trip, so it can do no more than halve the limit.
+        double factor = Math.max(0.5, Math.min(1.5, (double) targetNanos / Math.max(1, roundTripNanos)));
+        double wanted = ranOut || factor < 1 ? limit * factor + INCREMENT : limit + (USUAL - limit) / 16.0;
+        limit = (int) Math.max(fewest, Math.min(MOST, wanted));
+        idleTripNanos = Math.min(LONGEST_IDLE_TRIP_NANOS, idleTripNanos + (ranOut ? 0 : IDLE_TRIP_GROWTH_NANOS));
+        ranOut = false;
+        longestCycleNanos = 0;
     }
 
     /** The last one, or the present one so far if that is longer. */
     long roundTripNanos(long nowNanos) {
         return Math.max(roundTripNanos, nowNanos - startedNanos);
+    }
+
+    long idleTripNanos() {
+        return idleTripNanos;
     }
 
     int limit() {

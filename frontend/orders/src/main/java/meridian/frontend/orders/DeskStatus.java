@@ -28,7 +28,8 @@ final class DeskStatus {
         admin.gauge("connections", "Client connections, logged in or not", sum(desks, desk -> desk.connections));
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
         admin.gauge("sessions_held", "Sessions whose requests wait for a turn", sum(desks, desk -> desk.held));
-        admin.gauge("credits", "How many requests may be in flight", sum(desks, desk -> desk.credits));
+        admin.gauge(
+                "credits", "How many requests may be in flight, besides urgent ones", sum(desks, desk -> desk.credits));
         admin.counter(
                 "orders_shed",
                 "Orders that waited too long for a turn, and were rejected",
@@ -61,7 +62,7 @@ final class DeskStatus {
 
     /** @param whyNotReady null if it is */
     void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
-        credits = intake.credits().limit();
+        credits = intake.turns().credits(false).limit();
         shed = intake.shedOrders();
         sessions = sessionCount;
         connections = connectionCount;

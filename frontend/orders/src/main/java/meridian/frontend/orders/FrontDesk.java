@@ -119,6 +119,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     private void step(long nowNanos) {
         intake.setVenueNanos(replicas.venueNanos() + replicas.stalledNanos(nowNanos));
+        intake.turns().setSessions(sessions.size());
         health.review(nowNanos);
         actOnHealth(nowNanos);
         Drain draining = drain;

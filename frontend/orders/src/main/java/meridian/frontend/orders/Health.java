@@ -58,10 +58,10 @@ final class Health {
 
         works = sequenceMoves && flowing;
         workedNanos = works ? nowNanos : workedNanos;
-        if (!works || Math.max(crowdedNanos, intake.credits().roundTripNanos(nowNanos)) > STALLED_NANOS) {
+        if (!works || Math.max(crowdedNanos, intake.turns().roundTripNanos(nowNanos)) > STALLED_NANOS) {
             slowNanos = nowNanos;
         }
-        if (pingNanos < STALLED_NANOS || !replicas.hasStarted()) {
+        if (pingNanos < STALLED_NANOS + CYCLES_PER_PING * longCycleNanos || !replicas.hasStarted()) {
             reachedReplicaNanos = nowNanos;
         }
         if (flowing || !sequenceMoves) {

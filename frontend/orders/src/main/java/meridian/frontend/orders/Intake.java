@@ -34,10 +34,11 @@ final class Intake {
     private final Node node;
     private final Ingress ingress;
     private final OutcomeTimer timer;
-    private final Credits credits;
+
     private final Turns turns;
     private final long aliveIntervalNanos;
     private final SplittableRandom jitter;
+
     private final Patience patience;
     private final Backlog.Pages pages = new Backlog.Pages();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
@@ -67,17 +68,12 @@ final class Intake {
         nowNanos = sentNanos =
                 polledNanos = movedNanos = nextAliveNanos = node.clock().nanoTime();
         reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
-        credits = new Credits(nowNanos);
-        turns = new Turns(credits, nowNanos);
+        turns = new Turns(nowNanos);
         patience = new Patience(nowNanos);
     }
 
     OutcomeTimer timer() {
         return timer;
-    }
-
-    Credits credits() {
-        return credits;
     }
 
     Turns turns() {
@@ -138,10 +134,9 @@ final class Intake {
         answered = true;
     }
 
-    /** These requests have had their outcomes, or their connection has ended. */
-    void onAnswered(int count, int creditParts) {
-        inFlight -= count;
-        credits.giveBack(creditParts);
+    /** A request has had its outcome, or its connection has ended. */
+    void onAnswered() {
+        inFlight--;
     }
 
     void login(int sessionId, int replacedEpoch, int deskAddress, long token) {
@@ -172,7 +167,7 @@ final class Intake {
 
     void poll(long cycleNanos) {
         nowNanos = cycleNanos;
-        credits.poll(nowNanos);
+
         turns.give(nowNanos);
         stayAlive();
         if (answered || inFlight == 0 || allCommitted()) {

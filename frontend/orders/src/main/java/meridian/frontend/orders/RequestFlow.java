@@ -2,6 +2,7 @@ package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.BitSet;
 import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
 import meridian.platform.Miniature;
@@ -13,14 +14,15 @@ import org.agrona.DirectBuffer;
  * it back. One that only finds the venue full is still read: its requests wait here, where their age is known.
  */
 final class RequestFlow {
-    static final int LONGEST_TURN = 1_024;
+    private static final int REQUESTS_PER_TURN = 16;
+    private static final int REQUESTS_PER_LATE_TURN = 256;
 
-    /** Late requests cost the venue little and must get their outcomes now, so only the others count towards this. */
-    private static final int TIMELY_REQUESTS_PER_TURN = 16;
-
-    private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(250);
+    private static final long JUDGED_AGAIN_NANOS = MILLISECONDS.toNanos(250);
 
     private static final int MOST_IN_FLIGHT = Miniature.size(4_096, 128);
+
+    /** A power of two. Overload makes round trips long, and the busiest session's excess must still be rejected as fast as it comes. */
+    private static final int MOST_WITH_LATE = 8 * MOST_IN_FLIGHT;
 
     private final Intake intake;
     private final Connection connection;
@@ -32,7 +34,13 @@ final class RequestFlow {
 
     private int waiting;
     private int inFlight;
-    private int creditParts;
+    private int sent;
+
+    /** Which of the requests in flight took urgent credits, by their count. None until one has. */
+    private BitSet wasUrgent;
+
+    private boolean awaitsLateTurn;
+    private long lateSinceNanos;
     private boolean awaitsTurn;
     private boolean quiet;
     /** See {@link Turns#count}. */
@@ -69,7 +77,9 @@ final class RequestFlow {
     void onRequest(DirectBuffer received, int receivedOffset, int length) {
         DirectBuffer request = intake.withDeadline(received, receivedOffset, length);
         int offset = request == received ? receivedOffset : 0;
-        if (waiting == 0 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce())) {
+        boolean mayGoAtOnce = inFlight < MOST_IN_FLIGHT
+                && (connection.runsTheVenue() || intake.turns().mayGoAtOnce());
+        if (waiting == 0 && mayGoAtOnce) {
             intake.request(sessionId, epoch, request, offset, length);
             onSent(false);
             if (inFlight < mostInFlight()) {
@@ -86,79 +96,98 @@ final class RequestFlow {
 
     /** It is asked again only if even the quiet have had to wait long, so a short burst costs a quiet session nothing. */
     boolean isStillQuiet(double quietMark) {
-        quiet = mark <= quietMark || waiting == 0 || oldestWaitNanos() < LONGEST_ROUND_NANOS;
+        quiet = mark <= quietMark || waiting == 0 || intake.nowNanos() - waitingSinceNanos() < JUDGED_AGAIN_NANOS;
         return quiet;
     }
 
-    /** Returns how many requests it sent. */
+    /** Returns how many requests it sent. A turn of the busy is for timely ones, so it first sends late ones if it can. */
     int takeTurn() {
         awaitsTurn = false;
-        int sent = 0;
-        boolean late = false;
-        // When turns come too seldom, they are made cheaper until they come often enough.
-        boolean onlyLate = waiting > 0 && isOverdue(oldestWaitNanos() - LONGEST_ROUND_NANOS);
-        for (int timely = 0;
-                timely < TIMELY_REQUESTS_PER_TURN && sent < LONGEST_TURN && waiting > 0 && maySend();
-                sent++) {
-            if (onlyLate && !isOverdue(oldestWaitNanos())) {
-                break;
-            }
-            late = sendOldest(late);
-            timely += late ? 0 : 1;
+        if (!quiet && hasLateRequest() && intake.turns().credits(true).areLeft()) {
+            sendLateRequests();
+        }
+        int count = 0;
+        for (; count < REQUESTS_PER_TURN && waiting > 0 && maySend(); count++) {
+            sendOldest(hasLateRequest(), quiet);
         }
         review();
-        return sent;
+        return count;
     }
 
-    /** Returns whether it was late. A cancel has no deadline, so it is as late as the order before it. */
-    private boolean sendOldest(boolean lastWasLate) {
+    /** It does not change while the session awaits a late turn. */
+    long lateSinceNanos() {
+        return lateSinceNanos;
+    }
+
+    int takeLateTurn() {
+        awaitsLateTurn = false;
+        int count = sendLateRequests();
+        review();
+        return count;
+    }
+
+    private int sendLateRequests() {
+        int count = 0;
+        for (; count < REQUESTS_PER_LATE_TURN && maySendLate() && hasLateRequest(); count++) {
+            sendOldest(true, true);
+        }
+        return count;
+    }
+
+    /** A cancel is sent however late it is. So is an order that has expired, for its rejection to say so. */
+    private void sendOldest(boolean late, boolean urgent) {
         DirectBuffer request = backlog.oldest();
         int offset = backlog.oldestOffset();
         int length = backlog.oldestLength();
-        boolean overdue = isOverdue(oldestWaitNanos());
         boolean isOrder = Envelope.isSheddable(request, offset, length);
         boolean expired = isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos();
-        if (isOrder && overdue && !expired) {
+        if (late && isOrder && !expired) {
             intake.shed(sessionId, epoch, Envelope.requestId(request, offset));
         } else {
             intake.request(sessionId, epoch, request, offset, length);
         }
         backlog.removeOldest();
         waiting--;
-        boolean late = overdue || (isOrder ? expired : lastWasLate);
-        onSent(late);
-        return late;
+        onSent(urgent);
     }
 
-    private boolean isOverdue(long waitedNanos) {
-        return intake.patience().isOver(waitedNanos, quiet, intake.nowNanos());
+    private boolean hasLateRequest() {
+        return waiting > 0
+                && intake.patience().isOver(intake.nowNanos() - waitingSinceNanos(), quiet, intake.nowNanos());
     }
 
-    private long oldestWaitNanos() {
-        return intake.nowNanos() - Math.max(backlog.oldestReadNanos(), heldForWasteNanos);
+    private long waitingSinceNanos() {
+        return Math.max(backlog.oldestReadNanos(), heldForWasteNanos);
     }
 
-    private void onSent(boolean late) {
-        int parts = connection.runsTheVenue() ? 0 : late ? 1 : Credits.PARTS;
+    private void onSent(boolean urgent) {
+        wasUrgent = urgent && wasUrgent == null ? new BitSet() : wasUrgent;
+        if (wasUrgent != null) {
+            wasUrgent.set(sent & (MOST_WITH_LATE - 1), urgent);
+        }
+        sent++;
         inFlight++;
-        creditParts += parts;
-        intake.credits().take(parts);
+        if (!connection.runsTheVenue()) {
+            intake.turns().credits(urgent).take();
+        }
     }
 
     void onOutcome() {
-        release(1);
+        releaseOldest();
         intake.onOutcome();
         if (waiting > 0 || connection.paused()) {
             review();
         }
     }
 
-    /** Which of them were late is not kept, so each gives back the average. */
-    private void release(int requests) {
-        int parts = requests >= inFlight ? creditParts : requests * creditParts / inFlight;
-        inFlight -= requests;
-        creditParts -= parts;
-        intake.onAnswered(requests, parts);
+    private void releaseOldest() {
+        if (!connection.runsTheVenue()) {
+            intake.turns()
+                    .credits(wasUrgent != null && wasUrgent.get((sent - inFlight) & (MOST_WITH_LATE - 1)))
+                    .giveBack();
+        }
+        inFlight--;
+        intake.onAnswered();
     }
 
     void countWaste(int units) {
@@ -185,7 +214,9 @@ final class RequestFlow {
 
     /** What was still waiting is not in the sequence, as the client's next login will tell it. */
     void end() {
-        release(inFlight);
+        while (inFlight > 0) {
+            releaseOldest();
+        }
         if (waiting > 0) {
             backlog.clear();
             waiting = 0;
@@ -197,15 +228,24 @@ final class RequestFlow {
             awaitsTurn = true;
             quiet = intake.turns().join(this, mark);
         }
-        boolean reads = maySend() && !leaving && (waiting == 0 || !backlog.isFull());
+        if (!awaitsLateTurn && maySendLate() && hasLateRequest()) {
+            awaitsLateTurn = true;
+            lateSinceNanos = waitingSinceNanos();
+            intake.turns().joinLate(this);
+        }
+        boolean reads = !leaving && (waiting == 0 ? maySend() : maySendLate() && !backlog.isFull());
         // Some room first, or each outcome would cost two system calls.
-        if (connection.paused() ? reads && inFlight <= mostInFlight() / 2 : !reads) {
+        if (connection.paused() ? reads && (waiting > 0 || inFlight <= mostInFlight() / 2) : !reads) {
             connection.pause(!reads);
         }
     }
 
     private boolean maySend() {
         return inFlight < mostInFlight() && waste <= Waste.UNITS_PER_PERIOD;
+    }
+
+    private boolean maySendLate() {
+        return maySend() || (!onProbation && inFlight < MOST_WITH_LATE && waste <= Waste.UNITS_PER_PERIOD);
     }
 
     private int mostInFlight() {

@@ -1,16 +1,25 @@
 package meridian.frontend.orders;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * The sessions whose requests wait for {@link Credits}. They take turns, so the busiest wait and the others hardly do. The quiet
- * go ahead: those that have lately sent under half as much as the average session that waits. Having nothing in flight would
- * not tell them apart, since with very many sessions nearly all have nothing.
+ * The sessions whose requests wait for {@link Credits}, of which there are two kinds. Ordinary ones are for whoever finds nobody
+ * waiting, and for the turns of busy sessions. Urgent ones are for the quiet, and for late requests, which must get their outcomes now
+ * and cost the venue little. They put up with a longer queue, so the ordinary ones make way for them, at every desk.
+ *
+ * <p>A quiet session has lately sent under half as much as the average one. Having nothing in flight would not tell
+ * them apart, since with very many sessions nearly all have nothing.
  */
 final class Turns {
-    /** So that the busy are served however many quiet sessions there are. */
-    private static final int QUIET_REQUESTS_PER_BUSY = 3;
+    private static final long ORDINARY_QUEUE_NANOS = MILLISECONDS.toNanos(40);
+    private static final long URGENT_QUEUE_NANOS = MILLISECONDS.toNanos(80);
+
+    /** So that late requests are answered however many quiet sessions there are, and the reverse. */
+    private static final int QUIET_REQUESTS_PER_LATE = 3;
 
     /** A quiet session may be this many requests ahead of its rate. */
     private static final int QUIET_BURST = 2;
@@ -18,28 +27,43 @@ final class Turns {
     /** One that stops flooding is soon quiet again. */
     private static final int LONGEST_MEMORY = 16;
 
-    private final Credits credits;
+    private final Credits ordinary;
+    private final Credits urgent;
     private final Queue<RequestFlow> quiet = new ArrayDeque<>();
     private final Queue<RequestFlow> busy = new ArrayDeque<>();
+
+    /** Oldest first. In equal turns the busiest sessions would fall ever further behind. */
+    private final Queue<RequestFlow> late =
+            new PriorityQueue<>((one, other) -> Long.signum(one.lateSinceNanos() - other.lateSinceNanos()));
 
     /** How many requests a session could have had waiting so far, and still be quiet. */
     private double quietMark;
 
-    private long owedToBusy;
+    private int sessions = 1;
+    private long owedToLate;
     private long emptyNanos;
 
-    Turns(Credits credits, long nowNanos) {
-        this.credits = credits;
+    Turns(long nowNanos) {
+        ordinary = new Credits(Credits.USUAL / 8, nowNanos);
+        urgent = new Credits(Credits.USUAL, nowNanos);
         emptyNanos = nowNanos;
     }
 
+    Credits credits(boolean isUrgent) {
+        return isUrgent ? urgent : ordinary;
+    }
+
+    void setSessions(int count) {
+        sessions = Math.max(1, count);
+    }
+
     boolean mayGoAtOnce() {
-        return credits.areLeft() && waiting() == 0;
+        return ordinary.areLeft() && waiting() == 0;
     }
 
     /** Counts a request that has to wait. Returns its session's new mark, given the last. */
     double count(double mark) {
-        quietMark += 0.5 / (waiting() + 1);
+        quietMark += 0.5 / sessions;
         return Math.min(quietMark + LONGEST_MEMORY, Math.max(mark, quietMark - QUIET_BURST) + 1);
     }
 
@@ -50,30 +74,38 @@ final class Turns {
         return isQuiet;
     }
 
-    /** Returns how many turns there were. */
-    int give(long nowNanos) {
-        int turns = 0;
-        for (; waiting() > 0 && credits.areLeft(); turns++) {
-            if (!quiet.isEmpty() && !quiet.element().isStillQuiet(quietMark)) {
-                busy.add(quiet.remove()); // At the start of a crowd everybody looks quiet.
-            } else if (busy.isEmpty()) {
-                owedToBusy = 0;
-                quiet.remove().takeTurn();
-            } else if (quiet.isEmpty() || owedToBusy > 0) {
-                // The quiet save up no more than one long turn entitles them to.
-                owedToBusy = Math.max(
-                        -QUIET_REQUESTS_PER_BUSY * RequestFlow.LONGEST_TURN,
-                        owedToBusy - QUIET_REQUESTS_PER_BUSY * busy.remove().takeTurn());
-            } else {
-                owedToBusy += quiet.remove().takeTurn();
-            }
+    /** It keeps any place that it has for its timely requests. */
+    void joinLate(RequestFlow session) {
+        late.add(session);
+    }
+
+    void give(long nowNanos) {
+        ordinary.poll(nowNanos, ordinary.idleTripNanos(), ORDINARY_QUEUE_NANOS);
+        urgent.poll(nowNanos, ordinary.idleTripNanos(), URGENT_QUEUE_NANOS);
+        boolean wasCrowded = waiting() > 0;
+        while (!(quiet.isEmpty() && late.isEmpty()) && urgent.areLeft()) {
+            giveUrgentTurn();
+        }
+        while (!busy.isEmpty() && ordinary.areLeft()) {
+            busy.remove().takeTurn();
         }
         if (waiting() == 0) {
-            quietMark +=
-                    turns > 0 ? LONGEST_MEMORY + QUIET_BURST : 0; // The crowd is over, and everybody starts afresh.
+            // The crowd is over, and everybody starts afresh.
+            quietMark += wasCrowded ? LONGEST_MEMORY + QUIET_BURST : 0;
             emptyNanos = nowNanos;
         }
-        return turns;
+    }
+
+    private void giveUrgentTurn() {
+        boolean contested = !quiet.isEmpty() && !late.isEmpty();
+        if (contested ? owedToLate > 0 : quiet.isEmpty()) {
+            owedToLate -= QUIET_REQUESTS_PER_LATE * late.remove().takeLateTurn();
+        } else if (quiet.element().isStillQuiet(quietMark)) {
+            owedToLate += quiet.remove().takeTurn();
+        } else {
+            busy.add(quiet.remove()); // At the start of a crowd everybody looks quiet.
+        }
+        owedToLate = contested ? owedToLate : 0;
     }
 
     int waiting() {
@@ -83,5 +115,10 @@ final class Turns {
     /** For how long somebody has been waiting without a break. */
     long crowdedNanos(long nowNanos) {
         return nowNanos - emptyNanos;
+    }
+
+    /** The longer of the two kinds', so a desk that sends only one of them still knows it. */
+    long roundTripNanos(long nowNanos) {
+        return Math.max(ordinary.roundTripNanos(nowNanos), urgent.roundTripNanos(nowNanos));
     }
 }

@@ -208,6 +208,23 @@ class OverloadTest {
         assertNobodyMovedOrWaits();
     }
 
+    /** A round of so many sessions takes longer than the busiest needs to fill a turn. */
+    @Test
+    void theBusiestSessionIsAnsweredInTimeAmongVeryMany() {
+        List<LibraryClient> busiest = connect(1);
+        List<LibraryClient> others = connect(3_000);
+        setSpeeds(12, 12, 12);
+
+        for (int millis = 0; millis < 8_000; millis++) {
+            send(busiest, 6);
+            send(others, 24);
+            venue.runMillis(1);
+        }
+        finish();
+
+        assertThat(longestWaitMillis(busiest)).isLessThan(2_000);
+    }
+
     /** One full turn for each of so many sessions would take five seconds, and most have nothing in flight. */
     @Test
     void theQuietKeepUpWhenTheLoadComesFromVeryManySessions() {
