@@ -190,7 +190,10 @@ class TlsTest {
     }
 
     private boolean isEchoed(Tls tls, Wire wire) {
-        Caller caller = new Caller();
+        // A client's packets are short, so it sends as many bytes in more of them.
+        int frameBytes = wire == Wire.PEER ? FRAME_BYTES : 2_000;
+        int frames = FRAMES * FRAME_BYTES / frameBytes;
+        Caller caller = new Caller(frames, frameBytes);
         try (Network network = new NettyNetwork(tls)) {
             network.connect(
                     wire == Wire.PEER
@@ -199,22 +202,29 @@ class TlsTest {
                     wire,
                     caller);
             while (!caller.closed
-                    && caller.echoes.size() < FRAMES
+                    && caller.echoes.size() < frames
                     && !Thread.currentThread().isInterrupted()) {
                 network.poll(1_000_000);
             }
         }
-        return caller.echoes.size() == FRAMES && caller.echoes.stream().allMatch(length -> length == FRAME_BYTES);
+        return caller.echoes.size() == frames && caller.echoes.stream().allMatch(length -> length == frameBytes);
     }
 
     private static final class Caller implements LinkHandler {
         final List<Integer> echoes = new ArrayList<>();
+        final int frames;
+        final int frameBytes;
         boolean closed;
+
+        Caller(int frames, int frameBytes) {
+            this.frames = frames;
+            this.frameBytes = frameBytes;
+        }
 
         @Override
         public void onOpen(Link link) {
-            for (int i = 0; i < FRAMES; i++) {
-                link.send(new UnsafeBuffer(new byte[FRAME_BYTES]), 0, FRAME_BYTES);
+            for (int i = 0; i < frames; i++) {
+                link.send(new UnsafeBuffer(new byte[frameBytes]), 0, frameBytes);
             }
             link.flush();
         }

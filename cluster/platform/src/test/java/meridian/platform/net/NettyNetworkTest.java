@@ -119,6 +119,14 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aClientCannotMakeAPortKeepALongUnfinishedPacket() {
+        connect(Wire.SOUP, Wire.RAW);
+        client.say("\10\0" + "x".repeat(2_048), "\10\1");
+        pollUntil(() -> client.heard.contains("close"));
+        assertThat(server.heard).containsExactly("open", "x".repeat(2_048), "close");
+    }
+
+    @Test
     void aPausedLinkKeepsFramesAlreadyReadEvenAfterThePeerCloses() {
         connect(Wire.SOUP, Wire.SOUP);
         server.afterFrame = link -> link.pauseReading(true);

@@ -66,10 +66,11 @@ final class ClientPackets implements LinkHandler {
     }
 
     private void onChatter(Connection connection, int length) throws MalformedPacketException {
+        int units = 1 + Waste.unitsOfPadding(length, false);
         if (connection.accepted()) {
-            connection.session().flow().countWaste(1 + Waste.unitsOfPadding(length, false));
-        } else if (!connection.toleratesChatter()) {
-            throw new MalformedPacketException("too many packets came before Login Accepted");
+            connection.session().flow().countWaste(units);
+        } else if (!connection.toleratesChatter(units)) {
+            throw new MalformedPacketException("too much came before Login Accepted");
         } else if (!connection.loginRequested()) {
             connection.answerScout();
         }

@@ -15,7 +15,9 @@ final class Connection {
     /** Beyond this, responses are left in the replica's history instead of being queued. */
     private static final int FULL_BYTES = 128 << 10;
 
-    private static final int MAX_EARLY_PACKETS = 1_000;
+    /** In units of 64 bytes. A client that waits for its login sends one heartbeat a second. */
+    private static final int MOST_EARLY_CHATTER = 64;
+
     private static final long LOGIN_LIMIT_NANOS = SECONDS.toNanos(5);
     private static final long FULL_LIMIT_NANOS = SECONDS.toNanos(3);
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
@@ -39,7 +41,7 @@ final class Connection {
     /** What a client that has asked, before logging in, was last told of this front end. */
     private Code toldScout;
 
-    private int earlyPackets;
+    private int earlyChatter;
     private LiveSession session;
     private long heardNanos;
     private long sentNanos;
@@ -79,8 +81,9 @@ final class Connection {
     }
 
     /** Counts a heartbeat or debug packet from a client that has not been accepted. */
-    boolean toleratesChatter() {
-        return ++earlyPackets <= MAX_EARLY_PACKETS;
+    boolean toleratesChatter(int units) {
+        earlyChatter += units;
+        return earlyChatter <= MOST_EARLY_CHATTER;
     }
 
     /** A heartbeat before any Login Request asks whether this front end would be a good one to move to. */
@@ -94,6 +97,7 @@ final class Connection {
 
     void onLoginRequested() {
         loginRequested = true;
+        connections.removeAnonymous(this);
     }
 
     void onAdmitted(SessionKind kind) {
@@ -226,6 +230,7 @@ final class Connection {
     void close() {
         if (!closed) {
             closed = true;
+            connections.removeAnonymous(this);
             link.close();
             if (session != null) {
                 session.end();

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.platform.net.Link;
@@ -21,7 +23,13 @@ final class Connections {
     /** Room for all of a dead front end's clients, but not for strangers to use up the process's files. */
     private static final int MAX_NEWCOMERS = 8_192;
 
+    /** Strangers can all speak or close in the same instant, and a trader's order then waits while each is dealt with. */
+    private static final int MAX_ANONYMOUS = 2_048;
+
     private final Queue<Connection> newest = new ArrayDeque<>();
+    /** Those that are open and have sent no Login Request, oldest first. */
+    private final Set<Connection> anonymous = new LinkedHashSet<>();
+
     private final long maxConnections;
     private final DeskStatus status;
     private final BooleanSupplier roomForMore;
@@ -59,17 +67,29 @@ final class Connections {
 
     /** The oldest stranger makes way. Refusing the newest would let idle sockets lock everybody out. */
     Connection add(Link link) {
+        if (anonymous.size() == MAX_ANONYMOUS) {
+            makeWay(anonymous.iterator().next());
+        }
         while (newest.size() == MAX_NEWCOMERS || (all.size() >= maxConnections && !newest.isEmpty())) {
             Connection oldest = newest.remove();
             if (oldest.session() == null && !oldest.isClosed()) {
-                oldest.close(Code.TRY_AGAIN, 0, "too many connections have yet to log in");
+                makeWay(oldest);
                 break;
             }
         }
         Connection connection = new Connection(link, this);
         all.add(connection);
         newest.add(connection);
+        anonymous.add(connection);
         return connection;
+    }
+
+    private static void makeWay(Connection stranger) {
+        stranger.close(Code.TRY_AGAIN, 0, "too many connections have yet to log in");
+    }
+
+    void removeAnonymous(Connection connection) {
+        anonymous.remove(connection);
     }
 
     /** Counts one that has closed until the round reaches it. */

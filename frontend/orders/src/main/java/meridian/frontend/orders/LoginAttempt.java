@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import java.net.InetSocketAddress;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -8,6 +7,7 @@ import meridian.delivery.Asker;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
+import meridian.platform.net.Newcomers;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.DirectBuffer;
@@ -47,7 +47,7 @@ record LoginAttempt(Connection connection, LoginRequest request, int sessionId, 
         connection.close(Code.TRY_AGAIN, 0, reason);
     }
 
-    InetSocketAddress client() {
-        return connection.link().remoteAddress();
+    Object source() {
+        return Newcomers.source(connection.link().remoteAddress().getAddress());
     }
 }

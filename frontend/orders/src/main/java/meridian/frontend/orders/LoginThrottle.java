@@ -1,32 +1,38 @@
 package meridian.frontend.orders;
 
-import java.net.InetSocketAddress;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Allows one wrong password a second for each pair of host and session. Counting by session alone would let anybody
- * lock a trader out, and by host alone would let one mistake stop a whole firm. The table has a fixed size, so pairs
- * may share a place, which costs an innocent one a wait.
+ * Allows one wrong password a second for each pair of address and session. Counting by session alone would let anybody
+ * lock a trader out, and by address alone would let one mistake stop a whole firm. Pairs never share an entry, or a
+ * stranger could choose a guess that shares a victim's.
  */
 final class LoginThrottle {
     private static final long PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final int PLACES = 1 << 14;
 
-    private final long[] failedAtNanos = new long[PLACES];
-    private final boolean[] failed = new boolean[PLACES];
+    private record Pair(Object source, int sessionId) {}
 
-    public boolean mayTry(InetSocketAddress client, int sessionId, long nowNanos) {
-        int place = place(client, sessionId);
-        return !failed[place] || nowNanos - failedAtNanos[place] >= PENALTY_NANOS;
+    /** Oldest first. It holds a second's failures at most. */
+    private final Map<Pair, Long> failedAtNanos = new LinkedHashMap<>();
+
+    boolean mayTry(LoginAttempt attempt, long nowNanos) {
+        forgetOld(nowNanos);
+        return !failedAtNanos.containsKey(new Pair(attempt.source(), attempt.sessionId()));
     }
 
-    public void onFailure(InetSocketAddress client, int sessionId, long nowNanos) {
-        int place = place(client, sessionId);
-        failed[place] = true;
-        failedAtNanos[place] = nowNanos;
+    void onFailure(LoginAttempt attempt, long nowNanos) {
+        Pair pair = new Pair(attempt.source(), attempt.sessionId());
+        failedAtNanos.remove(pair);
+        failedAtNanos.put(pair, nowNanos);
     }
 
-    private static int place(InetSocketAddress client, int sessionId) {
-        return (client.getHostString().hashCode() * 7919 + sessionId) & (PLACES - 1);
+    private void forgetOld(long nowNanos) {
+        Iterator<Long> oldestFirst = failedAtNanos.values().iterator();
+        while (oldestFirst.hasNext() && nowNanos - oldestFirst.next() >= PENALTY_NANOS) {
+            oldestFirst.remove();
+        }
     }
 }

@@ -25,6 +25,10 @@ final class Logins {
     private static final long PENALTY_NANOS = MILLISECONDS.toNanos(500);
 
     private static final int PENALIZED_PER_HOST = 512;
+
+    /** From all hosts. Each is an open socket, which its owner can close in the same instant as all the others. */
+    private static final int MOST_PENALIZED = 1_024;
+
     private static final int MOST_CHECKS = 256;
 
     /** An older login may have been given up without our hearing of it, and would evict its successor. */
@@ -49,7 +53,7 @@ final class Logins {
     private final Queue<Delayed> early = new ArrayDeque<>();
     private final Queue<Delayed> penalized = new ArrayDeque<>();
     private final Queue<Search> searches = new ArrayDeque<>();
-    private final Map<String, Integer> penalizedByHost = new HashMap<>();
+    private final Map<Object, Integer> penalizedByHost = new HashMap<>();
     private final Int2IntCounterMap rationed = new Int2IntCounterMap(0);
 
     private int checks;
@@ -76,7 +80,7 @@ final class Logins {
         String session = attempt.request().session();
         if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME)) {
             attempt.connection().close(Code.PROTOCOL_ERROR, 0, "the only session is " + OrderEntry.SESSION_NAME);
-        } else if (throttle.mayTry(attempt.client(), attempt.sessionId(), attempt.receivedNanos())) {
+        } else if (throttle.mayTry(attempt, attempt.receivedNanos())) {
             waiting.add(attempt);
         } else {
             penalize(attempt, attempt.receivedNanos());
@@ -101,7 +105,7 @@ final class Logins {
         }
         for (; !penalized.isEmpty() && nowNanos - penalized.element().untilNanos() >= 0; work++) {
             LoginAttempt attempt = penalized.remove().attempt();
-            penalizedByHost.compute(attempt.client().getHostString(), (host, count) -> count == 1 ? null : count - 1);
+            penalizedByHost.compute(attempt.source(), (host, count) -> count == 1 ? null : count - 1);
             if (health.works()) {
                 check(attempt, true);
             } else {
@@ -129,7 +133,7 @@ final class Logins {
 
     /** It is checked again after its penalty, since that replica may not have seen the session opened or enabled. */
     private void onRefused(LoginAttempt attempt, LoginVerdict verdict, boolean isFinal) {
-        throttle.onFailure(attempt.client(), attempt.sessionId(), clock.nanoTime());
+        throttle.onFailure(attempt, clock.nanoTime());
         if (!isFinal) {
             penalize(attempt, clock.nanoTime());
         } else if (!verdict.current()) {
@@ -216,9 +220,9 @@ final class Logins {
 
     /** The right password is delayed like a wrong one, or the delay itself would be the answer. It is never refused. */
     private void penalize(LoginAttempt attempt, long nowNanos) {
-        String host = attempt.client().getHostString();
-        if (penalizedByHost.getOrDefault(host, 0) >= PENALIZED_PER_HOST) {
-            attempt.tryAgain("too many logins from this address have failed");
+        Object host = attempt.source();
+        if (penalized.size() >= MOST_PENALIZED || penalizedByHost.getOrDefault(host, 0) >= PENALIZED_PER_HOST) {
+            attempt.tryAgain("too many logins have failed");
         } else {
             penalizedByHost.merge(host, 1, Integer::sum);
             penalized.add(new Delayed(attempt, nowNanos + PENALTY_NANOS));

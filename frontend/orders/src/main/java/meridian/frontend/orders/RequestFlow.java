@@ -200,6 +200,7 @@ final class RequestFlow {
     }
 
     void visit(long nowNanos) {
+        heldForWasteNanos = waste > Waste.UNITS_PER_PERIOD ? nowNanos : heldForWasteNanos;
         waste = Math.max(0, waste - Waste.UNITS_PER_PERIOD);
         onProbation &= nowNanos - probationEndNanos < 0;
         review();

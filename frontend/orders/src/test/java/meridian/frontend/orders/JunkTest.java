@@ -73,6 +73,32 @@ class JunkTest {
         flood(ALICE, id -> Messages.of(new ShedEncoder(), shed -> shed.clientOrderId(id)));
     }
 
+    /** One shed order is all that it takes for a desk to lose its patience with every busy session. */
+    @Test
+    void waitingOffItsOwnWasteDoesNotGetASessionShed() {
+        venue.replicas().forEach(replica -> replica.recordsPerCycle = 500);
+        BareClient attacker = loggedIn(venue, 1, ALICE, 0);
+        attacker.orders(1, Credits.USUAL);
+        for (long id = Credits.USUAL + 1; id <= Credits.USUAL + 4_096; id++) {
+            UnsafeBuffer request = Messages.order(id);
+            if (id % 16 == 1) {
+                Envelope.setDeadline(request, 0, 1); // What follows an expired order goes with it, in long turns.
+            } else {
+                new MessageHeaderEncoder().wrap(request, 0).templateId(UNKNOWN_TEMPLATE);
+            }
+            attacker.request(request);
+        }
+        for (long id = Credits.USUAL + 4_097; id <= 6_000; id++) {
+            UnsafeBuffer patient = Messages.order(id);
+            Envelope.setDeadline(patient, 0, Long.MAX_VALUE);
+            attacker.request(patient);
+        }
+        venue.runMillis(3_000);
+
+        assertThat(attacker.outcomes()).hasSize(6_000);
+        assertThat(venue.frontEnd(1).gauge("orders_shed")).isZero();
+    }
+
     @Test
     void aDebugPacketIsPaidForByItsLength() {
         BareClient chatty = loggedIn(venue, 1, ALICE, 0);

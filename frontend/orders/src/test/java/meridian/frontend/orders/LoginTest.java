@@ -9,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Response;
 import meridian.protocol.RecordKind;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.Soup;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoginTest {
@@ -96,7 +100,7 @@ class LoginTest {
         BareClient later = loggedIn(venue, 1, ALICE, 0);
 
         assertThat(strangers.stream().filter(stranger -> !stranger.closed).count())
-                .isLessThanOrEqualTo(8_192);
+                .isLessThanOrEqualTo(2_048);
         assertThat(List.of(earlier, later)).allMatch(client -> client.accepted && !client.closed);
     }
 
@@ -130,6 +134,43 @@ class LoginTest {
         assertThat(guesses).allMatch(guess -> guess.rejection == 'A');
         assertThat(luckyGuess.accepted).isTrue();
         assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(2);
+    }
+
+    @Test
+    void wrongPasswordsFromManyAddressesKeepFewSocketsOpen() {
+        List<BareClient> guesses = IntStream.range(0, 4_000)
+                .mapToObj(guess -> new BareClient(venue, 1, "10.6.6." + guess % 16).logIn(guess, "guess", 0))
+                .toList();
+        venue.runMillis(200);
+
+        assertThat(guesses).filteredOn(guess -> !guess.closed).hasSizeBetween(1, 1_024);
+        assertThat(loggedIn(venue, 1, ALICE, 0).accepted).isTrue();
+    }
+
+    /** In a table with a fixed number of places, one of these guesses would share the owner's. */
+    @Test
+    void guessesFromElsewhereDoNotDelayTheOwner() {
+        for (int sessionId = 0; sessionId < 20_000; sessionId++) {
+            new BareClient(venue, 1, "10.6.6.6").logIn(sessionId, "guess", 0);
+            if (sessionId % 1_000 == 999) {
+                venue.runMillis(20);
+            }
+        }
+        assertThat(loggedIn(venue, 1, ALICE, 0).accepted).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100", "2000, 3"})
+    void aStrangerThatChattersIsSentAway(int bytes, int packets) {
+        BareClient stranger = new BareClient(venue, 1);
+        UnsafeBuffer debug = new UnsafeBuffer(new byte[bytes]);
+        debug.putByte(0, Soup.DEBUG);
+        for (int packet = 0; packet < packets; packet++) {
+            stranger.send(debug);
+        }
+        venue.runMillis(10);
+
+        assertThat(stranger.lastNotice().code()).isEqualTo(Code.PROTOCOL_ERROR);
     }
 
     @Test

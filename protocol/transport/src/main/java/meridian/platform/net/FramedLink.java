@@ -16,6 +16,9 @@ abstract class FramedLink implements Link {
 
     private static final int LARGEST_FIRST_FRAME_BYTES = 64 << 10;
 
+    /** Twice a client's longest request. An unfinished packet is kept in memory, and strangers come by the thousand. */
+    private static final int LARGEST_CLIENT_PACKET_BYTES = 2_048;
+
     /** A paused link is read only once its peer has gone. A client must not leave the kernel's megabytes to be copied and kept. */
     private static final int MOST_KEPT_BYTES = 256 << 10;
 
@@ -372,7 +375,8 @@ abstract class FramedLink implements Link {
         DirectBuffer view = network.buffers().incomingView();
         while (isOpen() && !paused && unread.isReadable(Math.max(prefixBytes, 1))) {
             int length = Framing.peekLength(wire, unread);
-            if (!Framing.allows(wire, length)) {
+            if (!Framing.allows(wire, length)
+                    || (accepted && wire == Wire.SOUP && length > LARGEST_CLIENT_PACKET_BYTES)) {
                 end("the peer announced a frame of " + Integer.toUnsignedString(length) + " bytes");
                 closedLocally = true;
             } else if (unread.isReadable(prefixBytes + length)) {
