@@ -73,6 +73,7 @@ public final class Cursor {
                 && rested
                 && connection.replayTurns.isFree()) {
             askedAtNanos = nowNanos;
+            replayMessages = Math.min(replayMessages, connection.replayTurns.share());
             replay = new Replaying(next);
             connection.replayTurns.take(new Replay(stream.key, next, replayMessages), replay);
         }

@@ -24,12 +24,16 @@ final class Replays {
     /** A few megabytes. Live output waits behind the answers, and a replica closes a link that has too much queued. */
     private static final int MAX_MESSAGES_ASKED = Miniature.size(32_768, 64);
 
+    /** All turns together are about this long, which bounds both their memory and the wait for the next. */
+    private static final int MESSAGES_PER_ROUND = 65_536;
+
     private record Waiting(Replay wanted, Replay.Reader reader) {}
 
     private final ReplicaPair replicas;
     private final Allowance allowance;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private int messagesAsked;
+    private int turnsTaken;
 
     /** Replays bring hundreds of megabytes a second, which would otherwise all be garbage. */
     private final Queue<MessageRun> spareRuns = new ArrayBlockingQueue<>(SPARE_RUNS);
@@ -42,8 +46,14 @@ final class Replays {
             return taken < MAX_PER_CONNECTION;
         }
 
+        /** How many messages the next turn may fairly ask for. */
+        int share() {
+            return Math.max(LEAST_MESSAGES, MESSAGES_PER_ROUND / (turnsTaken + 1));
+        }
+
         void take(Replay wanted, Replay.Reader reader) {
             taken++;
+            turnsTaken++;
             waiting.add(new Waiting(wanted, reader));
         }
 
@@ -54,6 +64,7 @@ final class Replays {
         /** @param run null if the turn brought nothing */
         void giveBack(MessageRun run) {
             taken--;
+            turnsTaken--;
             if (run != null) {
                 spareRuns.offer(run);
             }

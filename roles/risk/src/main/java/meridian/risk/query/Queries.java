@@ -27,19 +27,23 @@ public final class Queries {
     private record Found(SessionView session, Packets answer) {}
 
     private final FrontEnds frontEnds;
-    private final PacedLooks looks;
+
+    // Apart, because a listing costs as much as fifty accounts, and anybody may ask for one.
+    private final PacedLooks accounts;
+    private final PacedLooks listings;
 
     public Queries(ReplicaContext replica) {
-        looks = new PacedLooks(replica);
+        accounts = new PacedLooks(replica);
+        listings = new PacedLooks(replica);
         frontEnds = new FrontEnds(replica, NodeRole.RISK, null, this::onQuestion);
     }
 
     public int poll(long nowNanos) {
-        return frontEnds.outlets().poll(nowNanos) + looks.poll(nowNanos);
+        return frontEnds.outlets().poll(nowNanos) + accounts.poll(nowNanos) + listings.poll(nowNanos);
     }
 
     public long idleNanos(long otherwise) {
-        return looks.idleNanos(otherwise);
+        return accounts.idleNanos(listings.idleNanos(otherwise));
     }
 
     public void close() {
@@ -48,8 +52,9 @@ public final class Queries {
 
     private void onQuestion(Question question) {
         Query query = Query.decode(question.body());
-        int micros = query.templateId() == AccountQueryDecoder.TEMPLATE_ID ? ACCOUNT_MICROS : LISTING_MICROS;
-        looks.add(question, micros, core -> look(core, query), found -> {
+        boolean ofAccount = query.templateId() == AccountQueryDecoder.TEMPLATE_ID;
+        PacedLooks looks = ofAccount ? accounts : listings;
+        looks.add(question, ofAccount ? ACCOUNT_MICROS : LISTING_MICROS, core -> look(core, query), found -> {
             SessionView session = found.session();
             boolean holds = !session.disabled()
                     && Credential.matches(session.credential(), query.claim().password());

@@ -13,14 +13,18 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.AccountQueryEncoder;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.ReferenceQueryEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.SubscribeEncoder;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Soup;
+import meridian.risk.Risk;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -193,6 +197,53 @@ class StrangersTest {
         assertThat(audience).allMatch(caller -> caller.heartbeats == 1);
     }
 
+    /** The link carries 40 MB a second, which is far less than history may be read at. */
+    @Test
+    void readersOfHistoryHoldUpNeitherLiveOutputNorAnotherResume() {
+        venue.churn(150_000, 1);
+        venue.run(200);
+        List<Caller> greedy = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, PASSWORD))
+                .limit(32)
+                .toList();
+        Caller trader = new Caller(HOME).logIn(11, PASSWORD);
+        venue.run(30);
+        venue.frontEnds.get(0).network.bytesPerStep = 40_000;
+        trader.subscribe(2, venue.core.lastNumber(Channel.FEED, 2) + 1);
+        greedy.forEach(caller -> caller.subscribe(1, 1));
+
+        for (int order = 0; order < 12; order++) {
+            int heard = trader.messages;
+            venue.place(11, 2, Side.Buy, Listings.MID - 10, 1);
+            venue.run(250);
+            assertThat(trader.messages).isGreaterThan(heard);
+        }
+        assertThat(greedy).allMatch(caller -> caller.isOpen() && caller.messages > 10_000);
+
+        int heard = trader.messages;
+        trader.subscribe(1, 1);
+        venue.run(400);
+        assertThat(trader.messages).isGreaterThan(heard + 500);
+    }
+
+    @Test
+    void aQueryAboutAnAccountDoesNotWaitBehindListings() {
+        port = venue.listeners.get(venue.start(NodeRole.RISK, Risk::new).get(0));
+        venue.openTrader(12, 0, 1_000);
+        List<Caller> greedy = IntStream.range(0, 32)
+                .mapToObj(count -> new Caller(ELSEWHERE).logIn(10 + count % 2, PASSWORD))
+                .toList();
+        Caller trader = new Caller(HOME).logIn(12, PASSWORD);
+        venue.run(30);
+        for (int round = 0; round < 10; round++) {
+            greedy.forEach(caller -> caller.ask(new ReferenceQueryEncoder()));
+        }
+        venue.run(100);
+
+        trader.ask(new AccountQueryEncoder());
+        venue.run(10);
+        assertThat(trader.messages).isPositive();
+    }
+
     /** A client whose socket is only this object, and which reads at once. */
     private final class Caller implements Link {
         private final InetSocketAddress address;
@@ -221,6 +272,18 @@ class StrangersTest {
                     .instrumentId((short) instrumentId)
                     .view(BookView.Orders)
                     .fromNumber(from);
+            write(packet);
+        }
+
+        /** With every field 0. */
+        void ask(MessageEncoderFlyweight query) {
+            UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + Envelope.HEADER_BYTES + query.sbeBlockLength()]);
+            packet.putByte(0, Soup.UNSEQUENCED_DATA);
+            new MessageHeaderEncoder()
+                    .wrap(packet, 1)
+                    .blockLength(query.sbeBlockLength())
+                    .templateId(query.sbeTemplateId())
+                    .schemaId(query.sbeSchemaId());
             write(packet);
         }
 
