@@ -92,6 +92,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [067](067-several-desks.md) Several desks in a gateway, and fewer gateways
 - [068](068-what-a-socket-costs.md) What a socket costs, and how little of that is ours
 - [187](187-holding-order-entry-to-its-promises.md) What the old tests found in the new order entry
+- [189](189-attacking-the-front-ends.md) What got through when the front ends were attacked
 
 ## Risk and the feeds
 
