@@ -16,6 +16,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import org.agrona.BitUtil;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -32,10 +33,15 @@ public final class RecentOutput {
     /** Few enough that their places in the index are still in the cache when they are linked. */
     private static final int LINKED_TOGETHER_BYTES = 32 << 10;
 
+    private static final int SMALL_ENTRY_BYTES = 64;
+
     private final OutputRing ring;
     private final UnsafeBuffer entries;
     /** For each of the ring's channels, two places to a key: the positions of its newest entry and newest milestone. */
     private final long[][] newest = new long[Channel.values().length][];
+
+    /** Positions of milestones, by stream and number. A place may have been taken by another, so what it points to is checked. */
+    private final long[] milestones;
 
     private ExpandableArrayBuffer spareCopies;
     private long released;
@@ -45,6 +51,7 @@ public final class RecentOutput {
     public RecentOutput(OutputRing ring) {
         this.ring = ring;
         entries = ring.buffer();
+        milestones = new long[ring.capacity() / MILESTONE / SMALL_ENTRY_BYTES + 1];
         released = ring.taken();
         linked = released;
         ring.channels().forEach(channel -> newest[channel.ordinal()] = new long[0]);
@@ -118,6 +125,7 @@ public final class RecentOutput {
             positions[place] = linked;
             if (entries.getLong(at + NUMBER) % MILESTONE == 0) {
                 positions[place + 1] = linked;
+                milestones[placeOfMilestone(stream, entries.getLong(at + NUMBER) / MILESTONE)] = linked;
             }
             linked += Entries.sizeOf(entries.getInt(at + LENGTH));
         }
@@ -155,7 +163,7 @@ public final class RecentOutput {
     private long copyBackTo(int stream, long from, int limit, ExpandableArrayBuffer copies, IntArrayList found) {
         // A stream may have a gap among the records that lost output, so theirs counts as gone.
         long lostThrough = ring.lostThrough();
-        long position = positionsOf(stream)[2 * Entries.keyOf(stream)];
+        long position = startOfSearch(stream, from / MILESTONE + limit / MILESTONE + 2, lostThrough, copies);
         long number = Long.MAX_VALUE;
         for (int at = 0; copy(position, copies, at) && copies.getLong(at + SEQUENCE) > lostThrough; ) {
             if (copies.getInt(at + STREAM) != stream) {
@@ -174,6 +182,34 @@ public final class RecentOutput {
             position -= distance;
         }
         return number;
+    }
+
+    /**
+     * Bisects for the oldest milestone that is held, from the given one on, and otherwise returns the newest entry. Striding
+     * back through a busy stream takes a millisecond, and any client could have this thread do that over and over.
+     */
+    private long startOfSearch(int stream, long lowest, long lostThrough, ExpandableArrayBuffer copies) {
+        long start = positionsOf(stream)[2 * Entries.keyOf(stream)];
+        long low = lowest;
+        long high = copy(start, copies, 0) ? copies.getLong(NUMBER) / MILESTONE : 0;
+        while (low <= high) {
+            long middle = (low + high) / 2;
+            long position = milestones[placeOfMilestone(stream, middle)];
+            if (copy(position, copies, 0)
+                    && copies.getInt(STREAM) == stream
+                    && copies.getLong(NUMBER) == middle * MILESTONE
+                    && copies.getLong(SEQUENCE) > lostThrough) {
+                start = position;
+                high = middle - 1;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return start;
+    }
+
+    private int placeOfMilestone(int stream, long milestone) {
+        return Math.floorMod(Hashing.hash(stream) + milestone, milestones.length);
     }
 
     /** False if the entry is gone. The core's thread may be writing over it at this moment, so only a copy can be trusted. */

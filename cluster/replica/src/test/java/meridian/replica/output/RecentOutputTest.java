@@ -101,6 +101,21 @@ class RecentOutputTest {
         assertThat(seen).isEmpty();
     }
 
+    /** The damaged message is how the test can tell that a milestone was not visited. */
+    @Test
+    void aReadFromFarBackDoesNotStrideThroughEverythingSince() {
+        for (long number = 1; number <= 3_000; number++) {
+            emit(7, number, number, 40);
+            recent.skip(number);
+            if (number == 2_560) {
+                recent.corrupt(Channel.RESPONSE, 7);
+            }
+        }
+
+        assertThat(recent.read(Channel.RESPONSE, 7, 5, 1, reader)).isEqualTo(RecentOutput.ANSWERED);
+        assertThat(seen).containsExactly(describe(7, 5, 5, 40));
+    }
+
     @Test
     void everyReadIsExactOrRefusedAsTheRingLaps() {
         Random random = new Random(1);
