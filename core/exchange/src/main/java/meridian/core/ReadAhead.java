@@ -92,7 +92,12 @@ public final class ReadAhead implements RecordHandler {
             case NewOrderDecoder.TEMPLATE_ID -> {
                 order.moveTo(slot);
                 prefetch.expectOrder(
-                        session, order.clientOrderId(), order.instrumentId(), order.side() == Side.Sell, order.price());
+                        session,
+                        order.clientOrderId(),
+                        order.instrumentId(),
+                        order.side() == Side.Sell,
+                        order.price(),
+                        order.quantity());
             }
             case CancelOrderDecoder.TEMPLATE_ID -> {
                 cancel.moveTo(slot);

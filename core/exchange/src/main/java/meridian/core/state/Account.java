@@ -30,6 +30,8 @@ public final class Account extends Cursor {
     private static final Column INDEX_SUM = LAYOUT.derived("indexSum", Integer.SIZE);
     private static final Column INDEX_ENTRIES = LAYOUT.derived("indexEntries", Layout.ID_BITS + 2);
 
+    private static final Column HAS_RINGS = LAYOUT.derived("hasRings", Layout.FLAG_BITS);
+
     private final Accounts table;
 
     public Account(Accounts table) {
@@ -88,6 +90,20 @@ public final class Account extends Cursor {
 
     void countOpenOrders(int change) {
         add(OPEN_ORDERS, change);
+    }
+
+    /** Whether its orders are threaded into rings by session and book, which {@link OpenOrders} does only once they are many. */
+    boolean hasRings() {
+        return is(HAS_RINGS);
+    }
+
+    /** For reading ahead. */
+    static boolean peekHasRings(Accounts table, int id) {
+        return table.peek(id, HAS_RINGS) != 0;
+    }
+
+    void setHasRings(boolean hasRings) {
+        set(HAS_RINGS, hasRings);
     }
 
     public int maxIcebergs() {

@@ -94,6 +94,17 @@ final class Ladder extends KeyedTable {
         return 0;
     }
 
+    /** For reading ahead: a guess at {@link #after}, which is 0 unless that is near. */
+    long peekAfter(long rung) {
+        long first = rung & -Long.SIZE;
+        long later = peek(peekRow(key(0, first)), MASK) & -2L << rung;
+        if (later == 0) {
+            first += Long.SIZE;
+            later = peek(peekRow(key(0, first)), MASK);
+        }
+        return later == 0 ? 0 : first | Long.numberOfTrailingZeros(later);
+    }
+
     private long lowestUnder(int tier, long bit) {
         long lowest = bit;
         for (int below = tier - 1; below >= 0; below--) {

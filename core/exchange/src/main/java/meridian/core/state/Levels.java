@@ -7,7 +7,7 @@ import meridian.core.store.Store;
 
 /** The table of {@link Level}s, in the order of the {@link Ladder}. */
 final class Levels extends KeyedTable {
-    private final Ladder ladder;
+    final Ladder ladder;
 
     Levels(Store store) {
         super(store, Level.LAYOUT);

@@ -3,21 +3,31 @@ package meridian.core.state;
 import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
+import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 
-/** Finds and counts open orders: by their reference, by session and book, reduce-only ones by position, and icebergs. */
+/**
+ * Finds and counts open orders: by their reference, by session and book, reduce-only ones by position, and icebergs.
+ *
+ * <p>Keeping an order in its session's ring costs several cache misses, and only a mass cancel needs the ring. So an account
+ * has no such rings while its orders are {@link FewOrders few}. It then keeps them until it has no order at all.
+ */
 public final class OpenOrders {
     final OrderIndex index;
 
     private final Orders orders;
     private final OrderRings bySession;
     private final OrderRings reduceOnly;
+    private final FewOrders few;
+    private final Order threaded;
     private int count;
     private int icebergs;
 
     OpenOrders(Store store, Orders orders) {
         this.index = new OrderIndex(store);
         this.orders = orders;
+        this.few = new FewOrders(orders, index);
+        this.threaded = new Order(orders);
         this.bySession = new OrderRings(orders, index, Order.OF_SESSION, true);
         this.reduceOnly = new OrderRings(orders, index, Order.REDUCING, false);
     }
@@ -36,7 +46,9 @@ public final class OpenOrders {
         Order order = ticket.order;
         order.setEnrolled();
         index.add(ticket.account, key(order), order.row());
-        bySession.add(ticket.account, order);
+        if (ticket.account.hasRings()) {
+            bySession.add(ticket.account, order);
+        }
         if (order.isReduceOnly()) {
             reduceOnly.add(ticket.account, order);
         }
@@ -44,12 +56,17 @@ public final class OpenOrders {
             addIceberg(ticket.instrument(), order.row());
         }
         count(ticket, 1);
+        if (ticket.account.openOrders() == FewOrders.MOST && !ticket.account.hasRings()) {
+            makeRings(ticket.account);
+        }
     }
 
     void remove(Ticket ticket) {
         Order order = ticket.order;
         index.remove(ticket.account, key(order), order.row());
-        bySession.remove(ticket.account, order);
+        if (ticket.account.hasRings()) {
+            bySession.remove(ticket.account, order);
+        }
         if (order.isReduceOnly()) {
             reduceOnly.remove(ticket.account, order);
         }
@@ -57,6 +74,9 @@ public final class OpenOrders {
             removeIceberg(ticket.instrument(), order.row());
         }
         count(ticket, -1);
+        if (ticket.account.openOrders() == 0) {
+            ticket.account.setHasRings(false);
+        }
     }
 
     /** Moves the cursor to the order, if it is open. */
@@ -78,7 +98,20 @@ public final class OpenOrders {
      */
     public int selectOfSession(
             Account account, int session, int instrument, long belowId, int limit, Selection selection) {
-        return bySession.select(account, session, instrument, belowId, limit, selection);
+        if (account.hasRings()) {
+            return bySession.select(account, session, instrument, belowId, limit, selection);
+        }
+        Numbers rows = few.oldestFirst(account, session, instrument, belowId);
+        int selected = Math.min(limit, rows.size);
+        for (int next = 0; next < selected && selection != null; next++) {
+            selection.offer(rows.values[next]);
+        }
+        return selected;
+    }
+
+    /** The lowest ID above this one of a book on which the session may have orders, or 0 if there is surely none. */
+    public int nextBook(Account account, int session, int instrument) {
+        return account.hasRings() ? instrument + 1 : few.nextBook(account, session, instrument);
     }
 
     /** @param selection null to count only */
@@ -90,6 +123,14 @@ public final class OpenOrders {
         for (int row = instrument.firstIceberg(); row != NONE; row = (int) orders.get(row, Order.ICEBERGS.next())) {
             selection.offer(row);
         }
+    }
+
+    private void makeRings(Account account) {
+        Numbers rows = few.oldestFirst(account);
+        for (int next = 0; next < rows.size; next++) {
+            bySession.add(account, threaded.moveTo(rows.values[next]));
+        }
+        account.setHasRings(true);
     }
 
     private void count(Ticket ticket, int change) {

@@ -33,7 +33,7 @@ public final class Order extends Cursor {
     static final Column ORDER_REF = LAYOUT.number("orderRef");
     private static final Column PRICE = LAYOUT.unsigned("price", Layout.AMOUNT_BITS);
     private static final Column OPEN = LAYOUT.unsigned("openQuantity", Layout.AMOUNT_BITS);
-    private static final Column SHOWN = LAYOUT.unsigned("shownQuantity", Layout.AMOUNT_BITS);
+    static final Column SHOWN = LAYOUT.unsigned("shownQuantity", Layout.AMOUNT_BITS);
     private static final Column DISPLAY = LAYOUT.unsigned("displayQuantity", Layout.AMOUNT_BITS);
     private static final Column FILLED = LAYOUT.unsigned("filledQuantity", Layout.AMOUNT_BITS);
     private static final Column RESERVED_MARK = LAYOUT.unsigned("reservedMark", Layout.AMOUNT_BITS);

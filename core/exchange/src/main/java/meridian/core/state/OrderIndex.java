@@ -5,6 +5,7 @@ import static meridian.core.store.Invariant.invariant;
 import meridian.core.store.Blocks;
 import meridian.core.store.HashSalt;
 import meridian.core.store.Layout;
+import meridian.core.store.Numbers;
 import meridian.core.store.Store;
 
 /**
@@ -20,6 +21,7 @@ final class OrderIndex {
 
     private static final int KEY_SHIFT = 30;
     private static final int HASH_SHIFT = KEY_SHIFT + Layout.SHORT_ID_BITS + 1;
+    private static final long TAG = (1L << HASH_SHIFT) - (1L << KEY_SHIFT);
     private static final int FEWEST_SLOTS_PER_ENTRY = 3;
     private static final int MOST_SLOTS_PER_ENTRY = 32;
     private static final String WHOLE = "an index loses no entry";
@@ -77,6 +79,19 @@ final class OrderIndex {
         blocks.setLong(place(block, slotOf(block, key | from)), key | to);
         account.countIndexEntry(fold(key | from), -1);
         account.countIndexEntry(fold(key | to), 1);
+    }
+
+    /** Lists the row of each of the account's orders, in no order that may reach an output. It reads the whole table. */
+    void listOrders(Account account, Numbers rows) {
+        long block = account.indexBlock();
+        int sum = 0;
+        rows.clear();
+        for (int place = Blocks.start(block); place < Blocks.end(block); place++) {
+            long entry = blocks.getLong(place);
+            sum += fold(entry);
+            rows.addIf(entry != 0 & (entry & TAG) == 0 & rows.size + 1 < rows.values.length ? 1 : 0, row(entry));
+        }
+        invariant(sum == account.indexSum() && rows.size == account.openOrders(), WHOLE);
     }
 
     /** For reading ahead: the entry in the slot where a search starts. */

@@ -51,6 +51,14 @@ final class OwnersPrefetch {
         }
     }
 
+    int size() {
+        return sessions.size;
+    }
+
+    int session(int place) {
+        return sessions.values[place];
+    }
+
     int account(int place) {
         return accounts.values[place];
     }

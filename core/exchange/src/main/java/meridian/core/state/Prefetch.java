@@ -1,5 +1,7 @@
 package meridian.core.state;
 
+import static meridian.core.store.Table.NONE;
+
 import meridian.core.store.Chains;
 import meridian.core.store.Numbers;
 
@@ -12,18 +14,22 @@ import meridian.core.store.Numbers;
  * in a tight loop. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
-    /** How many of the orders that a taker will meet are fetched for it. */
-    private static final int MAKERS = 3;
+    /** The most open orders that are fetched, for each request on average. */
+    private static final int ORDERS = 3;
 
     private final Instruments instruments;
+    private final Accounts accounts;
     private final Orders orders;
     private final Levels levels;
     private final OwnersPrefetch owners;
     private final OwnersPrefetch rings;
     private final HoldingsPrefetch holdings;
+    private final SweepPrefetch sweeps;
+    private final int capacity;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
     private final long[] prices;
+    private final long[] quantities;
     private final int[] sells;
 
     // The places of new orders, and of cancels and replaces.
@@ -35,36 +41,39 @@ public final class Prefetch {
     private final Numbers changed;
 
     private final Numbers restingLevels;
-    private final Numbers takenLevels;
+
     private final Numbers leftLevels;
     private final Numbers neighbours;
 
     public Prefetch(State state, int requests) {
-        int capacity = MAKERS * requests;
+        capacity = ORDERS * requests;
         instruments = state.instruments;
+        accounts = state.accounts;
         orders = state.orders;
         levels = state.levels;
         owners = new OwnersPrefetch(state, capacity);
         rings = new OwnersPrefetch(state, requests + capacity);
         holdings = new HoldingsPrefetch(state, requests + capacity);
+        sweeps = new SweepPrefetch(state, requests);
         prices = new long[requests];
+        quantities = new long[requests];
         sells = new int[requests];
         placing = new Numbers(requests);
         changing = new Numbers(requests);
         books = new Numbers(capacity);
         changed = new Numbers(capacity);
         restingLevels = new Numbers(requests);
-        takenLevels = new Numbers(requests);
+
         leftLevels = new Numbers(capacity);
         neighbours = new Numbers(4 * capacity);
     }
 
-    public void expectOrder(int session, long orderRef, int instrument, boolean selling, long price) {
+    public void expectOrder(int session, long orderRef, int instrument, boolean selling, long price, long quantity) {
         int place = owners.expect(session, orderRef);
-        rings.expectRing(session, instrument);
         placing.add(place);
         books.add(instrument);
         sells[place] = selling ? 1 : 0;
+        quantities[place] = quantity;
         prices[place] = price;
     }
 
@@ -83,13 +92,14 @@ public final class Prefetch {
             instruments.touchWhole(books);
             owners.run();
             listPlaced();
+            int joinedRings = rings.size();
             listNamed();
-            listMakers();
+            sweeps.run(changed, capacity);
             touchAroundChanged();
             listChanges();
             owners.run();
             rings.run();
-            touchQueueEnds();
+            touchQueueEnds(joinedRings);
             holdings.run();
         }
         owners.clear();
@@ -105,16 +115,20 @@ public final class Prefetch {
             Instrument instrument = instruments.peek(books.values[index]);
             if (instrument != null) {
                 holdings.expectOrder(owners.account(place), instrument, sells[place]);
-                listArrival(owners.account(place), instrument, sells[place], prices[place]);
+                listArrival(owners.account(place), instrument, sells[place], prices[place], quantities[place]);
+                if (Account.peekHasRings(accounts, owners.account(place))) {
+                    rings.expectRing(owners.session(place), instrument.id());
+                }
             }
         }
     }
 
-    private void listArrival(int account, Instrument instrument, int sells, long price) {
+    private void listArrival(int account, Instrument instrument, int sells, long price, long quantity) {
         long best = instrument.bestPriceFacing(sells);
         if (best != 0 && (price == 0 || (price - best) * (1 - 2 * sells) >= 0)) {
             holdings.expectTrade(account, instrument);
-            takenLevels.add(Chains.hash(Ladder.rung(instrument, 1 - sells, best)));
+            long last = price == 0 ? Long.MAX_VALUE : Ladder.rung(instrument, 1 - sells, price);
+            sweeps.expect(Ladder.rung(instrument, 1 - sells, best), last, quantity);
         } else {
             restingLevels.add(Chains.hash(Ladder.rung(instrument, sells, price)));
         }
@@ -126,18 +140,6 @@ public final class Prefetch {
             changed.add(owners.order(changing.values[index]));
         }
         owners.clear();
-    }
-
-    private void listMakers() {
-        levels.chains().touchRows(takenLevels);
-        int from = changed.size;
-        for (int index = 0; index < takenLevels.size; index++) {
-            changed.add((int) levels.peek(takenLevels.values[index], Level.FIRST));
-        }
-        for (int end = from + MAKERS * takenLevels.size; changed.size < end; from++) {
-            changed.add((int) orders.peek(changed.values[from], Order.QUEUE.next()));
-        }
-        takenLevels.clear();
     }
 
     private void touchAroundChanged() {
@@ -169,7 +171,9 @@ public final class Prefetch {
             }
             int account = (int) orders.peek(order, Order.ACCOUNT);
             holdings.expectRelease(account, instrument, (int) orders.peek(order, Order.HOLDING));
-            rings.expectRing((int) orders.peek(order, Order.SESSION), instrument.id());
+            if (orders.peek(order, Order.OF_SESSION.next()) != NONE) {
+                rings.expectRing((int) orders.peek(order, Order.SESSION), instrument.id());
+            }
             if (index >= changing.size) {
                 owners.expect((int) orders.peek(order, Order.SESSION), orders.peek(order, Order.ORDER_REF));
                 holdings.expectTrade(account, instrument);
@@ -180,12 +184,12 @@ public final class Prefetch {
         }
     }
 
-    private void touchQueueEnds() {
+    private void touchQueueEnds(int joinedRings) {
         levels.chains().touchRows(restingLevels);
         for (int index = 0; index < restingLevels.size; index++) {
             neighbours.add((int) levels.peek(restingLevels.values[index], Level.LAST));
         }
-        for (int index = 0; index < placing.size; index++) {
+        for (int index = 0; index < joinedRings; index++) {
             neighbours.add(rings.order(index));
         }
         orders.touch(neighbours, 0);

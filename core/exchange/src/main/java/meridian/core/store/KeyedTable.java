@@ -20,6 +20,15 @@ public abstract class KeyedTable extends PooledTable {
         return row;
     }
 
+    /** For reading ahead: as {@link #find}, but it checks nothing and soon gives up. */
+    public final int peekRow(long key) {
+        int row = chains.first(Chains.hash(key));
+        for (int step = 0; step < 2 && row != NONE && getLong(row * width + Words.KEY) != key; step++) {
+            row = (int) getLong(row * width + Chains.LINK);
+        }
+        return row;
+    }
+
     /** For reading ahead. */
     public final Chains chains() {
         return chains;

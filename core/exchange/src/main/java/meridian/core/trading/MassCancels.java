@@ -127,13 +127,24 @@ public final class MassCancels {
 
     private boolean workOnSession(int sessionId, int instrument, long belowId, CancelReason reason) {
         session.moveTo(sessionId);
-        int last = instrument == ALL_INSTRUMENTS ? state.instruments.highestRow() : instrument;
-        for (int book = Math.max(1, instrument); book <= last && session.openOrders() > 0; book++) {
-            budget -= cancels.oldest(account, sessionId, book, belowId, budget, reason);
-            if (budget == 0 && state.openOrders.selectOfSession(account, sessionId, book, belowId, 1, null) > 0) {
+        if (instrument != ALL_INSTRUMENTS) {
+            return session.openOrders() == 0 || workOnBook(instrument, belowId, reason);
+        }
+        for (int book = nextBook(0); book != 0; book = nextBook(book)) {
+            if (!workOnBook(book, belowId, reason)) {
                 return false;
             }
         }
         return true;
+    }
+
+    private int nextBook(int after) {
+        boolean mayBeMore = session.openOrders() > 0 && after < state.instruments.highestRow();
+        return mayBeMore ? state.openOrders.nextBook(account, session.id(), after) : 0;
+    }
+
+    private boolean workOnBook(int book, long belowId, CancelReason reason) {
+        budget -= cancels.oldest(account, session.id(), book, belowId, budget, reason);
+        return budget > 0 || state.openOrders.selectOfSession(account, session.id(), book, belowId, 1, null) == 0;
     }
 }
