@@ -71,6 +71,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [045](045-the-core-grows-on-another-thread.md) The core's memory is made on another thread
 - [046](046-an-estimate-of-margin-with-a-doubt.md) Margin is estimated on both sides, and the doubt grows only as marks move
 - [047](047-a-third-round-on-the-core.md) A third round on the core finds little, and two million a second is still missed
+- [170](170-four-threads-gain-two-fifths.md) Four threads give the same bytes, but gain only two fifths, so the core keeps one
+- [171](171-guess-check-and-take-back.md) A staged core can keep today's answers, by guessing and taking back
+- [172](172-rings-only-for-large-accounts.md) Rings only for large accounts, and sweeps read ahead by quantity
 
 ## The reference model
 
