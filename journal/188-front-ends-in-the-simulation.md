@@ -25,9 +25,9 @@ added, which said little: its load never ran out of credits, and its clients hid
 
 **Checks that changed.** "One replica's fault disconnects nobody" failed on a seed in which a burst of orders had overflowed the miniature rings of
 two other replicas, just before a fault of one millisecond. Such runs were excused for a while. Then the foremost witness learnt to wait for the others
-rather than overfill its rings, and the excuse was taken out. **That cure is not complete.** At `3355676`, seed 5665 fails: a burst overflows the market data
-rings of two witnesses that are not the foremost, and three readers are disconnected during an unrelated fault. It needs more output between two cycles of a
-role than its ring holds, in both of a front end's replicas.
+rather than overfill its rings, and the excuse was taken out. **That cure is not complete.** At `ee9334c`, of seeds 1 to 10,000 (15,000 runs), 5665 and 8493 fail. In each a burst overflows the market data
+rings of both replicas that serve a front end, and three readers are disconnected during another fault. The rings are a few kilobytes here,
+and no reader got a wrong message.
 "No order is shed within a second" failed once desks began, by design, to shed after 100 ms in a lasting overload. It now demands those 100 ms, and
 that some request has waited a second, with no calm half second since. Nobody else has yet checked that change.
 
