@@ -13,7 +13,7 @@ import org.agrona.DirectBuffer;
 /** The books that one thread is copying, a few at a time and in the order asked for. */
 public final class BookCopies {
     /** Every feed message is shown to each of these. */
-    private static final int MAX_RUNNING = 8;
+    private static final int MAX_RUNNING = 32;
 
     private final ReplicaPair replicas;
     private final Queue<Job> waiting = new ArrayDeque<>();
