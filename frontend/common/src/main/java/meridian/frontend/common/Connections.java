@@ -13,10 +13,12 @@ import meridian.protocol.soup.Notice;
 /** One thread's connections. Those with something to do are served in turn; the others are only visited for their timers. */
 final class Connections {
     private static final int MAX_STRANGERS = 1_024;
-    private static final int SERVED_PER_CYCLE = 128;
+
+    /** Only 16 sockets are accepted between cycles, so long ones would keep out the clients of a front end that has died. */
+    private static final int SERVED_PER_CYCLE = 48;
 
     /** On a thread that is short of processor time a round then takes longer, instead of crowding out everything else. */
-    private static final int VISITED_PER_CYCLE = 64;
+    private static final int VISITED_PER_CYCLE = 32;
 
     private static final long VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 

@@ -14,7 +14,7 @@ final class Conflation {
     static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     /** A popular book has thousands of subscribers, and the feeds that leave nothing out must not wait for all their writes. */
-    private static final int SUBSCRIBERS_PER_CYCLE = 64;
+    private static final int SUBSCRIBERS_PER_CYCLE = 32;
 
     private final BookCopies copies;
     private final ConflatedBook[] books = new ConflatedBook[Feeds.MAX_INSTRUMENT_ID + 1];
