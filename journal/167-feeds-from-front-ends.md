@@ -48,4 +48,26 @@ A disabled session must hear nothing from that record on. The old roles read the
 
 ## Runs
 
-RUNS
+Unless it says otherwise, a run had 24 processors of a machine with a load average of 50 to 120, of which it got 5 to 10. Each front end then had one thread for feeds. These runs show that the bytes are right. They do not show
+how fast the venue is.
+
+| Run | Result |
+|---|---|
+| The audience of 5,050, at 20,000 requests a second | Passed. Market data's p99 was 55 ms, and the front ends took 0.95 processors |
+| `audience.toml`, twice, and once with 300 sessions | **Failed**, for orders too: waits of 17 to 94 s, and subscribers 15 to 121 s behind. Nothing received was wrong |
+| `audience.toml` cut to 22 s, on an idle machine with 32 Zen 3 processors, at `b791a41` | Market data's p99 was 102 ms, with no violation of its own, and the front ends took 1.9 processors. It **failed** on 1,305 late outcomes of orders in the warm-up |
+| `crash.toml` there, with the core saturated | **Drop copy fell 8 s behind**, and market data 0.7 s. One thread of the load read all the FIX and all the feeds, which we think was the cause. Firms now have threads of their own, and the run has not been repeated |
+| `crash.toml` cut to 600 sessions and 105,000 a second, after that change | Passed, but the p99 of market data was 220 ms, of drop copy 807 ms, and of the generator itself 762 ms |
+
+[A workload with faults](../experiments/feed-attacks/audience-faults.toml) pauses, kills and corrupts replicas, and pauses and kills front ends, under that audience at 10,000 requests a second. **It does not pass yet.** Nothing
+received was ever wrong, but thousands of subscribers who must move at once were over 2 s behind.
+
+| After | Worst lag |
+|---|---|
+| The first build | 12.7 s |
+| No change but tracing, while the machine was less busy | Passed |
+| Bounding the visits in a cycle | 4.8 s, and then 5.3 s |
+| Copying 32 books at once instead of 8 | 6.2 s. Tracing showed 49 to 90 cycles a second, and so at most 1,440 accepted sockets. Clients gave up in the kernel's queue and came again |
+| Shorter cycles | 3.3 s, after the pause of a front end |
+
+Next, run it on an idle machine. If it fails there too, accept more than 16 sockets between cycles on these ports.
