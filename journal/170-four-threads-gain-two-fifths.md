@@ -67,7 +67,8 @@ threads took between 1.0 and 1.3 times the work of four lanes on one. We also ex
 - The search for theft judged 2.9 million records of a staged core, and found nothing.
 - Three planted races were all caught.
 - A cluster whose replicas, witnesses included, had one, two and four threads ran `small-crash.toml` once. Nobody was fenced, and the checker reproduced every output. **The run failed** all the same, with 120
-  late outcomes. The five that were printed waited 2.4 s, among the first orders of 18 cold JVMs on eight processors. We did not run it on one thread to compare, nor at full size.
+  late outcomes. The five that were printed waited 2.4 s, among the first orders of 18 cold JVMs on eight processors. With one thread everywhere it failed too, with 113.
+  But p99 was then 136 ms, against 1,188 ms with threads, so **where processors are short the threads do harm**. We did not run `crash.toml` itself on a cluster.
 
 **Choice.** The core keeps one thread. A gain of two fifths for nearly three times the processor time does not pay for 2,500 more lines, on machines that are short of processors
 ([006](006-one-machine-at-peak.md)). A quiet machine might show half as much again; twice is out of this design's reach. We took [172](172-rings-only-for-large-accounts.md) from the work instead.

@@ -4,13 +4,13 @@
 ([122](122-paying-for-requests.md)). Every order paid for them, while one request in a thousand used them. More threads did not win the time back ([170](170-four-threads-gain-two-fifths.md)).
 
 **Method.** The builds [took turns](../experiments/core-turns) in one JVM on the workloads' tapes, and ended on the same chain. The machine was busy with other work. Each figure is one sitting's time as a share of that of `af3bdee`,
-which took 888 and 944 ns a record at peak and 1,898 and 2,221 in the crash.
+which took 888 to 1,016 ns a record at peak and 1,898 and 2,221 in the crash.
 
 | Option | `peak.toml` | `crash.toml` | Verdict |
 |---|---|---|---|
 | Rings found through a grid of sessions and books, with sweeps read ahead, as in the staged core | 0.99; 0.98 | 0.92; 0.88 | No gain at peak, and 100 MB more |
 | Rings only from an account's 128th order on | 0.88 | 0.91; 0.88 | |
-| **That, with sweeps read ahead** | 0.94 | 0.85 | Chosen |
+| **That, with sweeps read ahead** | 0.94; 0.92 | 0.85 | Chosen |
 
 One more sitting ran both workloads at once and was far slower for every build. It gave 0.94 and 0.74 for the second option, and 0.85 and 0.72 for the third.
 
