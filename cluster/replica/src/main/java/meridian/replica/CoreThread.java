@@ -107,7 +107,8 @@ final class CoreThread implements Duty {
         if (halfFull != output.isHalfFullAfter(standing.certified())) {
             halfFull = !halfFull;
         }
-        int records = archiveHasRoom && !(halfFull && mayHoldBack) ? follower.apply(nowNanos) : 0;
+        boolean mayApply = rolesHaveRoom(nowNanos) && archiveHasRoom && !(halfFull && mayHoldBack);
+        int records = mayApply ? follower.apply(nowNanos) : 0;
         if (records > 0) {
             replicaThread.wakeUp();
             for (RoleLine line : lines) {
@@ -125,6 +126,14 @@ final class CoreThread implements Duty {
             replicaThread.wakeUp();
         }
         return records + looks;
+    }
+
+    private boolean rolesHaveRoom(long nowNanos) {
+        boolean room = true;
+        for (RoleLine line : lines) {
+            room &= !line.holdsCoreBack(nowNanos);
+        }
+        return room;
     }
 
     private void dropCore() {

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** How a role's thread waits. Being woken costs both threads a system call, and a nap adds to the wait of whatever comes. */
 enum Pace {
-    /** Output keeps coming, and no order waits for it. It is taken in batches, and nobody wakes the thread. */
+    /** Output keeps coming, and no order waits for it. It is taken in batches, and only a ring that is filling up wakes the thread. */
     BATCHING(TimeUnit.MILLISECONDS.toNanos(1)),
     /** Woken for its own output and answers. It sees by itself that other records have been certified. */
     ATTENTIVE(TimeUnit.MILLISECONDS.toNanos(10)),

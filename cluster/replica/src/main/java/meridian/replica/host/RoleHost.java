@@ -17,7 +17,7 @@ import meridian.stream.ingress.SequencerClient;
 
 /**
  * One role's thread. It opens the role while the replica is live, and closes it when the replica is not, or when the role has
- * fallen so far behind that output was lost. Nobody waits for it.
+ * fallen so far behind that output was lost. The core waits for it only briefly ({@link GraceForRole}).
  */
 public final class RoleHost implements Duty {
     private static final long CLOSED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

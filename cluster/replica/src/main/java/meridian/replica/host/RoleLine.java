@@ -9,6 +9,7 @@ public final class RoleLine {
     private final Standing standing;
     private final OutputRing ring;
     private final Network roleThread;
+    private final GraceForRole grace;
     /** Null while the role is closed. Each opening has its own, so no role gets its predecessor's answers. */
     private volatile Looks<Core> looks;
 
@@ -19,6 +20,7 @@ public final class RoleLine {
         this.standing = standing;
         this.ring = ring;
         this.roleThread = roleThread;
+        grace = new GraceForRole(ring);
     }
 
     public OutputRing ring() {
@@ -43,6 +45,11 @@ public final class RoleLine {
         return true;
     }
 
+    /** For the core's thread. Whether to apply nothing for now, so that the role can make room. */
+    public boolean holdsCoreBack(long nowNanos) {
+        return grace.holdsCoreBack(nowNanos) && isServing();
+    }
+
     /** A role that is closed has output to skip whether or not any is certified. */
     public void onApplied() {
         if (ring.isFillingUp() && looks == null) {
@@ -53,7 +60,7 @@ public final class RoleLine {
     /** For the replica's thread, once more has been certified. */
     public void onCertified() {
         Looks<Core> open = looks;
-        if (open == null || pace == Pace.BATCHING) {
+        if (open == null || (pace == Pace.BATCHING && !ring.isFillingUp())) {
             return;
         }
         if (pace == Pace.ASLEEP || ring.hasUntaken() || open.nextAnswer() != null) {

@@ -118,6 +118,11 @@ public final class OutputRing implements OutputHandler {
         return published - taken > capacity / 4;
     }
 
+    /** For any thread. Until then there is room for a cycle's output, and for a large record at its end. */
+    public boolean isNearlyFull() {
+        return published - taken > capacity / 8 * 5;
+    }
+
     /** The last record some of whose output was dropped; 0 if none. */
     public long lostThrough() {
         return lostThrough;
