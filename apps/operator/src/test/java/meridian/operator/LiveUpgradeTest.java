@@ -25,21 +25,22 @@ import meridian.platform.NodeRole;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator's day on real processes that speak TLS, from the previous distribution to the current and back. */
 class LiveUpgradeTest {
     private LocalCluster cluster;
 
-    @BeforeEach
-    void startOnThePreviousDistribution(@TempDir Path directory) {
-        var layout = Layout.COMPACT
-                .withTwoFrontEnds(directory)
+    private void startOnThePreviousDistribution(Layout kind, Path directory) {
+        var layout = kind.withTwoFrontEnds(directory)
                 .nodes(NodeRole.RISK, 1)
                 .nodes(NodeRole.SNAPSHOTTER, 1)
                 .withKeys();
+        if (kind == Layout.SPREAD) {
+            layout.nodes(NodeRole.MARKETDATA, 1).nodes(NodeRole.DROPCOPY, 1);
+        }
         cluster = LocalCluster.create(
                 layout,
                 node -> Launch.supervised().with(Distribution.previous()).withFlags("-XX:TieredStopAtLevel=1"));
@@ -53,15 +54,18 @@ class LiveUpgradeTest {
         cluster.close();
     }
 
-    @Test
-    void theVenueIsUpgradedAndRolledBackWhileItTrades() {
+    @ParameterizedTest
+    @CsvSource({"COMPACT, risk-1, frontend-1, 12", "SPREAD, gateway-1, marketdata-1, 16"})
+    void theVenueIsUpgradedAndRolledBackWhileItTrades(
+            Layout layout, String fourthReplica, String leftStopped, int nodes, @TempDir Path directory) {
+        startOnThePreviousDistribution(layout, directory);
         assertThat(meridian("order buy 0.01 BTC-USD")).contains("filled 0.01000000 at 60030.00, fee 0.300150 USD");
-        assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, risk-1");
+        assertThat(meridian("activate 2")).contains("refused", "matching-1, matching-2, matching-3, " + fourthReplica);
         assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("FeatureNotActive");
 
         whileBobTrades(() -> {
             assertThatThrownBy(() -> rollOneNode(Distribution.current())).isInstanceOf(CancellationException.class);
-            cluster.process("frontend-1").stop(); // As if a second run had been interrupted in mid-step.
+            cluster.process(leftStopped).stop(); // As if a second run had been interrupted in mid-step.
             int replaced = new RollingUpgrade(cluster, Distribution.current(), line -> {}).run();
             assertThat(replaced).isEqualTo(cluster.config().nodes().size() - 1);
         });
@@ -82,7 +86,7 @@ class LiveUpgradeTest {
         restartRiskBeforeItsSnapshotter();
         assertThat(meridian("status"))
                 .containsPattern("risk-1 .* knows rules up to 1")
-                .contains("12 of 12 nodes are ready");
+                .contains(nodes + " of " + nodes + " nodes are ready");
     }
 
     /** As in a cold start: it must not give up on the rolled-back rules in history before it has seen a snapshot. */
