@@ -55,6 +55,11 @@ final class RejectingVenue implements Duty, LinkHandler {
         return attested;
     }
 
+    /** If not, the block's other records were waiting for any core that stood at this one. */
+    static boolean endsABlock(long sequence) {
+        return sequence <= 1 || (sequence - 1) % ORDERS_PER_BLOCK == 0;
+    }
+
     void passAttestations(boolean passes) {
         passesAttestations = passes;
     }

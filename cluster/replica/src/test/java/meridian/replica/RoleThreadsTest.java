@@ -60,11 +60,11 @@ class RoleThreadsTest {
     }
 
     @Test
-    void everyAnswerComesAtItsPlaceInTheOutput() {
+    void everyAnswerComesAtItsPlaceInTheOutputEvenWhileRecordsWait() {
         long until = venue.attested() + MANY_RECORDS;
 
         await(() -> gateway.certified > until && dropCopy.certified > until);
-        await(() -> gateway.answers.get() > 1_000 && dropCopy.answers.get() > 1_000);
+        await(() -> gateway.answersUnderLoad.get() > 1_000 && dropCopy.answersUnderLoad.get() > 1_000);
     }
 
     @Test
@@ -106,7 +106,7 @@ class RoleThreadsTest {
 
     private static final class Checking implements RoleFactory {
         final AtomicInteger openings = new AtomicInteger();
-        final AtomicLong answers = new AtomicLong();
+        final AtomicLong answersUnderLoad = new AtomicLong();
         final boolean onOrderPath;
         volatile CompletableFuture<Void> stall = CompletableFuture.completedFuture(null);
         volatile long certified;
@@ -150,7 +150,7 @@ class RoleThreadsTest {
                         assertThat(closed).isFalse();
                         assertThat(question).isEqualTo(answered++);
                         assertThat(sequence).isEqualTo(lastRecord).isEqualTo(replica.certified());
-                        answers.incrementAndGet();
+                        answersUnderLoad.addAndGet(RejectingVenue.endsABlock(sequence) ? 0 : 1);
                     });
                     stall.join();
                     return 0;
