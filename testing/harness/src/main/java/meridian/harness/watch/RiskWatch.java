@@ -21,13 +21,16 @@ final class RiskWatch {
     }
 
     /**
-     * One that does not answer, or has gone back to a snapshot, is taken to be at the furthest that it was seen. Otherwise it
-     * would seem to have been behind ever since that snapshot, although it was seen to be current.
+     * One that does not answer is taken to be where it was last seen. One that has gone back to an old snapshot is late from the
+     * moment that this is seen, and not ever since that snapshot, because it was seen to be current meanwhile.
      */
     void onStatus(NodeStatus status, long askedNanos) {
         long reportedNanos = TimeUnit.MILLISECONDS.toNanos(status.number("sequence_time_ms"));
-        stampNanos = reportedNanos == 0 ? stampNanos : seen ? Math.max(stampNanos, reportedNanos) : reportedNanos;
-        seen |= reportedNanos != 0;
+        if (reportedNanos != 0) {
+            long justLateNanos = askedNanos - TwoSeconds.NANOS - 1;
+            stampNanos = seen ? Math.max(reportedNanos, Math.min(stampNanos, justLateNanos)) : reportedNanos;
+            seen = true;
+        }
         if (askedNanos - stampNanos > TwoSeconds.NANOS) {
             delays.add(new Delay(NodeRole.RISK, name, stampNanos, askedNanos));
         }

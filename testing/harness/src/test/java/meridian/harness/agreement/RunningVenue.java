@@ -38,7 +38,7 @@ final class RunningVenue implements AutoCloseable {
     /** A second session of Bob's, which can make history faster than the example's rate limit allows. */
     private static final int BOB_UNLIMITED = 20;
 
-    /** Fewer than a desk always has credits for, so that none is shed on a slow machine. */
+    /** Few enough to be answered within the second after which a desk sheds, even on a slow machine. */
     private static final int ORDERS_AT_ONCE = 500;
 
     final LocalCluster cluster;

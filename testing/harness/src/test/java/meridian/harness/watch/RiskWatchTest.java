@@ -32,12 +32,16 @@ class RiskWatchTest {
     }
 
     @Test
-    void oneThatGoesBackToASnapshotIsBehindOnlyFromWhenItWasLastCurrent() {
+    void oneThatGoesBackToASnapshotIsLateAtOnceButNotBefore() {
         watch.onStatus(at(20_000), 20 * SECOND);
         watch.onStatus(at(1_000), 21 * SECOND);
         watch.onStatus(at(5_000), 23 * SECOND);
+        watch.onStatus(at(24_000), 24 * SECOND);
 
-        assertThat(watch.delays()).containsExactly(new Delay(NodeRole.RISK, "risk-1", 20 * SECOND, 23 * SECOND));
+        assertThat(watch.delays())
+                .containsExactly(
+                        new Delay(NodeRole.RISK, "risk-1", 19 * SECOND - 1, 21 * SECOND),
+                        new Delay(NodeRole.RISK, "risk-1", 19 * SECOND - 1, 23 * SECOND));
     }
 
     @Test
