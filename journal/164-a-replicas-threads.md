@@ -56,6 +56,7 @@ it takes 6 to 7%, and a risk replica 4.5%. Both leave out the compiler. The goal
 
 At first a witness never paused for the others, so that nothing could stop it from attesting. The simulation then found bursts that overfilled the same ring in all three witnesses, and so disconnected every client
 (2 of 1,200 seeds, once an excuse for it was taken out of the test). Now the foremost witness pauses, as a gateway always did. It has attested all that it has applied, and nobody waits for it. 2,400 seeds pass without the excuse.
+Two in 10,000 did not, because the core did not wait for a role that was merely late. Now it does, for 50 ms (see [188](188-front-ends-in-the-simulation.md)).
 
 ## What the tests cannot see
 

@@ -15,8 +15,8 @@
 promise is then excused. A random schedule therefore tests that promise for less of its time than in the spread layout, so chaos should be run in both.
 
 **A mistake in the judge.** A roll failed with `RISK_BEHIND` for `risk-1`, while it was being restarted. That is allowed so long as the other keeps up, and the logs showed that `risk-2` had. But `risk-2` was restarted next, and
-was seen replaying from an old snapshot, from which the judge concluded that it had been behind ever since that snapshot. `RiskWatch` now takes a replica to be at the furthest point that it was seen at. It forgives nothing more, except the first
-2 s after a replica has gone back, which takes a restart or a fence.
+was seen replaying from an old snapshot, from which the judge concluded that it had been behind ever since that snapshot. `RiskWatch` now counts such a replica as late from the moment that it is seen to have gone back, and no earlier.
+A first repair, which took it to be at the furthest point seen, forgave it 2 s.
 
 **Two failures that we have not explained.** Of 20 chaos seeds in the compact layout and 11 in the spread one, compact seed 25 and spread seed 34 failed on late outcomes. They ran side by side on an overloaded
 machine, and the load generator was itself 1.5 s late. Seed 34 had an election that no fault explains. In seed 25 every desk for orders had a gap in its output, while one witness was isolated and another
