@@ -42,7 +42,12 @@ class Link(asyncio.Protocol):
         self.open = False
         self.transport.close()
 
+    def note(self, what):
+        self.client.recorder.note(what, node=self.node.name, session=self.client.session)
+
     def connection_lost(self, error):
+        if self.open:
+            self.note("closed_by_venue")
         self.open = False
 
 
@@ -76,6 +81,7 @@ class Client:
                 await asyncio.sleep(0.05)
                 if self.has_lost_patience():
                     self.silences += 1
+                    link.note("gave_up")
                     break
                 if time.monotonic() - link.spoke > 1:
                     self.heartbeat()

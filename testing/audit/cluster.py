@@ -12,15 +12,13 @@ import urllib.request
 from pathlib import Path
 
 import wire
+from layouts import FRONT_ENDS, LAYOUTS
 
-ROLES = {"sequencer": 3, "relay": 2, "matching": 3, "gateway": 3, "risk": 2, "marketdata": 2, "dropcopy": 2,
-         "snapshotter": 2, "orders": 3, "feeds": 2, "clearing": 2}
-FRONT_ENDS = {"gateway": "orders", "marketdata": "feeds", "dropcopy": "clearing"}
 # Small enough that a short run compacts logs, takes snapshots and replays from the archive.
 SETTINGS = {"initial_rules": 1, "segment_mb": 1, "snapshot_every_messages": 20_000, "recent_output_mb": 8,
             "warm_up_ms": 0}
 JVM_FLAGS = "-Xms256m -XX:TieredStopAtLevel=1"
-PORTS_EACH = 4
+PORTS_EACH = 7  # As many as a node with four roles has.
 PORT_ATTEMPTS = 1_000
 OUTGOING_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")
 PATIENCE_SECONDS = 45
@@ -150,16 +148,17 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, launcher, directory, recorder):
+    def __init__(self, launcher, directory, recorder, layout, first_port):
         self.launcher, self.directory, self.recorder = launcher, directory, recorder
         self.file, self.nodes = directory / "cluster.toml", {}
-        port = free_ports(PORTS_EACH * sum(ROLES.values()))
+        kinds = LAYOUTS[layout]
+        port = first_port or free_ports(PORTS_EACH * sum(count for _, count in kinds.values()))
         lines = ['name = "audit"', f'operator_credential = "{wire.credential(1).hex()}"', "[settings]"]
         lines += [f"{key} = {value}" for key, value in SETTINGS.items()]
-        for role, count in ROLES.items():
-            for name in (f"{role}-{number + 1}" for number in range(count)):
-                self.nodes[name] = Node(self, role, name, port)
-                lines += ["[[node]]", f"id = {len(self.nodes)}", f'name = "{name}"', f'roles = ["{role}"]',
+        for kind, (roles, count) in kinds.items():
+            for name in (f"{kind}-{number + 1}" for number in range(count)):
+                self.nodes[name] = Node(self, kind, name, port)
+                lines += ["[[node]]", f"id = {len(self.nodes)}", f'name = "{name}"', f"roles = {json.dumps(roles)}",
                           'host = "127.0.0.1"', f"port = {port}", f'directory = "{name}"']
                 port += PORTS_EACH
         directory.mkdir()

@@ -28,6 +28,8 @@ class Connection:
     session: int
     asked: int = 0  # The first response wanted,
     first: int = 0  # and the one that Login Accepted announced.
+    accepted: int = 0  # When the login was.
+    first_sent: dict = field(default_factory=dict)  # Client order ID: when it was first sent here.
     sent: list = field(default_factory=list)
     received: list = field(default_factory=list)
     notices: list = field(default_factory=list)
@@ -35,21 +37,25 @@ class Connection:
     def __str__(self):
         return f"session {self.session} at {self.node}"
 
-    def on_sent(self, _, packet):
+    def on_sent(self, nanos, packet):
         if self.role == "clearing":
             return
         if packet[:1] == b"L":
             self.asked = int(packet[-20:])
         elif packet[:1] == b"U":
             self.sent.append(wire.decode(packet[1:]))
+            if self.role == "orders":
+                self.first_sent.setdefault(self.sent[-1].clientOrderId, nanos)
 
     def on_received(self, nanos, packet):
         if self.role == "clearing":
             self.received.append(Timed(nanos, packet))
+            if packet[fix.TYPE] == fix.LOGON:
+                self.accepted = self.accepted or nanos
         elif packet[:1] == b"S":
             self.received.append(Timed(nanos, wire.decode(packet[1:])))
         elif packet[:1] == b"A":
-            self.first = int(packet[11:])
+            self.first, self.accepted = int(packet[11:]), nanos
         elif packet[:1] == b"+":
             self.notices.append(packet[1:].decode())
 
@@ -70,6 +76,10 @@ class Evidence:
 
     def noted(self, *kinds):
         return [note for note in self.notes if note["what"] in kinds]
+
+    @property
+    def layout(self):
+        return self.noted("layout")[0]["name"]
 
     @functools.cached_property
     def drained(self):

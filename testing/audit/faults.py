@@ -1,4 +1,4 @@
-"""The faults, in acts. Those of one act overlap; between acts every node must become ready again by itself."""
+"""The faults, in acts, for the spread layout. Those of one act overlap; between acts every node must become ready again by itself."""
 
 import contextlib
 import os
@@ -10,15 +10,17 @@ FAULT_SECONDS = 2.5  # Longer than the promised wait, so that sitting a fault ou
 
 
 class Faults:
-    def __init__(self, cluster, activate, evidence):
-        self.cluster, self.activate, self.evidence = cluster, activate, evidence
+    def __init__(self, cluster, activate, rush, evidence):
+        self.cluster, self.activate, self.rush, self.evidence = cluster, activate, rush, evidence
         self.note, self.named, self.commands = cluster.recorder.note, cluster.named, []
         self.with_front_ends = cluster.with_front_ends
 
+    def acts(self):
+        return (self.copy_disks, self.kill, self.freeze, self.switch_rules, self.wipe, self.corrupt, self.stale_disks,
+                self.roll_back, self.lose_the_sequencers, self.lose_the_witnesses, self.kill_everything)
+
     def run(self):
-        for act in (self.copy_disks, self.kill, self.freeze, self.switch_rules, self.wipe, self.corrupt,
-                    self.stale_disks, self.roll_back, self.lose_the_sequencers, self.lose_the_witnesses,
-                    self.kill_everything):
+        for act in self.acts():
             print(f"  {time.strftime('%T')} {act.__name__.replace('_', ' ')}", flush=True)
             self.note("act", name=act.__name__, load=os.getloadavg()[0] / os.cpu_count())
             act()
@@ -60,9 +62,12 @@ class Faults:
             for node in nodes:
                 node.wipe()
 
+    def lead_with_another_than(self, dies_next):
+        """So that the relays then depend on a sequencer which they have had to pass over."""
+        self.cluster.give_the_lead_to(next(node for node in self.cluster.of("sequencer") if node is not dies_next))
+
     def corrupt(self):
-        # Not the one that dies next, so that the relays then depend on a sequencer which they have had to pass over.
-        self.cluster.give_the_lead_to(next(node for node in self.cluster.of("sequencer") if node is not self.stale_sequencer))
+        self.lead_with_another_than(self.stale_sequencer)
         wild = self.cluster.followers()[0]
         wild.fault("clock", "offset_s=3600")
         others = self.named("gateway-2 marketdata-2 dropcopy-1 risk-1 snapshotter-2")
@@ -95,11 +100,14 @@ class Faults:
             self.note("no_majority", of=name, since=since)
 
     def kill_everything(self):
+        self.kill_everything_and_damage("snapshotter-1")
+
+    def kill_everything_and_damage(self, snapshotter):
         with self.outage():
             with dead(list(self.cluster.nodes.values())):
                 self.stale_sequencer.restore_old_disk()
                 self.cluster.nodes["relay-2"].scribble("stream/*")
-                self.cluster.nodes["snapshotter-1"].scribble("snapshots/*")
+                self.cluster.nodes[snapshotter].scribble("snapshots/*")
             self.cluster.await_ready()
 
     @contextlib.contextmanager

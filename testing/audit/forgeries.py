@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import fix
+import front_ends
 import promises
 import wire
 from evidence import Timed
@@ -72,6 +73,22 @@ def without_notes(evidence, what):
     return replace(evidence, notes=[note for note in evidence.notes if note["what"] != what])
 
 
+def delay_in_a_replicas_fault(evidence):
+    since = evidence.noted("unnoticed")[0]["since"]
+    held = next(evidence.outcomes[key] for key, intent in evidence.intents.items() if intent.nanos > since + 10**9)
+    delay = front_ends.worst_waits(evidence)[0] + front_ends.ADDED_WAIT_NANOS
+    return doctor(evidence, "orders", lambda timed: timed is held, lambda _: [held._replace(nanos=held.nanos + delay)])
+
+
+def close_in_a_replicas_fault(evidence):
+    return replace(evidence, notes=evidence.notes + [{"what": "closed_by_venue", "nanos": evidence.noted("unnoticed")[0]["nanos"]}])
+
+
+def restart_earlier(evidence):
+    restart = evidence.noted("restart")[0]
+    return replace(evidence, notes=evidence.notes + [restart | {"nanos": restart["nanos"] - front_ends.FIRST_LOGIN_NANOS}])
+
+
 # The check, the violation that it must find, and the forgery.
 FORGERIES = (
     (promises.on_a_majority_of_disks, "not on a majority", cut_two_disks_short),
@@ -101,4 +118,9 @@ FORGERIES = (
     (promises.rules_switch_at_one_number, "wrong rules",
      lambda real: doctor(real, "orders", a(wire.OrderReplaced), with_fields(keptPlace=1))),
     (promises.venue_time_is_sane, "wild time", lambda real: doctor(real, "orders", a(wire.Done), with_fields(time=0))),
+)
+COMPACT_FORGERIES = (
+    (front_ends.a_replica_is_not_missed, "delayed", delay_in_a_replicas_fault),
+    (front_ends.a_replica_is_not_missed, "disconnected", close_in_a_replicas_fault),
+    (front_ends.a_front_end_starts_quickly, "slow start", restart_earlier),
 )

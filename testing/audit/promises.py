@@ -4,9 +4,10 @@ import bisect
 from collections import Counter, defaultdict
 
 import fix
+import front_ends
 import wire
 from clients import INSTRUMENTS
-from cluster import FRONT_ENDS, ROLES
+from layouts import SEQUENCERS, replicas_in
 
 PROMISED_WAIT_NANOS = 2 * 10**9
 CLOCK_SLACK_NANOS = 10**9
@@ -18,7 +19,7 @@ def on_a_majority_of_disks(evidence):
     for (session, identifier), (_, outcome) in evidence.outcomes.items():
         at = slice(outcome.sequence - 1, outcome.sequence)
         holders = [name for name, disk in evidence.disks.items() if disk[at] == evidence.records[at] != []]
-        if len(holders) <= ROLES["sequencer"] // 2:
+        if len(holders) <= SEQUENCERS // 2:
             yield "not on a majority", f"request {identifier} of session {session} is only with {holders}"
     for name, disk in evidence.disks.items():
         for theirs, ours in zip(disk, evidence.records):
@@ -75,8 +76,7 @@ def hashes_agree(evidence):
     for at, answers in values.items():
         if len(set(answers.values())) > 1:
             yield "hashes differ", f"at {at}: {answers}"
-    without_a_core = ("sequencer", "relay", *FRONT_ENDS.values())
-    replicas_and_replay = sum(count for role, count in ROLES.items() if role not in without_a_core) + 1
+    replicas_and_replay = replicas_in(evidence.layout) + 1
     if len(values[evidence.drained]) != replicas_and_replay:
         yield "hashes missing", f"only {list(values[evidence.drained])} answered at the end"
 
@@ -267,6 +267,7 @@ def the_run_had_substance(evidence):
             type(each) is wire.OrderCancelled and each.reason == wire.CANCEL["RulesChanged"] for each in responses),
         "a fill": any(type(each) is wire.OrderFilled for each in responses),
         "a request sent twice": sum(len(each.sent) for each in evidence.at("orders")) > len(evidence.intents),
+        "a shed order": evidence.layout == "spread" or any(is_rejected(each, "Overloaded") for each in responses),
     }
     for what, happened in wanted.items():
         if not happened:
@@ -282,4 +283,6 @@ PROMISES = {
     "5 Two seconds, or rejected for good": (answered_in_time, the_rejected_never_execute),
     "6 Rules switch at one number": (rules_switch_at_one_number,),
     "7 Faults cost only time": (recovers_by_itself, venue_time_is_sane, the_run_had_substance),
+    "Front ends hide a replica's fault": (front_ends.a_replica_is_not_missed,),
+    "A front end starts in two seconds": (front_ends.a_front_end_starts_quickly,),
 }

@@ -7,21 +7,26 @@ import time
 import wire
 from clients import INSTRUMENTS, REFERENCE_PRICE, ClearingFirm, Session, Subscriber, Trader
 from cluster import Cluster, Stuck, await_that, build
+from compact_faults import CompactFaults
 from faults import Faults
 from record import Recorder
 
-OPERATOR, CLEARING, FIRST_TRADER = 1, 3, 101
+OPERATOR, CLEARING, IDLE, FIRST_TRADER = 1, 3, 100, 101
 USD, COIN = 1, 2
 SPOT, PERPETUAL = 1, 2
 TRADER_KIND, CLEARING_KIND = 1, 4
+FAULTS = {"compact": CompactFaults, "spread": Faults}
+RUSH_REQUESTS = 30_000
 
 
 class Trial:
-    def __init__(self, directory, sessions, rate, seed):
-        self.directory, self.rate, self.chance = directory, rate, random.Random(seed)
-        self.session_ids = range(FIRST_TRADER, FIRST_TRADER + sessions)
+    def __init__(self, directory, options):
+        self.directory, self.rate, self.chance = directory, options.rate, random.Random(options.seed)
+        self.session_ids = range(FIRST_TRADER, FIRST_TRADER + options.sessions)
         self.recorder = Recorder(directory / "record")
-        self.cluster = Cluster(build(), directory / "cluster", self.recorder)
+        self.recorder.note("layout", name=options.layout)
+        self.cluster = Cluster(build(), directory / "cluster", self.recorder, options.layout, options.base_port)
+        self.faults = FAULTS[options.layout](self.cluster, self.activate, self.rush, directory)
         self.traders, self.readers = [], []
 
     def run(self):
@@ -46,10 +51,11 @@ class Trial:
         self.traders = [Trader(self.recorder, gateways, session, self.chance) for session in self.session_ids]
         self.readers = [ClearingFirm(self.recorder, self.cluster.of("clearing"), CLEARING)]
         self.readers += [Subscriber(self.recorder, self.cluster.of("feeds"), FIRST_TRADER + n, n) for n in (0, 1)]
+        self.wait_at_the_door()
         await self.until("the logins", lambda: sum(not trader.live for trader in self.traders))
         load = asyncio.create_task(self.offer_load())
         try:
-            await asyncio.to_thread(Faults(self.cluster, self.activate, self.directory).run)
+            await asyncio.to_thread(self.faults.run)
             load.cancel()
             await self.drain()
         except (Stuck, OSError) as stuck:
@@ -69,6 +75,13 @@ class Trial:
             submit(wire.OpenSession, session, TRADER_KIND, session, session % 10 == 0, 0, 1, wire.credential(session), 0)
             submit(wire.Deposit, session, USD, 10**13, 2 * session)
             submit(wire.Deposit, session, COIN, 10**13, 2 * session + 1)
+        submit(wire.OpenSession, IDLE, TRADER_KIND, FIRST_TRADER, 0, 0, 1, wire.credential(IDLE), 0)
+
+    def wait_at_the_door(self):
+        """Clients that know only one front end each, and so log in as soon as it has restarted."""
+        orders, feeds, clearing = ([node] for node in self.cluster.named("orders-1 feeds-1 clearing-1"))
+        self.idle_session = Session(self.recorder, orders, IDLE)
+        self.readers += [Subscriber(self.recorder, feeds, IDLE, 0, ()), ClearingFirm(self.recorder, clearing, CLEARING)]
 
     async def offer_load(self):
         """By the clock, whether or not the venue answers."""
@@ -90,6 +103,16 @@ class Trial:
             return self.operator.last_outcome.sequence
 
         return asyncio.run_coroutine_threadsafe(switch(), self.loop).result()
+
+    def rush(self):
+        """Called from the faults' thread. Offers many requests on top of the usual ones, as fast as it can."""
+        async def offer():
+            for offered in range(RUSH_REQUESTS):
+                self.chance.choice(self.traders).trade()
+                if offered % 100 == 0:
+                    await asyncio.sleep(0)
+
+        asyncio.run_coroutine_threadsafe(offer(), self.loop).result()
 
     async def drain(self):
         await self.until("every outcome", lambda: sum(len(trader.pending) for trader in self.traders))

@@ -2,9 +2,10 @@
 
 from collections import Counter, defaultdict
 
+import front_ends
 import promises
 from evidence import read
-from forgeries import FORGERIES
+from forgeries import COMPACT_FORGERIES, FORGERIES
 
 EXAMPLES = 3
 FAULTS = ("kill", "pause", "isolate", "wipe", "stale", "scribble", "corrupt", "switch_offset", "clock")
@@ -26,11 +27,12 @@ def judge(directory):
 
 def catches_forgeries(evidence, found):
     missed = []
-    for check, kind, forge in FORGERIES:
+    forgeries = FORGERIES + COMPACT_FORGERIES * (evidence.layout == "compact")
+    for check, kind, forge in forgeries:
         known = set(found[check])
         if not any(violation[0] == kind and violation not in known for violation in check(forge(evidence))):
             missed.append(kind)
-    print(f"Doctored records caught: {len(FORGERIES) - len(missed)} of {len(FORGERIES)}", *missed, sep="\n  missed: ")
+    print(f"Doctored records caught: {len(forgeries) - len(missed)} of {len(forgeries)}", *missed, sep="\n  missed: ")
     return not missed
 
 
@@ -46,6 +48,14 @@ def describe(evidence):
           f"{len(evidence.hashes)} hashes")
     print("Faults:", ", ".join(f"{count} {fault}" for fault, count in faults.items()))
     print(f"Longest wait with a majority: {max(promises.waits(evidence), default=[0])[0] / 1e9:.2f} s")
+    print(f"Shed: {sum(promises.is_rejected(outcome, 'Overloaded') for _, outcome in evidence.outcomes.values()):,}")
+    print("Outages:", ", ".join(f"{(note['nanos'] - note['since']) / 1e9:.1f} s" for note in evidence.noted("outage")))
+    if evidence.layout == "compact":
+        calm, faults = front_ends.worst_waits(evidence)
+        print("Worst wait, in ms, beside a replica's fault:",
+              ", ".join(f"{fault} {wait / 1e6:.0f}" for fault, wait in ({"none": calm} | faults).items()))
+        print("First login after a restart:",
+              ", ".join(f"{node} {nanos / 1e9:.2f} s" for node, nanos in front_ends.first_logins(evidence).items()))
     print(f"Highest load average: {max((note['load'] for note in evidence.noted('act')), default=0):.2f} a core")
     if starved := [note["seconds"] for note in evidence.noted("starved")]:
         print(f"This program was itself held up {len(starved)} times, for up to {max(starved):.2f} s")

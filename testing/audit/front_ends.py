@@ -1,0 +1,48 @@
+"""The checks of what docs/front-ends.md promises: a replica's fault is not noticed, and a restart is quick."""
+
+ADDED_WAIT_NANOS = 50 * 10**6
+FIRST_LOGIN_NANOS = 2 * 10**9
+
+
+def round_trips(evidence):
+    """Yields (sent, answered) for each request that had its outcome on the connection where it was first sent."""
+    for connection in evidence.at("orders"):
+        for nanos, response in connection.received:
+            sent = connection.first_sent.get(response.clientOrderId)
+            if sent and sent < nanos and evidence.outcomes[connection.session, response.clientOrderId].nanos == nanos:
+                yield sent, nanos
+
+
+def worst_waits(evidence):
+    """Returns the worst wait without a fault, and that for each fault of a replica."""
+    trips = list(round_trips(evidence))
+
+    def worst(note):
+        return max((answered - sent for sent, answered in trips if note["since"] <= sent <= note["nanos"]), default=0)
+
+    return (max(map(worst, evidence.noted("calm")), default=0),
+            {note["fault"]: worst(note) for note in evidence.noted("unnoticed")})
+
+
+def a_replica_is_not_missed(evidence):
+    calm, faults = worst_waits(evidence)
+    for fault, wait in faults.items():
+        if not 0 < wait < calm + ADDED_WAIT_NANOS:
+            yield "delayed", f"the worst wait was {wait / 1e6:.0f} ms after {fault}, and {calm / 1e6:.0f} ms in the calm"
+    for note in evidence.noted("unnoticed"):
+        for lost in evidence.noted("closed_by_venue", "gave_up"):
+            if note["since"] <= lost["nanos"] <= note["nanos"]:
+                yield "disconnected", f"after {note['fault']}: {lost}"
+
+
+def first_logins(evidence):
+    """For each restarted front end, the time from the start of its process to the first login that it accepted."""
+    return {note["node"]: min((connection.accepted - note["nanos"] for connection in evidence.connections
+                               if connection.node == note["node"] and connection.accepted > note["nanos"]), default=10**12)
+            for note in evidence.noted("restart")}
+
+
+def a_front_end_starts_quickly(evidence):
+    for node, nanos in first_logins(evidence).items():
+        if nanos > FIRST_LOGIN_NANOS:
+            yield "slow start", f"{node} took its first login after {nanos / 1e9:.2f} s"
