@@ -46,3 +46,9 @@ def a_front_end_starts_quickly(evidence):
     for node, nanos in first_logins(evidence).items():
         if nanos > FIRST_LOGIN_NANOS:
             yield "slow start", f"{node} took its first login after {nanos / 1e9:.2f} s"
+
+
+PROMISES = {
+    "Front ends hide a replica's fault": (a_replica_is_not_missed,),
+    "A front end starts in two seconds": (a_front_end_starts_quickly,),
+}

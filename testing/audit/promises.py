@@ -4,7 +4,6 @@ import bisect
 from collections import Counter, defaultdict
 
 import fix
-import front_ends
 import wire
 from clients import INSTRUMENTS
 from layouts import SEQUENCERS, replicas_in
@@ -283,6 +282,4 @@ PROMISES = {
     "5 Two seconds, or rejected for good": (answered_in_time, the_rejected_never_execute),
     "6 Rules switch at one number": (rules_switch_at_one_number,),
     "7 Faults cost only time": (recovers_by_itself, venue_time_is_sane, the_run_had_substance),
-    "Front ends hide a replica's fault": (front_ends.a_replica_is_not_missed,),
-    "A front end starts in two seconds": (front_ends.a_front_end_starts_quickly,),
 }

@@ -14,8 +14,9 @@ FAULTS = ("kill", "pause", "isolate", "wipe", "stale", "scribble", "corrupt", "s
 def judge(directory):
     evidence = read(directory)
     describe(evidence)
-    found = {check: list(check(evidence)) for checks in promises.PROMISES.values() for check in checks}
-    for promise, checks in promises.PROMISES.items():
+    promised = promises.PROMISES | (front_ends.PROMISES if evidence.layout == "compact" else {})
+    found = {check: list(check(evidence)) for checks in promised.values() for check in checks}
+    for promise, checks in promised.items():
         violations = defaultdict(list)
         for kind, what in (violation for check in checks for violation in found[check]):
             violations[kind].append(what)
