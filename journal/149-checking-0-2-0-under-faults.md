@@ -91,6 +91,6 @@ after about 6 s of outage at 30,000 a second, by arithmetic. Passes before [150]
 
 ## The tests
 
-[guarantees.md](../docs/guarantees.md#changes-to-the-fault-tests) has the verdict on each changed test. Two were made stricter.
+[191](191-the-evidence-for-the-first-design.md#changes-to-the-fault-tests) has the verdict on each changed test. Two were made stricter.
 `put-back` found all four defects on `55eb72d`, and again later with its new fifth check. `--tuned` gives a gateway several desks only
 with over 60,000 requests a second and nine cores or more, so chaos needs `--set GATEWAY_DESKS=2` for them.

@@ -177,6 +177,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [141](141-snapshots-in-a-busy-venue.md) A busy venue takes a snapshot about every 30 s
 - [142](142-a-leader-with-a-slow-link.md) A leader with a slow link hands over
 - [149](149-checking-0-2-0-under-faults.md) The promises under faults, after the new rules and formats
+- [190](190-checking-the-second-design.md) The promises under faults, with front ends and shared replicas
+- [191](191-the-evidence-for-the-first-design.md) The evidence for the first design: its runs, its review and its changed tests
 
 ## Relays, retention and diagnosis
 

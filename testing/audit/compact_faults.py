@@ -87,7 +87,7 @@ class CompactFaults(Faults):
                 self.ask_hashes("--at", self.activate(1))
 
     def kill_two_replicas(self):
-        """Some front ends lose both of theirs, and so miss output."""
+        """Some front ends lose both of theirs. They are also most of the witnesses."""
         with self.outage():
             with dead(self.named("matching-1 matching-2")):
                 time.sleep(1)

@@ -76,7 +76,8 @@ def without_notes(evidence, what):
 def delay_in_a_replicas_fault(evidence):
     since = evidence.noted("unnoticed")[0]["since"]
     held = next(evidence.outcomes[key] for key, intent in evidence.intents.items() if intent.nanos > since + 10**9)
-    delay = front_ends.worst_waits(evidence)[0] + front_ends.ADDED_WAIT_NANOS
+    calm, faults = front_ends.worst_waits(evidence)
+    delay = max(calm, *faults.values()) + front_ends.ADDED_WAIT_NANOS  # So that it shows beside a real delay too.
     return doctor(evidence, "orders", lambda timed: timed is held, lambda _: [held._replace(nanos=held.nanos + delay)])
 
 
