@@ -188,7 +188,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 ## Replicas with several roles
 
+- [160](160-where-sockets-roles-and-cores-belong.md) Sockets in front ends, roles on threads, and five copies of the core
+- [161](161-credits-turns-and-shedding.md) Credits, turns and shedding
 - [162](162-who-certifies-responses.md) Certifying at the front end is quicker at a moderate load, and is not shown to be at a high one
+- [163](163-the-first-designs-figures.md) The first design's figures
 - [164](164-a-replicas-threads.md) A replica has a thread for its core, one for agreement, and one for each role
 - [165](165-taking-turns-to-save.md) Snapshotters that also serve take turns, and stop only to copy
 - [166](166-the-liquidator-looks.md) The liquidator decides on its own thread, and still reads on the core's

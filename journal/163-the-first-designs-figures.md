@@ -1,4 +1,6 @@
-# Performance
+# 163: The first design's figures
+
+This was the page on performance while every process that served clients ran the whole core. [docs/performance.md](../docs/performance.md) has the present design's.
 
 **Under the present trading rules, the slower of our two machines fails `peak.toml` and the harder workloads on late outcomes.** The faster one has not been measured again.
 
@@ -24,8 +26,8 @@ These runs of `./meridian bench workloads/NAME.toml` are from E. The later secti
 | `audience`, one run | Default | **Did not finish**: it was stopped after 190 s of draining, unchecked | | |
 
 In three more runs of `peak` with `--tuned`, each after a run of the old rules, a usual second's p99 was 444, 118 and 20 ms, against 180, 61 and 11. The spread follows the time
-that the host withheld. The core takes 27% to 52% longer for a message than it did. Journal entries [128](../journal/128-what-the-new-rules-cost.md) and
-[152](../journal/152-the-first-design-on-the-new-workloads.md) have every run.
+that the host withheld. The core takes 27% to 52% longer for a message than it did. Journal entries [128](128-what-the-new-rules-cost.md) and
+[152](152-the-first-design-on-the-new-workloads.md) have every run.
 
 ## Peak
 
@@ -38,34 +40,34 @@ that the host withheld. The core takes 27% to 52% longer for a message than it d
 | The goal, from the better of those | 3.4 | 6.2 | 25 | Twice the orders' | The same |
 | `dd5c784`: all passed, with nothing shed and no election | 3.0, 3.2, 2.8 | **8.0, 7.2**, 5.7 | **129**, 15, 14 | 8.5, **14.9**, 7.5 | 8.8, 10.6, 7.8 |
 | `5070b88`, which is nearly the same, one run | 3.0 | 6.8 | 33 | 7.8 | 7.2 |
-| `97b1985` with [90% on one book](performance/one-book.toml), one run | 2.8 | 5.6 | 16 | 4.6 | 5.1 |
+| `97b1985` with [90% on one book](../docs/performance/one-book.toml), one run | 2.8 | 5.6 | 16 | 4.6 | 5.1 |
 | In an earlier sitting: bare consensus | 2.5, 2.5 | 3.7, 4.0 | 11, 17 | | |
 | `ac6a12e`, which freed its old files | 3.8, 3.4, 3.5 | 9.1, 8.9, 9.3 | 15, 74, 47 | 9.4, 10.2, 9.1 | 8.8, 9.7, 9.7 |
 | In another, when the machine was faster: bare consensus | 2.1, 2.1, 2.1 | 3.0, 3.1, 3.0 | 9.7, 9.0, 6.6 | | |
 | `d965f85` | 3.0, 3.6, 3.3 | 8.1, 11.6, 8.6 | 14, 44, 15 | 6.8, 10.2, 7.6 | 7.1, 9.3, 7.5 |
 | The same with 90% on one book, one run | 2.8 | 7.1 | 13 | 5.5 | 6.1 |
 
-The gain is mostly from [writing files again](../journal/029-reusing-files.md) instead of freeing them. A usual second now has a p99 of 5 to 7 ms. Three or four seconds in a run have a
+The gain is mostly from [writing files again](029-reusing-files.md) instead of freeing them. A usual second now has a p99 of 5 to 7 ms. Three or four seconds in a run have a
 stall of 20 to 60 ms, and the first run had one of 190. In the two runs in which we watched the disk, the stalls were not there, nor in time withheld by the host. We do not know their cause.
 
-![The worst of the three runs of dd5c784, second by second: p50 in blue, p99 in orange, the worst in grey](performance/peak.svg)
+![The worst of the three runs of dd5c784, second by second: p50 in blue, p99 in orange, the worst in grey](../docs/performance/peak.svg)
 
 | On E, two commits in turn | Result | p50 | p99 | Market data, p99 | Seconds withheld by the host |
 |---|---|---|---|---|---|
 | `6e815e6`, with the code of `ac6a12e` | All passed | 9.2, 5.5, 6.7 | 66, 24, 52 | 29, 23, 22 | 35, 4, 7 |
 | `dd5c784` | All passed | 7.1, 5.8, 6.2 | 50, 26, 38 | **48, 61, 45** | 40, 7, 18 |
 | In an earlier sitting: `d289af1` | **Failed**, passed, passed | 289, 31, 22 | 1,311, 187, 151 | | 241, 69, 26 |
-| `0439723`, which [divides the processors](../journal/037-seating.md) | All passed | 14, 6.9, 7.3 | 166, 40, 39 | | 44, 7, 10 |
+| `0439723`, which [divides the processors](037-seating.md) | All passed | 14, 6.9, 7.3 | 166, 40, 39 | | 44, 7, 10 |
 
-So on E the newest gain is within the spread of the runs, and the feeds wait twice as long, since they now [share a processor](../journal/039-who-needs-the-next-processor.md) with the sockets.
+So on E the newest gain is within the spread of the runs, and the feeds wait twice as long, since they now [share a processor](039-who-needs-the-next-processor.md) with the sockets.
 The load generator's own p99 there was 8 to 36 ms, which is counted in the orders'. Bare consensus once had a p99 of 4.8 to 7.0 there. The `baseline` commit (`a7b3e0e`) does not finish this workload.
 
-A [jump](performance/jump.toml) from 40,000 to 300,000 with no ramp had a p99 of 10 ms in its first second (X, one run). Starting at 300,000 with nothing before it, the
-worst second's is 13 to 54 ms, where it was 24 to 75 before sequencers [rehearsed](../journal/053-what-a-takeover-waits-for.md).
+A [jump](../docs/performance/jump.toml) from 40,000 to 300,000 with no ramp had a p99 of 10 ms in its first second (X, one run). Starting at 300,000 with nothing before it, the
+worst second's is 13 to 54 ms, where it was 24 to 75 before sequencers [rehearsed](053-what-a-takeover-waits-for.md).
 
-![Latency against load](performance/load.svg)
+![Latency against load](../docs/performance/load.svg)
 
-The solid lines are X, from three different runs. The dashed ones are the ramp with 48 replicas in [faults.md](faults.md#scale), which saturated near 465,000 a second.
+The solid lines are X, from three different runs. The dashed ones are the ramp with 48 replicas in [faults.md](../docs/faults.md#scale), which saturated near 465,000 a second.
 With 21 replicas a later build answered 718,000, rejections included. **The goal of a million is missed.**
 
 ## Average load, and a sell-off
@@ -96,7 +98,7 @@ On E, two commits at a time in turn; all runs passed. In `spot.toml` the leader 
 | `ac6a12e`, three runs in an earlier sitting | 191 to 325 | 559 to 584 | 413 to 469 | 63 to 70 | 57 to 87 | 384 to 421 |
 | The goal | 600 | 600 | 600 | 100 | | |
 
-![The second run, second by second](performance/failover.svg)
+![The second run, second by second](../docs/performance/failover.svg)
 
 **On E every run failed, of the old build and of the new.** In that sitting E could not carry the rate: in four of the six, and in all three of the new build, outcomes were late from the first seconds, long before a fault.
 We kept only each run's first five violations, which were all late outcomes, and so cannot vouch for the rest.
@@ -115,11 +117,11 @@ On X at 480,000 a second for 16 s, two runs each in turn, we saw no such differe
 | `catchup.toml`, on `ac6a12e` | 300,000 | Passed: live in 6.1 s from 166 million behind. p99 was 11.0 ms against the control's 11.3 |
 | The same, before the processors were divided | 300,000 | Passed: live in 7.1 s from 165 million behind. But p99 was 23 ms against the control's 12, and **the goal is 1.25 times** |
 | The same | 200,000 | Passed: live in 5.8 s from 160 million behind. p99 was 4.8 ms against the control's 5.3 |
-| `upgrade.toml`, on `14df30d` | 300,000 | **Failed**: a sequencer stopped itself in the roll ([journal/026](../journal/026-a-search-that-lost-a-race.md)) |
+| `upgrade.toml`, on `14df30d` | 300,000 | **Failed**: a sequencer stopped itself in the roll ([journal/026](026-a-search-that-lost-a-race.md)) |
 | `upgrade.toml`, with that fixed | 300,000 | Passed. The roll took 125 s, with a worst wait of 139 ms. With 36 replicas the machine is full at peak (p99 127 ms), so the waits of 234 and 381 ms around the switches do not show what they add |
 | The same, on `d965f85` | 300,000 | Passed. The roll's worst wait was 140 ms; at peak p99 was 246 ms, and the worst wait 553 |
 | The same, on `97b1985` | 300,000 | Passed. The roll took 149 s, with a worst wait of **305 ms**; at peak p99 was 138 ms, and the worst wait 485 |
-| [The switches alone](performance/switch.toml) | 150,000 | Passed. The worst waits were 42 and 51 ms, where the usual wait is 2.6 |
+| [The switches alone](../docs/performance/switch.toml) | 150,000 | Passed. The worst waits were 42 and 51 ms, where the usual wait is 2.6 |
 | The same | 100,000 | Passed: 38 and 35 ms. The goal is 50 |
 
 ## Where the time goes
@@ -134,7 +136,7 @@ On X at 480,000 a second for 16 s, two runs each in turn, we saw no such differe
 | Written, and read by the client | 0.35 | 0.55 |
 | In all | 2.9 | 7.0 |
 
-That is two traced seconds of a build close to `dd5c784`; [journal/036](../journal/036-what-an-order-waits-for.md) has the method. Of X's 19 busy processors, 7.5 are sixteen copies of the core, 4.5 the gateways' sockets, 4.5 the
+That is two traced seconds of a build close to `dd5c784`; [journal/036](036-what-an-order-waits-for.md) has the method. Of X's 19 busy processors, 7.5 are sixteen copies of the core, 4.5 the gateways' sockets, 4.5 the
 load generator and 2.2 the sequencers and relays. E needs 24 or 25 for the same work.
 
 ## The core alone
@@ -142,8 +144,8 @@ load generator and 2.2 the sequencers and relays. E needs 24 or 25 for the same 
 `mvn -q -pl core/scenarios -am package -Pbenchmark -Dbenchmark.cases=peak,five-million,one-book,exchange-core`, on Java 25 on a busy X.
 Each figure is the median of one run's five rounds, with a replica's JVM options unless it says G1. The first nine runs went side by side,
 from traffic recorded beforehand; with five million orders that was 9 million messages instead of 12. The last two rows are older.
-All of these predate the present rules, under which a message [takes 27% to 52% longer](../journal/128-what-the-new-rules-cost.md#the-core-alone).
-A third to a half of that has since been [won back](../journal/172-rings-only-for-large-accounts.md).
+All of these predate the present rules, under which a message [takes 27% to 52% longer](128-what-the-new-rules-cost.md#the-core-alone).
+A third to a half of that has since been [won back](172-rings-only-for-large-accounts.md).
 
 | | Million messages a second | Goal |
 |---|---|---|
@@ -154,7 +156,7 @@ A third to a half of that has since been [won back](../journal/172-rings-only-fo
 | exchange-core 0.5.3 on that traffic, one thread, G1, one run | 0.39, at 2,555 ns | |
 
 The state was still growing in these runs, by 2 to 3 bytes a message, as accounts gathered positions; nothing else is allocated. A million orders retain 260 MB and
-five million 957. [journal/047](../journal/047-a-third-round-on-the-core.md) says what the time goes to, and what was tried.
+five million 957. [journal/047](047-a-third-round-on-the-core.md) says what the time goes to, and what was tried.
 
 ## The console at peak
 
@@ -167,13 +169,13 @@ With a million resting orders at 20,000 a second, a matching or risk replica's p
 and a relay's 0.16. A sequencer's levelled off at 0.77; in a run of `peak.toml` on `dd5c784`, after its rehearsal, one reached 0.93. At peak replicas took up to 0.2 more, before they dropped their warm-up's garbage. The stream
 takes 50 bytes a message.
 
-| What adds to that ([journal/027](../journal/027-where-the-memory-goes.md)) | How much | Where it ends |
+| What adds to that ([journal/027](027-where-the-memory-goes.md)) | How much | Where it ends |
 |---|---|---|
 | Positions, 64 bytes each | 3 MB a minute at 40,000 a second, and falling | When every account holds every perpetual: about 0.25 GB more (reasoned) |
 | Old garbage | 1 or 2 MB a minute in a gateway, far less elsewhere | It is collected at 0.2 to 0.25 GB. The one such pause that we saw took 71 ms |
 | A fence | 0.4 GB until the evidence is saved | It is given back, in a pause of 180 to 250 ms |
 
-The [half hour](faults.md#half-an-hour) has not been run again since. While only prices tick, a compact witness used 6 to 7% of a processor on a very busy machine, and a risk
-replica 4.5% ([journal/164](../journal/164-a-replicas-threads.md)).
+The [half hour](../docs/faults.md#half-an-hour) has not been run again since. While only prices tick, a compact witness used 6 to 7% of a processor on a very busy machine, and a risk
+replica 4.5% ([journal/164](164-a-replicas-threads.md)).
 
 Not measured: peak with TLS. We have not looked into why a switch of rules costs some 30 ms; compiled code being thrown away is our guess.
