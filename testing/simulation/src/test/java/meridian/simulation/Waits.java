@@ -13,8 +13,8 @@ import meridian.simulator.Trace;
 /** How long all clients' requests wait for their outcomes, which must be neither too long nor, for a shed order, too short. */
 final class Waits {
     private static final long LONGEST_MILLIS = 2_000;
-    private static final long SHED_AFTER_MILLIS = 1_000;
-    /** An overload starts when some request has waited the whole second, and lasts while they keep waiting this long. */
+    private static final long SHED_AFTER_MILLIS = 500;
+    /** An overload starts when some request has waited half a second, and lasts while they keep waiting this long. */
     private static final long SHED_IN_OVERLOAD_AFTER_MILLIS = 100;
 
     private static final long OVERLOAD_ENDS_MILLIS = 500;
