@@ -120,7 +120,10 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private void step(long nowNanos) {
         intake.setVenueNanos(replicas.venueNanos() + replicas.stalledNanos(nowNanos));
         intake.turns().setSessions(sessions.size());
-        health.review(nowNanos); if (!health.works()) { intake.patience().onStall(nowNanos); }
+        health.review(nowNanos);
+        if (!health.works()) {
+            intake.patience().onStall(nowNanos);
+        }
         actOnHealth(nowNanos);
         Drain draining = drain;
         if (!replicas.hasStarted() || cutOff || shedding != null || draining != null || isFull()) {

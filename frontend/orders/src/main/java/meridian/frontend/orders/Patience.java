@@ -9,26 +9,32 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class Patience {
     /** A longer wait would leave a backlog that takes too long to work off, when the venue is at twice its capacity. */
-private static final long USUAL_NANOS = MILLISECONDS.toNanos(500);
+    private static final long USUAL_NANOS = MILLISECONDS.toNanos(500);
 
-/** A failover's backlog is no sign of overload. This still leaves a rejection another second to arrive. */
-private static final long AFTER_STALL_NANOS = MILLISECONDS.toNanos(1_000);
+    /** A failover's backlog is no sign of overload. This still leaves a rejection another second to arrive. */
+    private static final long AFTER_STALL_NANOS = MILLISECONDS.toNanos(1_000);
 
-private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(5_000);
+    private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(5_000);
 
     private static final long IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(100);
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(500);
 
-    private long overNanos; private long stalledNanos;
+    private long overNanos;
+    private long stalledNanos;
 
     Patience(long nowNanos) {
-        overNanos = nowNanos - OVERLOAD_ENDS_NANOS; stalledNanos = nowNanos; }
+        overNanos = nowNanos - OVERLOAD_ENDS_NANOS;
+        stalledNanos = nowNanos;
+    }
 
-void onStall(long nowNanos) { stalledNanos = nowNanos; }
+    void onStall(long nowNanos) {
+        stalledNanos = nowNanos;
+    }
 
     boolean isOver(long waitedNanos, boolean quietSession, long nowNanos) {
         boolean hurried = !quietSession && nowNanos - overNanos < OVERLOAD_ENDS_NANOS;
-        long fullNanos = quietSession || nowNanos - stalledNanos < RECOVERY_NANOS ? AFTER_STALL_NANOS : USUAL_NANOS; boolean over = waitedNanos >= (hurried ? IN_OVERLOAD_NANOS : fullNanos);
+        long fullNanos = quietSession || nowNanos - stalledNanos < RECOVERY_NANOS ? AFTER_STALL_NANOS : USUAL_NANOS;
+        boolean over = waitedNanos >= (hurried ? IN_OVERLOAD_NANOS : fullNanos);
         overNanos = over ? nowNanos : overNanos;
         return over;
     }

@@ -101,7 +101,10 @@ final class SessionJudge implements Judge {
     private void holdAgainstSequence(long id, DirectBuffer request) {
         int digest = stamp.digestOfRequest(request);
         int sequenced = Stamp.detail(requests.get(id));
-        if (sequenced != digest && sequenced == stamp.digestOfShed(id)) {
+        // Among millions, some order has the digest of its Shed. But a sequenced order has a deadline, and a Shed has
+        // none.
+        boolean isNotTheRequest = sequenced != digest || (Messages.hasDeadline(request) && deadlines.get(id) == 0);
+        if (isNotTheRequest && sequenced == stamp.digestOfShed(id)) {
             if (!Messages.hasDeadline(request)) {
                 trial.violations.add(Kind.REQUEST_ALTERED, "only orders may be shed, and %s sent %s", name, request);
             }
