@@ -322,6 +322,23 @@ class OverloadTest {
         assertNobodyMovedOrWaits();
     }
 
+    /** A desk's start counts as a stall, so that must be long past. */
+    @Test
+    void anOutageOfUnderASecondShedsNothing() {
+        List<LibraryClient> traders = connect(30);
+        setSpeeds(100, 100, 100);
+        venue.runMillis(6_000);
+        for (int millis = -500; millis < 2_000; millis++) {
+            venue.quorum = millis < 0 || millis >= 800;
+            send(traders, 30);
+            venue.runMillis(1);
+        }
+        finish();
+
+        assertThat(longestWaitMillis(traders)).isGreaterThanOrEqualTo(800);
+        assertThat(count(traders, RejectReason.Overloaded)).isZero();
+    }
+
     private List<LibraryClient> connect(int count) {
         venue.setSocketBytes(1 << 20);
         int firstId = LAST_OF_CROWD + 1 + all.size();

@@ -81,6 +81,15 @@ final class Run {
         return this;
     }
 
+    /** Sequences one more request, after which the generator cannot go on. Returns its sending. */
+    Seen append(int sessionId, DirectBuffer request) {
+        int sending = events.size();
+        long timeNanos = sequence.get(sequence.size() - 1).timeNanos;
+        onRecord(sequence.size() + 1, timeNanos, RecordKind.REQUEST, sessionId, request, 0, request.capacity());
+        drainedThrough = sequence.size();
+        return events.get(sending);
+    }
+
     static boolean onlyTellsOfShortfall(Seen event) {
         LiquidatedDecoder notice = new LiquidatedDecoder();
         return event.template() == LiquidatedDecoder.TEMPLATE_ID

@@ -11,6 +11,7 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
@@ -18,6 +19,8 @@ import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
+import meridian.protocol.sbe.ReplaceOrderEncoder;
+import meridian.protocol.sbe.ShedEncoder;
 import meridian.reference.check.Run.Seen;
 import meridian.reference.check.Violations.Kind;
 import meridian.reference.record.EventKind;
@@ -183,6 +186,22 @@ class SessionChecksTest extends PlantedBugs {
     }
 
     @Test
+    void anOrderMayBeShedThoughItHasTheDigestOfItsShed() throws IOException {
+        UnsafeBuffer order = orderWithTheDigestOfItsShed();
+        appendAfterSheds(shed(Messages.clientOrderId(order))).message = order;
+        expectNothingWrong();
+    }
+
+    @Test
+    void suchAnOrderStillMayNotHaveItsDeadlineMoved() throws IOException {
+        Seen order = appendAfterSheds(orderWithTheDigestOfItsShed());
+        expectNothingWrong();
+
+        addOne(order, ReplaceOrderDecoder.deadlineEncodingOffset());
+        expect(Kind.REQUEST_ALTERED, "deadline");
+    }
+
+    @Test
     void anInvalidOrderThatIsAccepted() throws IOException {
         requestOf(run.some(RejectedDecoder.TEMPLATE_ID)).kind = EventKind.INVALID_REQUEST_SENT;
         expectNothingWrong();
@@ -289,6 +308,38 @@ class SessionChecksTest extends PlantedBugs {
 
         run.recordedAfter = 900;
         expect(Kind.REQUEST_INVENTED, "nobody sent");
+    }
+
+    /** It turned up in a flood that shed two million orders. */
+    private static UnsafeBuffer orderWithTheDigestOfItsShed() {
+        UnsafeBuffer order =
+                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ReplaceOrderEncoder.BLOCK_LENGTH]);
+        new ReplaceOrderEncoder()
+                .wrapAndApplyHeader(order, 0, new MessageHeaderEncoder())
+                .clientOrderId(19_022)
+                .deadline(1_799_148_344_291_026_423L)
+                .orderRef(18_996)
+                .price(30_200)
+                .quantity(130);
+        Stamp stamp = new Stamp();
+        assertThat(stamp.digestOfRequest(order)).isEqualTo(stamp.digestOfShed(19_022));
+        return order;
+    }
+
+    private static UnsafeBuffer shed(long id) {
+        UnsafeBuffer shed = new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ShedEncoder.BLOCK_LENGTH]);
+        Envelope.writeShed(shed, 0, id);
+        return shed;
+    }
+
+    /** The sheds use up a trader's IDs as far as this request's. */
+    private Seen appendAfterSheds(DirectBuffer request) {
+        int trader = run.last(event -> event.template() == OrderAcceptedDecoder.TEMPLATE_ID).party;
+        Seen latest = run.last(event -> event.kind == EventKind.REQUEST_SENT && event.party == trader);
+        for (long id = Messages.clientOrderId(latest.message) + 1; id < Messages.clientOrderId(request); id++) {
+            run.append(trader, shed(id));
+        }
+        return run.append(trader, request);
     }
 
     /** The generator damages some requests. */
