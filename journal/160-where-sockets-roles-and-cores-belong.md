@@ -32,7 +32,7 @@ So on one machine **the gain comes from running fewer copies**. Front ends are w
 - *Front ends do not hear each other.* A replica's pings and progress are enough to tell one's own trouble from everybody's, with one loss: if all replicas freeze for 850 ms, clients are sent away.
 - *The password is checked twice by question,* so that a front end holds no credentials. A login costs two more round trips.
 
-[162](162-certifying-at-the-front-end.md) compares the two places for certifying.
+[162](162-who-certifies-responses.md) compares the two places for certifying.
 
 **What limits it now.** At peak, sockets take 7 processors in the front ends and 6 in the load, seven tenths of the former in `send` and `recv`. With 24 of 32 busy, the core takes about 2.4 µs
 for a request, against 1.0 to 1.1 alone. In `crash.toml` its thread is saturated, and a third of the requests are shed. [Threads did not help enough](170-four-threads-gain-two-fifths.md).

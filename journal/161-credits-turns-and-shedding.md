@@ -31,6 +31,6 @@ looks for a better replica is between two tests: at 500 the clients of two slow 
 
 **Result.** `outage.toml` has its backlog answered 1.55 s after the quorum's return, both times. `flood.toml` is **at the edge** on this machine: its longest waits come in the first second, while the backlog from before the first shed order is worked off.
 The run with no late outcome failed too, with one `REQUEST_ALTERED`: "the sequence has deadline 0". No order is sequenced without a deadline, but a `Shed` is. The checker told the two apart by a digest of 27 bits alone, and 2.2 million
-shed orders make a collision likely in one run of sixty. It now looks at the deadline as well. The run's records were not kept, so this cause is inferred.
+shed orders make a collision likely in one run of sixty. It now looks at the deadline as well. That very order and its `Shed` do have the same digest, and are now a test.
 
 [184](184-shedding-without-folds.md) says why there are no folds.
