@@ -72,3 +72,7 @@ threads took between 1.0 and 1.3 times the work of four lanes on one. We also ex
 
 **Choice.** The core keeps one thread. A gain of two fifths for nearly three times the processor time does not pay for 2,500 more lines, on machines that are short of processors
 ([006](006-one-machine-at-peak.md)). A quiet machine might show half as much again; twice is out of this design's reach. We took [172](172-rings-only-for-large-accounts.md) from the work instead.
+
+**On a quiet machine.** The figures above were taken beside other work, so we repeated them on 32 idle processors of an EPYC (Zen 3), with the measured phases cut to about 12 s. Only the last timings of each were kept.
+At peak, one thread took 1,042 ns for a request, and four took 721 and 699. In a crash, one took 2,705 and 2,521, and four 2,073. That is a gain of 1.45 to 1.49 at peak and of 1.2 to 1.3 in a crash, which is where it is needed,
+for 2.6 to 2.8 times the processor time. The choice stands.
