@@ -87,8 +87,4 @@ final class OpenQuestions {
             }
         }
     }
-
-    int size() {
-        return open.size();
-    }
 }

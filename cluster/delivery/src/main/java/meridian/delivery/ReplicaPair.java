@@ -122,10 +122,6 @@ public final class ReplicaPair {
         ask(Question.REPLAY, wanted.encode(), Replay.askerFor(reader));
     }
 
-    public int openQuestions() {
-        return questions.size();
-    }
-
     public boolean hasStarted() {
         return started;
     }
