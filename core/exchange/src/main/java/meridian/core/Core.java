@@ -70,6 +70,7 @@ public final class Core extends ExchangeView implements RecordHandler {
             int offset,
             int length) {
         state.venue.beginRecord(sequence, timeNanos);
+        state.nodes.onTimePassed(timeNanos - state.venue.lastTimeNanos());
         input.load(kind, writerId, payload, offset, length);
         input.begin(chain);
         switch (kind) {

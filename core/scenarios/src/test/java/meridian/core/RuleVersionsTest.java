@@ -12,11 +12,16 @@ import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ActivateEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetWitnessEncoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RuleVersionsTest {
+    private static final long SECOND = 1_000_000_000L;
+    private static final int FRONT_END = 21;
+
     private final Exchange exchange = new Exchange(1);
     private final Sender send = exchange.send;
     private final Trader alice = exchange.trader(SPOT, 1_000_000);
@@ -81,10 +86,58 @@ class RuleVersionsTest {
         send.activate(2);
         exchange.expectOperator("rejected: ReplicaLacksRules 40");
 
-        send.advance(5_000_000_001L);
+        tickFor(5);
+        send.activate(2);
+        exchange.expectOperator("rejected: ReplicaLacksRules 40");
+        send.advance(1);
         send.alive(Sender.NODE, 2);
         send.activate(2);
         exchange.expectOperator("done");
+    }
+
+    @Test
+    void aWitnessWithoutTheVersionIsNamedHoweverLongItHasBeenSilent() {
+        send.alive(Sender.NODE, 1);
+        tickFor(60);
+        send.alive(FRONT_END, 255);
+
+        send.activate(2);
+
+        exchange.expectOperator("rejected: ReplicaLacksRules " + Sender.NODE);
+    }
+
+    @Test
+    void aWitnessThatHasNeverAnnouncedItselfHasNoVersion() {
+        send.write(new SetWitnessEncoder()::wrapAndApplyHeader)
+                .nodeId((short) 40)
+                .witness(Flag.Yes);
+        send.request(Sender.OPERATOR);
+        exchange.expectOperator("done");
+
+        send.activate(2);
+
+        exchange.expectOperator("rejected: ReplicaLacksRules 40");
+    }
+
+    @Test
+    void afterAnOutageAFrontEndCannotVouchForRulesThatNobodyHas() {
+        send.advance(6 * SECOND);
+        send.alive(FRONT_END, 255);
+
+        send.activate(99);
+
+        exchange.expectOperator("rejected: ReplicaLacksRules " + Sender.NODE);
+    }
+
+    @Test
+    void anOutageIsNotCountedAsANodesSilence() {
+        send.alive(40, 1);
+        send.advance(60 * SECOND);
+        send.alive(Sender.NODE, 2);
+
+        send.activate(2);
+
+        exchange.expectOperator("rejected: ReplicaLacksRules 40");
     }
 
     @Test
@@ -130,5 +183,12 @@ class RuleVersionsTest {
 
         assertThat(copy.instrument(SPOT).rules()).isEqualTo(2);
         copy.verify();
+    }
+
+    private void tickFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            send.advance(SECOND);
+            send.tick();
+        }
     }
 }

@@ -51,13 +51,14 @@ public final class RuleSwitch {
         if (!Arrays.stream(namedBooks(request)).allMatch(instruments::exists)) {
             return RejectReason.UnknownInstrument;
         }
-        return liveNodes().findAny().isEmpty() || lackingNode(request) != 0 ? RejectReason.ReplicaLacksRules : null;
+        return nodes.witnesses().length == 0 || lackingNode(request) != 0 ? RejectReason.ReplicaLacksRules : null;
     }
 
-    /** The lowest live node that lacks the version, or 0. */
+    /** The lowest witness or live node that lacks the version, or 0. Without its witnesses the venue would stop for good. */
     public int lackingNode(ActivateDecoder request) {
-        return liveNodes()
-                .filter(node -> !Markets.within(request.rules(), nodes.oldestRules(node), nodes.newestRules(node)))
+        return IntStream.rangeClosed(1, nodes.highestRow())
+                .filter(node -> nodes.isWitness(node) || nodes.isLive(node, venue.nowNanos()))
+                .filter(node -> !nodes.hasRules(node, request.rules()))
                 .findFirst()
                 .orElse(0);
     }
@@ -94,10 +95,6 @@ public final class RuleSwitch {
             instrument.setRules(rules);
             feed.updated(instrument);
         }
-    }
-
-    private IntStream liveNodes() {
-        return IntStream.rangeClosed(1, nodes.highestRow()).filter(node -> nodes.isLive(node, venue.nowNanos()));
     }
 
     private static int[] namedBooks(ActivateDecoder request) {

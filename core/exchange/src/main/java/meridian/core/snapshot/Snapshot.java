@@ -17,7 +17,7 @@ import meridian.core.store.Table;
  */
 public final class Snapshot {
     private static final String MAGIC = "meridian snapshot";
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     private Snapshot() {}
 

@@ -12,13 +12,17 @@ public final class Nodes extends DenseTable {
     public static final int MAX_ID = 1023;
 
     private static final long LIVE_NANOS = 5_000_000_000L;
-    private static final Layout LAYOUT = new Layout("node", 4);
+    /** Ticks come far more often, so a longer gap between records means that nothing could be sequenced. */
+    private static final long OUTAGE_NANOS = 1_000_000_000L;
+
+    private static final Layout LAYOUT = new Layout("node", 8);
     private static final Column WITNESS = LAYOUT.unsigned("witness", Layout.FLAG_BITS);
     private static final Column ANNOUNCED = LAYOUT.unsigned("announced", Layout.FLAG_BITS);
     private static final Column INCARNATION = LAYOUT.signed("incarnation", Integer.SIZE);
     private static final Column OLDEST_RULES = LAYOUT.unsigned("oldestRules", Byte.SIZE);
     private static final Column NEWEST_RULES = LAYOUT.unsigned("newestRules", Byte.SIZE);
     private static final Column LAST_ALIVE = LAYOUT.number("lastAliveNanos");
+    private static final Column OUTAGES_SINCE = LAYOUT.number("outageNanos");
 
     Nodes(Store store) {
         super(store, LAYOUT);
@@ -35,6 +39,22 @@ public final class Nodes extends DenseTable {
         set(node, OLDEST_RULES, alive.oldestRules());
         set(node, NEWEST_RULES, alive.newestRules());
         set(node, LAST_ALIVE, nowNanos);
+        set(node, OUTAGES_SINCE, 0);
+    }
+
+    /** Nobody can be heard during an outage, so it is not held against anybody. */
+    public void onTimePassed(long nanos) {
+        if (nanos > OUTAGE_NANOS) {
+            excuse(nanos);
+        }
+    }
+
+    private void excuse(long outageNanos) {
+        for (int node = 1; node <= highestRow(); node++) {
+            if (hasAnnounced(node)) {
+                add(node, OUTAGES_SINCE, outageNanos);
+            }
+        }
     }
 
     public boolean hasAnnounced(int node) {
@@ -42,7 +62,12 @@ public final class Nodes extends DenseTable {
     }
 
     public boolean isLive(int node, long nowNanos) {
-        return hasAnnounced(node) && nowNanos - lastAliveNanos(node) <= LIVE_NANOS;
+        return hasAnnounced(node) && nowNanos - lastAliveNanos(node) - get(node, OUTAGES_SINCE) <= LIVE_NANOS;
+    }
+
+    /** By its last announcement, however old. */
+    public boolean hasRules(int node, int version) {
+        return hasAnnounced(node) && version >= oldestRules(node) && version <= newestRules(node);
     }
 
     public int incarnation(int node) {

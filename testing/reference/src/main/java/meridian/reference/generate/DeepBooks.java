@@ -70,7 +70,7 @@ final class DeepBooks {
         if (!listings.list(market)) {
             return;
         }
-        nodes.alive();
+        nodes.allAlive();
         nodes.activate(2, true);
         Side side = dice.side();
         boolean icebergs = dice.oneIn(2);
@@ -112,10 +112,10 @@ final class DeepBooks {
     private void tooManyIcebergs() {
         Market market = new Market(false);
         if (listings.list(market)) {
-            nodes.alive();
+            nodes.allAlive();
             nodes.activate(2, true);
             world.whales.forEach(whale -> traders.pileUp(whale, market, Side.Buy, 10_010, true));
-            nodes.alive();
+            nodes.allAlive();
             nodes.activate(dice.between(1, 2), true);
             operators.setStatus(market, InstrumentStatus.Delisted);
         }

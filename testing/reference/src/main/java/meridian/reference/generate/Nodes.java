@@ -41,6 +41,14 @@ final class Nodes {
                 .newestRules(dice.spoilShort(dice.oneIn(30) ? 1 : 2)));
     }
 
+    /** Every node that may have been made a witness, since a switch needs the word of each. */
+    void allAlive() {
+        for (int node : new int[] {1, 2, 3, 4, 5, 6, 7, 1_023}) {
+            NodeAliveEncoder alive = tape.start(new NodeAliveEncoder()).incarnation(1);
+            tape.send(RecordKind.SERVICE, node, alive.oldestRules((short) 1).newestRules((short) 2));
+        }
+    }
+
     void housekeeping() {
         switch (dice.between(0, 4)) {
             case 0 -> genesis(dice.between(0, 2));
@@ -73,7 +81,11 @@ final class Nodes {
     /** Asks for a switch at the last moment at which a node counts as live, or just after it. */
     void activateAsNodesExpire() {
         alive();
-        tape.nowNanos += 5_000 * Tape.MILLISECOND + dice.between(0, 1) * Tape.MILLISECOND;
+        for (int second = 0; second < 5; second++) {
+            tape.nowNanos += 1_000 * Tape.MILLISECOND;
+            tape.sendEmpty(RecordKind.TICK, 0);
+        }
+        tape.nowNanos += dice.between(0, 1) * Tape.MILLISECOND;
         activate(2, true);
     }
 

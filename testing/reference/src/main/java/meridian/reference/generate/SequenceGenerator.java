@@ -55,7 +55,8 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(200, () -> nodes.proposeLiquidation(dice.pick(world.owners), dice.pick(world.markets)));
         weigh(200, () -> tape.sendEmpty(RecordKind.TICK, 0));
         weigh(150, operators::moveMoney);
-        weigh(20, nodes::alive);
+        weigh(15, nodes::alive);
+        weigh(5, nodes::allAlive);
         weigh(30, nodes::housekeeping);
         weigh(15, () -> nodes.activate(dice.oneOf(1, 2, 2, 2, 3), dice.oneIn(2)));
         weigh(15, operators::haltOrResume);

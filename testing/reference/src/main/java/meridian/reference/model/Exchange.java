@@ -93,6 +93,7 @@ public final class Exchange implements RecordHandler {
     public void onRecord(
             long sequence, long timeNanos, RecordKind kind, int writerId, DirectBuffer buffer, int offset, int length) {
         venue.sequence = sequence;
+        governance.onGapBetweenRecords(timeNanos - venue.nowNanos);
         venue.nowNanos = timeNanos;
         payload.wrap(buffer, offset, length);
         cancelling.onRecord();

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import meridian.protocol.sbe.ActivateDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Flag;
@@ -28,8 +29,10 @@ final class Governance {
     private final Outputs outputs;
     private final Cancelling cancelling;
     private final TreeMap<Integer, Announcement> nodes = new TreeMap<>();
+    /** A clock that stands still during outages. */
+    private long runningNanos;
 
-    private record Announcement(int nodeId, long timeNanos, int oldestRules, int newestRules) {}
+    private record Announcement(int nodeId, long runningNanos, int oldestRules, int newestRules) {}
 
     Governance(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
@@ -50,8 +53,12 @@ final class Governance {
         }
     }
 
+    void onGapBetweenRecords(long nanos) {
+        runningNanos += nanos > Numbers.SECOND ? 0 : nanos;
+    }
+
     void nodeAlive(int nodeId, NodeAliveDecoder alive) {
-        nodes.put(nodeId, new Announcement(nodeId, venue.nowNanos, alive.oldestRules(), alive.newestRules()));
+        nodes.put(nodeId, new Announcement(nodeId, runningNanos, alive.oldestRules(), alive.newestRules()));
     }
 
     void setWitness(SetWitnessDecoder request) {
@@ -76,7 +83,7 @@ final class Governance {
         request.getBooks(bits, 0, bits.length);
         List<Instrument> books =
                 BitSet.valueOf(bits).stream().mapToObj(venue::instrument).toList();
-        checkEveryLiveNodeHas(request.rules());
+        checkWitnessesAndLiveNodesHave(request.rules());
 
         int version = known(request.rules());
         if (books.isEmpty()) {
@@ -90,16 +97,18 @@ final class Governance {
         }
     }
 
-    private void checkEveryLiveNodeHas(int version) {
-        List<Announcement> live = nodes.values().stream()
-                .filter(node -> venue.nowNanos - node.timeNanos <= LIVE_NANOS)
-                .toList();
-        require(!live.isEmpty(), RejectReason.ReplicaLacksRules);
-        for (Announcement node : live) {
-            if (!between(version, node.oldestRules, node.newestRules)) {
-                throw new Rejection(RejectReason.ReplicaLacksRules, node.nodeId);
+    private void checkWitnessesAndLiveNodesHave(int version) {
+        Set<Integer> asked = new TreeSet<>(venue.witnesses);
+        nodes.values().stream()
+                .filter(node -> runningNanos - node.runningNanos <= LIVE_NANOS)
+                .forEach(node -> asked.add(node.nodeId));
+        for (int nodeId : asked) {
+            Announcement last = nodes.get(nodeId);
+            if (last == null || !between(version, last.oldestRules, last.newestRules)) {
+                throw new Rejection(RejectReason.ReplicaLacksRules, nodeId);
             }
         }
+        require(!venue.witnesses.isEmpty(), RejectReason.ReplicaLacksRules);
     }
 
     private void switchBook(Instrument book, int version) {

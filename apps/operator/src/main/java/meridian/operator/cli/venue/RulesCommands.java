@@ -2,6 +2,7 @@ package meridian.operator.cli.venue;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import meridian.client.RejectedException;
 import meridian.client.query.QueryClient;
 import meridian.client.query.ReferenceData.Instrument;
@@ -41,25 +42,31 @@ public final class RulesCommands {
                 if (e.rejection().reason() != RejectReason.ReplicaLacksRules) {
                     throw e;
                 }
-                throw new OperatorException(
-                        "refused at sequence " + e.rejection().sequence() + ": these live replicas lack rules " + rules
-                                + ": " + replicasLacking(rules) + ". Run 'meridian upgrade' first");
+                throw new OperatorException("refused at sequence "
+                        + e.rejection().sequence() + ": these replicas lack rules " + rules + ": "
+                        + replicasLacking(rules, (int) e.rejection().detail()) + ". Run 'meridian upgrade' first");
             }
         }
 
-        private String replicasLacking(int rules) {
-            return venue().query(QueryClient::venue).nodes().stream()
+        /** The one that the core named may be a witness that is down. */
+        private String replicasLacking(int rules, int named) {
+            IntStream live = venue().query(QueryClient::venue).nodes().stream()
                     .filter(node -> node.live() && (rules < node.oldestRules() || rules > node.newestRules()))
-                    .map(node -> venue().cluster()
+                    .mapToInt(node -> node.id());
+            return IntStream.concat(IntStream.of(named), live)
+                    .distinct()
+                    .mapToObj(id -> venue().cluster()
                             .config()
-                            .node(node.id())
+                            .node(id)
                             .map(NodeConfig::name)
-                            .orElse("node " + node.id()))
+                            .orElse("node " + id))
                     .collect(Collectors.joining(", "));
         }
     }
 
-    @Command(name = "activate", description = "Switch books to a rule version. Refused while a live replica lacks it.")
+    @Command(
+            name = "activate",
+            description = "Switch books to a rule version. Refused while a witness or a live replica lacks it.")
     public static final class Activate extends Switch {
         @Parameters(paramLabel = "VERSION", description = "See docs/rules.md.")
         private int rules;
