@@ -80,7 +80,8 @@ final class SessionThread implements SessionListener, AutoCloseable {
         CompletableFuture<T> typed = call.outcome().thenApply(outcomeType::cast);
         synchronized (unsent) {
             unsent.add(call);
-            newest = typed;
+            // The caller may complete its own future, say for a timeout, and that is no outcome.
+            newest = CompletableFuture.allOf(call.outcome(), typed.handle((response, failure) -> null));
         }
         if (ending == null) {
             network.wakeUp();

@@ -1,7 +1,9 @@
 package meridian.marketdata;
 
+import meridian.core.Core;
 import meridian.delivery.Question;
 import meridian.delivery.topics.BookRange;
+import meridian.delivery.topics.FeedNumbers;
 import meridian.marketdata.display.Display;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -13,6 +15,8 @@ import org.agrona.DirectBuffer;
 
 /** Sends every instrument's certified feed to the front ends, and reads books for them. */
 final class Publisher implements Role {
+    private static final int FEED_NUMBERS_MICROS = 20;
+
     private final FrontEnds frontEnds;
     private final PacedLooks looks;
     private final Display display;
@@ -45,11 +49,23 @@ final class Publisher implements Role {
     }
 
     private void onQuestion(Question question) {
+        if (question.topic() == FeedNumbers.TOPIC) {
+            looks.add(question, FEED_NUMBERS_MICROS, Publisher::feedNumbers, FeedNumbers::encode);
+            return;
+        }
         BookRange range = BookRange.decode(question.body());
         looks.add(
                 question,
                 BookReader.expectedMicros(range),
                 core -> BookReader.read(core, range),
                 BookRange.Contents::encode);
+    }
+
+    private static long[] feedNumbers(Core core) {
+        long[] numbers = new long[Core.MAX_INSTRUMENT_ID + 1];
+        for (int id = 1; id < numbers.length; id++) {
+            numbers[id] = core.lastNumber(Channel.FEED, id);
+        }
+        return numbers;
     }
 }

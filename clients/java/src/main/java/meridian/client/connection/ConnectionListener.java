@@ -11,8 +11,8 @@ public interface ConnectionListener {
     default void onDisconnected(InetSocketAddress replica, String reason) {}
 
     /**
-     * The client has closed itself: the replicas keep refusing the session ID and password, the session is disabled, or
-     * no replica still has the drop copy that it needs.
+     * The client has closed itself: the replicas keep refusing the session ID and password, the session is disabled,
+     * no replica still has the drop copy that it needs, or the venue's drop copy has not reached the number that it expects.
      */
     default void onFailed(String reason) {}
 }

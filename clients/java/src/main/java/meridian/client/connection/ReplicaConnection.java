@@ -124,8 +124,15 @@ public abstract class ReplicaConnection implements Duty {
     }
 
     protected final void giveUp(String reason) {
-        close();
-        listener.onFailed(reason);
+        if (!closed) {
+            close();
+            listener.onFailed(reason);
+        }
+    }
+
+    /** False once the connection has been given up or the client closed, which a listener may do in the middle of a read. */
+    protected final boolean hasLink() {
+        return link != null;
     }
 
     protected final void onLoggedIn() {

@@ -92,6 +92,9 @@ public final class DropCopyClient extends ReplicaConnection {
 
     /** Nothing beyond a gap is kept: a ResendRequest without an end brings it again. */
     private void onMessage(FixMessage message) {
+        if (!hasLink()) {
+            return;
+        }
         long number = message.integer(Tag.MSG_SEQ_NUM);
         boolean expected = number == next;
         switch (message.type()) {
@@ -101,7 +104,7 @@ public final class DropCopyClient extends ReplicaConnection {
             case Fix.LOGOUT -> onLogout(number, message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "logged out");
             default -> {}
         }
-        if (expected) {
+        if (expected && message.type() != Fix.EXECUTION_REPORT) {
             withoutNext.clear();
             next = message.type() == Fix.SEQUENCE_RESET ? message.integer(Tag.NEW_SEQ_NO) : number + 1;
         }
@@ -110,8 +113,10 @@ public final class DropCopyClient extends ReplicaConnection {
     private void onReport(FixMessage report, long number) {
         ExecutionReport.read(report, fill);
         listener.onReceived(replica(), number, report.flag(Tag.POSS_DUP_FLAG), fillBytes, 0, fillBytes.capacity());
-        if (number == next) {
+        if (number == next && hasLink()) {
             listener.onFill(number, fillBytes, 0, fillBytes.capacity());
+            withoutNext.clear();
+            next++;
         }
     }
 
@@ -131,7 +136,10 @@ public final class DropCopyClient extends ReplicaConnection {
 
     private void onLogon(long number) {
         if (number < next) {
-            throw new FixFormatException("the session has reached only number " + number + ", not " + next);
+            // A Logon's number is new, at any front end. Each further attempt would use up one more, until none was too
+            // low.
+            giveUp("the session has reached only number " + number + ", not " + next);
+            return;
         }
         if (number > next) {
             send(begin(Fix.RESEND_REQUEST).integer(Tag.BEGIN_SEQ_NO, next).integer(Tag.END_SEQ_NO, 0));

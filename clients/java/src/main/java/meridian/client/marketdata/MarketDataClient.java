@@ -100,7 +100,7 @@ public final class MarketDataClient extends SoupReplicaConnection {
         Subscription subscription = subscriptions.get(instrumentId);
         if (templateId == UnsubscribedDecoder.TEMPLATE_ID) {
             unsubscribing.decrementAndGet(instrumentId);
-        } else if (subscription == null || unsubscribing.get(instrumentId) > 0) {
+        } else if (!hasLink() || subscription == null || unsubscribing.get(instrumentId) > 0) {
             return;
         } else if (templateId == SubscriptionRefusedDecoder.TEMPLATE_ID) {
             var refusal =

@@ -1,5 +1,6 @@
 package meridian.client.query;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import meridian.client.connection.ConnectionListener;
 import meridian.client.connection.SoupReplicaConnection;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.AccountQueryEncoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
@@ -24,6 +26,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  */
 public final class QueryClient extends SoupReplicaConnection {
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    /** The same in an answer's last message and in a refusal. */
+    private static final int QUERY_ID_OFFSET = Envelope.HEADER_BYTES + QueryAnsweredDecoder.queryIdEncodingOffset();
 
     private static final class LastFailure implements ConnectionListener {
         private String reason = "no answer";
@@ -44,6 +49,7 @@ public final class QueryClient extends SoupReplicaConnection {
     private final LastFailure lastFailure;
     private long minSequence;
     private long queryId;
+    private boolean asking;
     private Supplier<MessageEncoderFlyweight> query;
     private Replies replies;
     private RefusalReason refusal;
@@ -100,8 +106,14 @@ public final class QueryClient extends SoupReplicaConnection {
 
     @Override
     protected void onMessage(int templateId, DirectBuffer message, int offset, int length) {
+        if (query == null) {
+            return;
+        }
         replies.add(message, offset, length);
-        if (templateId == QueryAnsweredDecoder.TEMPLATE_ID) {
+        boolean last = templateId == QueryAnsweredDecoder.TEMPLATE_ID || templateId == QueryRefusedDecoder.TEMPLATE_ID;
+        if (last && message.getLong(offset + QUERY_ID_OFFSET, LITTLE_ENDIAN) != queryId) {
+            moveOn("it has answered another query");
+        } else if (templateId == QueryAnsweredDecoder.TEMPLATE_ID) {
             query = null;
         } else if (templateId == QueryRefusedDecoder.TEMPLATE_ID) {
             RefusalReason reason = replies.only(new QueryRefusedDecoder()).reason();
@@ -115,9 +127,30 @@ public final class QueryClient extends SoupReplicaConnection {
     }
 
     private Replies ask(Supplier<MessageEncoderFlyweight> question) {
+        if (asking) {
+            throw new IllegalStateException("a callback cannot ask while another query is under way");
+        }
+        asking = true;
         queryId++;
         query = question;
         refusal = null;
+        try {
+            awaitAnswer();
+        } finally {
+            asking = false;
+            if (query != null) {
+                query = null;
+                moveOn("no answer"); // Any client of the network may have thrown. The answer would come late.
+            }
+        }
+        atLeast(replies.sequence());
+        if (refusal != null) {
+            throw new QueryException(refusal);
+        }
+        return replies;
+    }
+
+    private void awaitAnswer() {
         if (connected()) {
             resume();
         }
@@ -125,19 +158,10 @@ public final class QueryClient extends SoupReplicaConnection {
         while (query != null) {
             long nowNanos = clock.nanoTime();
             if (nowNanos - startNanos > TIMEOUT_NANOS || lastFailure.isFinal) {
-                String reason = lastFailure.reason;
-                query = null;
-                // Or a late answer would be taken for the next query's.
-                moveOn("no answer");
-                throw new QueryException("no front end answered; the last was " + reason);
+                throw new QueryException("no front end answered; the last was " + lastFailure.reason);
             }
             doWork(nowNanos);
             network.poll(idleNanos());
         }
-        atLeast(replies.sequence());
-        if (refusal != null) {
-            throw new QueryException(refusal);
-        }
-        return replies;
     }
 }

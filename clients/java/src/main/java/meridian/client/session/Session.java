@@ -53,6 +53,7 @@ public final class Session implements Duty {
 
     private long nextResponse;
     private long nextClientOrderId;
+    private long epochToldNanos;
     private long connectNanos;
     private long cycleNanos;
     /** For this long after the last cycle nothing needed doing, so that much of a gap is no stall. */
@@ -250,6 +251,8 @@ public final class Session implements Duty {
             var loggedIn = new LoggedInDecoder().wrapAndApplyHeader(message, offset, new MessageHeaderDecoder());
             ownLogin = inOwnEpoch = loggedIn.epoch() == connection.epoch();
             if (ownLogin) {
+                // It has waited behind all that was missed, but it was stamped before the epoch was told.
+                venueTime.stampedBefore(stampNanos, epochToldNanos);
                 resendFrom(loggedIn.nextClientOrderId());
             }
         }
@@ -292,6 +295,7 @@ public final class Session implements Duty {
     void onNotice(Notice notice, long nowNanos) {
         listener.onNotice(notice);
         switch (notice.code()) {
+            case LOGGED_IN -> epochToldNanos = nowNanos;
             case TIME -> venueTime.stampedAt(notice.number(), nowNanos);
             case NOT_AUTHORIZED, GONE, IN_THE_FUTURE, PROTOCOL_ERROR, SKIPPED_ID -> fail(notice.text());
             case REPLACED -> onReplaced(nowNanos);

@@ -23,7 +23,7 @@ final class Firm {
     Firm(int sessionId, long nowNanos) {
         this.sessionId = sessionId;
         // Each connection has a FIX header of its own, so fills are kept as the core wrote them.
-        stream = new SharedStream(sessionId, 0, Firm::copy);
+        stream = new SharedStream(sessionId, Firm::copy);
         reservations = new Allowance(0, nowNanos);
     }
 

@@ -24,7 +24,7 @@ public final class Cursor {
     private long next;
     private Replaying replay;
     private int replayMessages = FIRST_REPLAY_MESSAGES;
-    private long askedAtNanos;
+    private long endedAtNanos;
     private long retryNanos;
     private long oldestRetained;
 
@@ -63,16 +63,12 @@ public final class Cursor {
             }
             if (run != null || replay.ended || !isBehind()) {
                 stop();
+                endedAtNanos = nowNanos;
             }
+            return run; // The connection's other cursors come first for a turn that has just been given back.
         }
-        boolean rested = retryNanos == 0 || nowNanos - askedAtNanos >= retryNanos;
-        if (run == null
-                && replay == null
-                && isBehind()
-                && oldestRetained == 0
-                && rested
-                && connection.replayTurns.isFree()) {
-            askedAtNanos = nowNanos;
+        boolean rested = retryNanos == 0 || nowNanos - endedAtNanos >= retryNanos;
+        if (run == null && isBehind() && oldestRetained == 0 && rested && connection.replayTurns.isFree()) {
             replayMessages = Math.min(replayMessages, connection.replayTurns.share());
             replay = new Replaying(next);
             connection.replayTurns.take(new Replay(stream.key, next, replayMessages), replay);

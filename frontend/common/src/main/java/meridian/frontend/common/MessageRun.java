@@ -36,6 +36,15 @@ public final class MessageRun {
         count++;
     }
 
+    MessageRun in(Encoding other, int prefixBytes) {
+        MessageRun copy = new MessageRun();
+        for (int index = 0; index < count; index++) {
+            int start = offsets[index] + prefixBytes;
+            copy.append(first + index, bytes, start, offsets[index + 1] - start, other);
+        }
+        return copy;
+    }
+
     /** Returns an empty run: this one, unless it is left with far more memory than it last needed. */
     MessageRun recycle() {
         return bytes.capacity() > 4 * length() + 1024 ? new MessageRun() : clear();

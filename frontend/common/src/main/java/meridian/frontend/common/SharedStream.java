@@ -14,6 +14,7 @@ import org.agrona.DirectBuffer;
 public final class SharedStream {
     private static final long RUN_NANOS = MILLISECONDS.toNanos(1500);
     private static final int MAX_RUN_BYTES = Miniature.size(8 << 20, 1 << 10);
+    private static final long UNKNOWN = -1;
 
     final int key;
     final MessageRun.Encoding encoding;
@@ -21,13 +22,39 @@ public final class SharedStream {
     private MessageRun older = new MessageRun();
     private MessageRun newer = new MessageRun();
     private long newerSinceVenueNanos;
-    private long lastNumber;
+    private long lastNumber = UNKNOWN;
 
-    /** @param lastNumber of the newest message that has gone by, or 0 if none has been seen */
-    public SharedStream(int key, long lastNumber, MessageRun.Encoding encoding) {
+    public SharedStream(int key, MessageRun.Encoding encoding) {
         this.key = key;
-        this.lastNumber = lastNumber;
         this.encoding = encoding;
+    }
+
+    /**
+     * The same messages in another encoding.
+     *
+     * @param prefixBytes what this stream's own encoding puts before each message, which it otherwise leaves as it is
+     */
+    public SharedStream in(MessageRun.Encoding other, int prefixBytes) {
+        SharedStream copy = new SharedStream(key, other);
+        copy.older = older.in(other, prefixBytes);
+        copy.newer = newer.in(other, prefixBytes);
+        copy.newerSinceVenueNanos = newerSinceVenueNanos;
+        copy.lastNumber = lastNumber;
+        return copy;
+    }
+
+    /** Every message after this one has been appended, or will be. */
+    public void hasReached(long number) {
+        lastNumber = Math.max(lastNumber, number);
+    }
+
+    /** Negative if it is not known. */
+    public long lastNumber() {
+        return lastNumber;
+    }
+
+    public boolean holds(long number) {
+        return runWith(number) != null;
     }
 
     public void append(long number, DirectBuffer message, int offset, int length) {
@@ -44,7 +71,7 @@ public final class SharedStream {
 
     /** Whether this message is known to be still to come. */
     boolean isBefore(long number) {
-        return lastNumber != 0 && lastNumber < number;
+        return lastNumber != UNKNOWN && lastNumber < number;
     }
 
     /** Null if it is not here. */

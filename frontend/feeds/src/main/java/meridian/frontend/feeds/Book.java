@@ -7,33 +7,41 @@ import meridian.protocol.sbe.BookView;
 import meridian.protocol.soup.Packets;
 import org.agrona.DirectBuffer;
 
-/** One instrument's feed in the two views that leave nothing out. A view is encoded only while somebody follows it. */
+/**
+ * One instrument's feed in the two views that leave nothing out. The newest orders are kept even if nobody follows them, for the
+ * subscribers of a front end that fails. Levels are made from those, and only while somebody follows them.
+ */
 final class Book {
-    private final int instrumentId;
-    private final View orders = new View();
-    private final View levels = new View();
-    private long lastNumber;
+    private final SharedStream orders;
+    private final List<Subscription> toOrders = new ArrayList<>();
+    private final List<Subscription> toLevels = new ArrayList<>();
+    private SharedStream levels;
+    private long levelsFollowedAt;
     private boolean hasNews;
 
-    private static final class View {
-        final List<Subscription> subscriptions = new ArrayList<>();
-        SharedStream stream;
+    Book(int instrumentId) {
+        orders = new SharedStream(instrumentId, Packets::write);
     }
 
-    Book(int instrumentId) {
-        this.instrumentId = instrumentId;
+    void hasReached(long number) {
+        orders.hasReached(number);
+        if (levels != null) {
+            levels.hasReached(number);
+        }
     }
 
     /** Returns whether this is the first news for its subscribers since they were last told. */
     boolean onFeed(long number, DirectBuffer message, int offset, int length) {
-        lastNumber = number;
-        if (orders.stream != null) {
-            orders.stream.append(number, message, offset, length);
+        orders.append(number, message, offset, length);
+        if (!toLevels.isEmpty()) {
+            levelsFollowedAt = number;
+        } else if (!orders.holds(levelsFollowedAt + 1)) {
+            levels = null; // No sooner, or coming and going would have the same messages encoded over and over.
         }
-        if (levels.stream != null) {
-            levels.stream.append(number, message, offset, length);
+        if (levels != null) {
+            levels.append(number, message, offset, length);
         }
-        boolean first = !hasNews && (orders.stream != null || levels.stream != null);
+        boolean first = !hasNews && !(toOrders.isEmpty() && toLevels.isEmpty());
         hasNews |= first;
         return first;
     }
@@ -41,35 +49,30 @@ final class Book {
     /** Returns how many more connections now have something to send. */
     int publish() {
         hasNews = false;
-        return publish(orders) + publish(levels);
+        return publish(toOrders) + publish(toLevels);
     }
 
     SharedStream join(BookView view, Subscription subscription) {
-        View joined = view(view);
-        if (joined.stream == null) {
-            joined.stream = new SharedStream(
-                    instrumentId, lastNumber, view == BookView.Orders ? Packets::write : new LevelEncoding());
+        if (view == BookView.Orders) {
+            toOrders.add(subscription);
+            return orders;
         }
-        joined.subscriptions.add(subscription);
-        return joined.stream;
+        toLevels.add(subscription);
+        levelsFollowedAt = orders.lastNumber();
+        if (levels == null) {
+            levels = orders.in(new LevelEncoding(), Packets.PREFIX_BYTES);
+        }
+        return levels;
     }
 
     void leave(BookView view, Subscription subscription) {
-        View left = view(view);
-        left.subscriptions.remove(subscription);
-        if (left.subscriptions.isEmpty()) {
-            left.stream = null;
-        }
+        (view == BookView.Orders ? toOrders : toLevels).remove(subscription);
     }
 
-    private View view(BookView view) {
-        return view == BookView.Orders ? orders : levels;
-    }
-
-    private static int publish(View view) {
+    private static int publish(List<Subscription> subscriptions) {
         int connections = 0;
-        for (int index = 0; index < view.subscriptions.size(); index++) {
-            connections += view.subscriptions.get(index).onNews() ? 1 : 0;
+        for (int index = 0; index < subscriptions.size(); index++) {
+            connections += subscriptions.get(index).onNews() ? 1 : 0;
         }
         return connections;
     }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import meridian.delivery.DeliveryStatus;
 import meridian.frontend.common.ClientConnection;
@@ -35,11 +34,11 @@ public final class Feeds extends FrontEnd {
 
     private static final long LONGEST_GATHER_NANOS = MILLISECONDS.toNanos(20);
 
-    private final Book[] books = new Book[MAX_INSTRUMENT_ID + 1];
     private final List<Book> withNews = new ArrayList<>();
     private final BookCopies copies;
     private final Snapshots snapshots;
     private final Conflation conflation;
+    private Books books = new Books();
     private long publishAtNanos;
 
     public Feeds(ClientPort port, Network network) {
@@ -87,7 +86,7 @@ public final class Feeds extends FrontEnd {
 
     @Override
     protected void onGap() {
-        Arrays.fill(books, null);
+        books = new Books();
         copies.clear();
         snapshots.clear();
         conflation.clear();
@@ -95,6 +94,7 @@ public final class Feeds extends FrontEnd {
 
     @Override
     protected int poll(long nowNanos) {
+        books.poll(replicas());
         snapshots.poll(nowNanos);
         return publish(nowNanos) + conflation.poll(nowNanos);
     }
@@ -105,10 +105,7 @@ public final class Feeds extends FrontEnd {
     }
 
     Book book(int instrumentId) {
-        if (books[instrumentId] == null) {
-            books[instrumentId] = new Book(instrumentId);
-        }
-        return books[instrumentId];
+        return books.get(instrumentId);
     }
 
     Snapshots snapshots() {

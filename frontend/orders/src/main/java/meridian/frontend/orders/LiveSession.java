@@ -11,6 +11,7 @@ import org.agrona.DirectBuffer;
 /** One epoch of a session, from its sequenced login to the end of its connection. */
 final class LiveSession {
     private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
+    private static final int FREE_COPIES = 4_096;
 
     private final Sessions sessions;
     private final Intake intake;
@@ -20,7 +21,10 @@ final class LiveSession {
     private final int id;
     private final int epoch;
 
+    private final long firstClientOrderId;
+
     private long nextClientOrderId;
+    private long highestEarlierCopy;
 
     /** One request at a time is timed, which needs no queue. 0 if none is. */
     private long timedId;
@@ -41,7 +45,8 @@ final class LiveSession {
         this.cursor = cursor;
         this.id = id;
         this.epoch = epoch;
-        this.nextClientOrderId = nextClientOrderId;
+        this.nextClientOrderId = firstClientOrderId = nextClientOrderId;
+        highestEarlierCopy = nextClientOrderId - 1 - FREE_COPIES;
         flow = new RequestFlow(intake, connection, id, epoch);
         toldTimeNanos = sessions.nowNanos();
     }
@@ -94,8 +99,17 @@ final class LiveSession {
             connection.tell(Code.ALREADY_PENDING, clientOrderId, "a copy was dropped; the outcome is to come");
         } else {
             connection.tell(Code.ALREADY_SEQUENCED, clientOrderId, "a copy was dropped; the outcome has a number");
+            if (isFirstCopyOfEarlierRequest(clientOrderId)) {
+                highestEarlierCopy = clientOrderId;
+                return;
+            }
         }
         flow.countWaste(1);
+    }
+
+    /** A client may send again, once and in order, all that it had no outcome for when it logged in. */
+    private boolean isFirstCopyOfEarlierRequest(long clientOrderId) {
+        return clientOrderId > highestEarlierCopy && clientOrderId < firstClientOrderId && !flow.isOnProbation();
     }
 
     void onResponse(long number, DirectBuffer message, int offset, int length) {

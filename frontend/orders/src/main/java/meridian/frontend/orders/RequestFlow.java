@@ -70,6 +70,10 @@ final class RequestFlow {
         countWaste(Math.max(0, standing.waste() - Waste.UNITS_PER_PERIOD));
     }
 
+    boolean isOnProbation() {
+        return onProbation;
+    }
+
     int unanswered() {
         return waiting + inFlight;
     }

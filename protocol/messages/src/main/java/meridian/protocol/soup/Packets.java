@@ -11,7 +11,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** SBE messages as Sequenced Data packets, end to end and with their lengths, so that they can be sent as they are. */
 public final class Packets {
-    private static final int PREFIX_BYTES = Short.BYTES + 1;
+    /** What comes before the message in its packet. */
+    public static final int PREFIX_BYTES = Short.BYTES + 1;
 
     private final ExpandableArrayBuffer bytes;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();

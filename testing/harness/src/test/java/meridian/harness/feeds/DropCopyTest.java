@@ -207,9 +207,45 @@ class DropCopyTest {
         }
     }
 
+    @Test
+    void norOnWhatCannotBeHadJustNow() {
+        venue.replicas.forEach(replica -> replica.isAtHand = firm -> false);
+        List<String> news = newsOfAClientWith(PASSWORD);
+        venue.run(10_000);
+        assertThat(news).isEmpty();
+
+        venue.replicas.forEach(replica -> replica.isAtHand = firm -> true);
+        venue.runUntil("the fills", () -> news.size() == 2);
+        assertThat(news).containsExactly("a fill", "a fill");
+    }
+
+    @Test
+    void theLibraryGivesUpWhenTheVenuesNumbersAreBehindItsOwn() {
+        assertThat(newsOfAClientWith(PASSWORD, 10)).containsExactly("the session has reached only number 3, not 10");
+    }
+
+    @Test
+    void aListenerThatClosesTheLibraryIsNotCalledAgain() {
+        List<Long> heard = new ArrayList<>();
+        DropCopyClient[] client = new DropCopyClient[1];
+        client[0] = new DropCopyClient(venue, venue, frontEnds, FIRM, PASSWORD, 1, (number, fill, offset, length) -> {
+            heard.add(number);
+            client[0].close();
+        });
+        venue.clients.add(client[0]);
+        venue.run(1_000);
+
+        assertThat(heard).containsExactly(1L);
+        assertThat(client[0].nextNumber()).isEqualTo(2);
+    }
+
     private List<String> newsOfAClientWith(String password) {
+        return newsOfAClientWith(password, 1);
+    }
+
+    private List<String> newsOfAClientWith(String password, long next) {
         List<String> news = new ArrayList<>();
-        venue.clients.add(new DropCopyClient(venue, venue, frontEnds, FIRM, password, 1, new DropCopyListener() {
+        venue.clients.add(new DropCopyClient(venue, venue, frontEnds, FIRM, password, next, new DropCopyListener() {
             @Override
             public void onFill(long number, DirectBuffer fill, int offset, int length) {
                 news.add("a fill");

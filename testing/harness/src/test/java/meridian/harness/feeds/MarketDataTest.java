@@ -217,6 +217,7 @@ class MarketDataTest {
     @Test
     void aSubscriberThatIsFarBehindOutrunsABusyFeedThoughReplaysAreSlow() {
         venue.churn(100_000, 1);
+        venue.restartFrontEnds();
         venue.replicas.forEach(replica -> replica.replaySteps = 60);
         venue.run(10);
         long[] heard = {0};

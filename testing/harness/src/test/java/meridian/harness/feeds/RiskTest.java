@@ -60,6 +60,28 @@ class RiskTest {
     }
 
     @Test
+    void aQueryThatSomebodyElsesExceptionCutShortDoesNotAnswerTheNext() {
+        QueryClient operator = as(OPERATOR);
+        operator.account(ALICE);
+        venue.beforeNextStep.add(() -> {
+            throw new IllegalStateException("another client of the network");
+        });
+        assertThatThrownBy(() -> operator.account(ALICE)).hasMessage("another client of the network");
+
+        assertThat(operator.account(WHALE).accountId()).isEqualTo(WHALE);
+        assertThat(operator.account(ALICE).accountId()).isEqualTo(ALICE);
+    }
+
+    @Test
+    void aQueryFromACallbackDoesNotAnswerTheOneThatIsUnderWay() {
+        QueryClient operator = as(OPERATOR);
+        venue.beforeNextStep.add(
+                () -> assertThatThrownBy(() -> operator.account(WHALE)).isInstanceOf(IllegalStateException.class));
+
+        assertThat(operator.account(ALICE).accountId()).isEqualTo(ALICE);
+    }
+
+    @Test
     void onlyAnOperatorSeesAnothersAccountOrWhetherItExists() {
         QueryClient alice = as(ALICE);
         assertThatThrownBy(() -> alice.account(WHALE)).hasMessageContaining("NotPermitted");

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import meridian.core.Core;
 import meridian.harness.feeds.ScriptedVenue.Output;
 import meridian.platform.ClusterConfig;
@@ -32,6 +33,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     boolean current = true;
     boolean frozen;
     long oldestRetained = 1;
+    IntPredicate isAtHand = key -> true;
     int submitted;
     int looks;
     int replays;
@@ -117,7 +119,7 @@ final class ScriptedReplica implements ReplicaContext, History {
                 reader.onGone(oldestRetained);
                 return;
             }
-            List<Output> stream = venue.stream(channel, key);
+            List<Output> stream = isAtHand.test(key) ? venue.stream(channel, key) : List.of();
             for (long number = from; number < from + limit && number <= stream.size(); number++) {
                 Output output = stream.get((int) number - 1);
                 if (output.sequence() <= certified) {

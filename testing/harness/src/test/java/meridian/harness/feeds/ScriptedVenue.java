@@ -112,6 +112,19 @@ final class ScriptedVenue implements Clock, Network {
                 .build();
         cluster.nodes(role).forEach(node -> replicas.add(new ScriptedReplica(this, cluster, node, factories.get())));
         cluster.nodes(front).forEach(node -> frontEnds.add(new ScriptedFrontEnd(this, cluster, node)));
+        awaitFrontEnds();
+        return cluster.serviceAddresses(front);
+    }
+
+    /** All output so far is then history, which only the replicas have. */
+    void restartFrontEnds() {
+        frontEnds.forEach(ScriptedFrontEnd::stop);
+        run(10);
+        frontEnds.forEach(ScriptedFrontEnd::start);
+        awaitFrontEnds();
+    }
+
+    private void awaitFrontEnds() {
         runUntil(
                 "the front ends",
                 () -> frontEnds.stream()
@@ -120,7 +133,6 @@ final class ScriptedVenue implements Clock, Network {
                                         .status()
                                         .get("replicas_serving")
                                         .equals(2L)));
-        return cluster.serviceAddresses(front);
     }
 
     ScriptedFrontEnd frontEndAt(InetSocketAddress address) {

@@ -140,6 +140,8 @@ class StrangersTest {
     @Test
     void resumesReachTheReplicasAtABoundedRateAndTakeTurns() {
         venue.churn(20_000, 2);
+        IntStream.range(3, 1_000).forEach(venue::list);
+        makeItHistory();
         List<Caller> greedy = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, PASSWORD))
                 .limit(32)
                 .toList();
@@ -166,6 +168,7 @@ class StrangersTest {
         venue.churn(60_000, 1);
         venue.run(10);
         venue.place(10, 1, Side.Buy, 9_000, 1);
+        makeItHistory();
         List<Caller> greedy = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, PASSWORD))
                 .limit(32)
                 .toList();
@@ -202,6 +205,7 @@ class StrangersTest {
     void readersOfHistoryHoldUpNeitherLiveOutputNorAnotherResume() {
         venue.churn(150_000, 1);
         venue.run(200);
+        makeItHistory();
         List<Caller> greedy = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, PASSWORD))
                 .limit(32)
                 .toList();
@@ -242,6 +246,11 @@ class StrangersTest {
         trader.ask(new AccountQueryEncoder());
         venue.run(10);
         assertThat(trader.messages).isPositive();
+    }
+
+    private void makeItHistory() {
+        venue.restartFrontEnds();
+        port = venue.listeners.get(venue.frontEnds.get(0).address());
     }
 
     /** A client whose socket is only this object, and which reads at once. */
