@@ -71,12 +71,11 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
     }
 
     private Object changeMembers(Map<String, String> parameters) throws IOException {
-        List<NodeConfig> members = Arrays.stream(required(parameters, "set").split(","))
-                .map(name -> sequencer(name.strip()))
+        List<Integer> members = Arrays.stream(required(parameters, "set").split(","))
+                .map(name -> sequencer(name.strip()).id())
                 .toList();
-        consensus.leadership().changeMembers(members);
-        node.admin().event("members", applier.sequence(), "now " + memberNames());
-        return Map.of("members", memberNames());
+        Optional<String> awaited = consensus.leadership().members().advanceTo(members);
+        return Map.of("members", memberNames(), "done", awaited.isEmpty(), "waiting_for", awaited.orElse("nothing"));
     }
 
     /** The record is on disk before the override takes effect, since the sequence cannot take it while it is down. */

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -169,6 +171,32 @@ final class Cluster implements AutoCloseable {
 
     Object post(String name, String path, Map<String, String> parameters) throws Exception {
         return running.get(name).admin().actionAt(path).perform(parameters);
+    }
+
+    /** No fsync of its log ends within that time. 0 ends an earlier stall. */
+    void stall(String name, long millis) {
+        try {
+            post(name, "/fault/stall", Map.of("ms", Long.toString(millis)));
+        } catch (Exception e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** One request, on a thread of its own. */
+    Future<Map<?, ?>> askForMembers(String leader, List<String> members) {
+        var action = running.get(leader).admin().actionAt("/admin/members");
+        var answer = new FutureTask<Map<?, ?>>(() -> (Map<?, ?>) action.perform(Map.of("set", String.join(",", members))));
+        Thread asker = new Thread(answer);
+        asker.setDaemon(true);
+        asker.start();
+        return answer;
+    }
+
+    /** Asks whoever leads until it is done, as the operator's command does. */
+    void changeMembers(List<String> members) throws Exception {
+        while (Boolean.FALSE.equals(askForMembers(leader(), members).get().get("done"))) {
+            pause(20);
+        }
     }
 
     Map<String, Object> status(String name) {

@@ -98,6 +98,30 @@ class DamagedLogTest {
         }
     }
 
+    /** After a failed fsync the file reads back well until the power goes. Here a second name reaches it then. */
+    @Test
+    void entriesWhoseFsyncMayHaveFailedAreWrittenAgainBeforeTheyCount() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String member = cluster.followers().get(0);
+            Path home = cluster.directory(member);
+            byte[] earlierMark = Files.readAllBytes(home.resolve("raft-synced"));
+            cluster.trade(500);
+            cluster.awaitAllApplied();
+            cluster.crash(member);
+            Files.write(home.resolve("raft-synced"), earlierMark);
+            Path neverWritten = Files.createLink(directory.resolve("cached"), oldest(home, "log_inprogress"));
+            cluster.start(member);
+            cluster.awaitAllReady();
+
+            cluster.crash(member);
+            Files.write(neverWritten, Arrays.copyOf(Files.readAllBytes(neverWritten), PAGE_BYTES));
+            cluster.start(member);
+
+            cluster.awaitAllReady();
+            assertThat(cluster.status(member).get("events").toString()).doesNotContain("damage");
+        }
+    }
+
     private static void inflict(Damage damage, Path home) throws IOException {
         Path segment = oldest(home, "log_inprogress");
         byte[] bytes = Files.readAllBytes(segment);

@@ -51,6 +51,36 @@ class SlowDiskTest {
         }
     }
 
+    @Test
+    void aFollowerWhoseDiskIsStuckIsNotReady() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String slow = cluster.followers().get(0);
+
+            cluster.stall(slow, 180_000);
+
+            cluster.await("ticks to wait for it", () -> cluster.gauge(slow, "raft_unsynced") > 25);
+            assertThat(cluster.whyNotReady(slow)).isNotEmpty();
+            cluster.stall(slow, 0);
+            cluster.awaitAllReady();
+        }
+    }
+
+    @Test
+    void aMemberThatIsElectedWithAStuckLogPassesTheLeadOn() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String leader = cluster.leader();
+            String slow = cluster.followers().get(0); // Of equal logs, the lowest ID stands.
+            long term = cluster.gauge(leader, "term");
+
+            cluster.stall(slow, 180_000);
+            cluster.isolate(leader, true);
+            cluster.await("an election", () -> cluster.gauge(slow, "term") > term);
+            cluster.isolate(leader, false);
+
+            cluster.trade(100);
+        }
+    }
+
     private static String stallAFollower(Cluster cluster) throws Exception {
         String slow = cluster.followers().get(0);
         cluster.post(slow, "/fault/stall", Map.of("ms", "180000"));

@@ -30,6 +30,15 @@ public final class AdminClient {
     private final String operator = operatorName();
     private final SSLSocketFactory tls;
 
+    /** The node has answered that it will not. After any other failure, what it did is not known. */
+    public static final class Refusal extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Refusal(String message) {
+            super(message);
+        }
+    }
+
     /** For a cluster without keys. */
     public AdminClient() {
         this(Optional.empty());
@@ -98,10 +107,12 @@ public final class AdminClient {
                 return connection.getInputStream().readAllBytes();
             }
             InputStream error = connection.getErrorStream();
-            throw new IOException(
+            throw new Refusal(
                     error == null
                             ? connection.getResponseMessage()
                             : JSON.readTree(error).path("error").asText());
+        } catch (Refusal e) {
+            throw new Refusal(node.name() + ": " + e.getMessage());
         } catch (IOException e) {
             throw new IOException(node.name() + ": " + e.getMessage(), e);
         } finally {

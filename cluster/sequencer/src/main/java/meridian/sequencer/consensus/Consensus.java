@@ -115,6 +115,7 @@ public final class Consensus implements Duty {
             openedNanos = nowNanos;
         }
         if (ratis != null) {
+            raft.watchDisk(ratis, nowNanos);
             adjustVenueClock(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             guard.consider(own, survey.reportsSince(openedNanos));
@@ -172,6 +173,7 @@ public final class Consensus implements Duty {
         set(flags, Flag.BETTER_REACHED, betterReached);
         set(flags, Flag.WELL_LINKED, links.isWellLinked(ratis.membership(), clock.nanoTime()));
         set(flags, Flag.LED_SLOWLY, links.ledSlowly(clock.nanoTime()));
+        set(flags, Flag.DISK_STUCK, raft.isDiskStuck());
         return new Report(
                 node.config().id(),
                 Math.max(ratis.term(), guard.floorTerm()),
@@ -207,13 +209,16 @@ public final class Consensus implements Duty {
         if (leader.isPresent() && !leader.get().membership().contains(self)) {
             return Optional.of("not a member: the leader's `members` action adds it");
         }
+        if (raft.isDiskStuck()) {
+            return Optional.of("its disk is stuck; " + raft.unsyncedEntries() + " entries wait for it");
+        }
         if (!guard.isTrusted() || leadership.leadingTerm() != ReplicatedLog.NOT_LEADING) {
             return guard.whyNotTrusted();
         }
         if (leader.isEmpty() || watch.isLeaderless()) {
             return Optional.of("there is no leader");
         }
-        long behind = leader.get().last().index() - ratis.last().index();
+        long behind = leader.get().last().index() - ratis.flushedIndex();
         return behind > CLOSE_BEHIND_ENTRIES || !ratis.membership().contains(self)
                 ? Optional.of("catching up with the leader; " + Math.max(behind, 0) + " entries to go")
                 : Optional.empty();

@@ -78,9 +78,9 @@ final class LeaderWatch {
                 || peer.term() > own.term()
                 || !own.membership().contains(peer.id()));
         orphans.add(own);
-        if (own.membership().contains(own.id())
+        if (own.couldLead()
                 && own.membership().isMajority(orphans.stream().map(Report::id).toList())
-                && orphans.stream().max(FITNESS).orElseThrow() == own) {
+                && orphans.stream().filter(Report::couldLead).max(FITNESS).orElseThrow() == own) {
             stoodAfterTerm = own.term();
             stoodNanos = nowNanos;
             raft.stand(own.term());

@@ -38,6 +38,7 @@ public final class Leadership implements ReplicatedLog {
     private final RejoinGuard guard;
     private final Survey survey;
     private final LinkWatch links;
+    private final MemberChanges members;
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private long appendedIndex = REFUSED;
@@ -53,6 +54,7 @@ public final class Leadership implements ReplicatedLog {
         this.guard = guard;
         this.survey = survey;
         this.links = links;
+        members = new MemberChanges(node, raft, this);
         steppedAsideNanos = node.clock().nanoTime() - STEP_ASIDE_PAUSE_NANOS;
     }
 
@@ -97,23 +99,26 @@ public final class Leadership implements ReplicatedLog {
             throw new IOException("a handover is under way");
         }
         try {
-            ratis.transferTo(successor.id(), 4 * node.cluster().get(Setting.ELECTION_TIMEOUT_MS));
+            long timeoutMillis = 4 * node.cluster().get(Setting.ELECTION_TIMEOUT_MS);
+            if (ratis.readyLeaderTerm() == NOT_LEADING || !ratis.membersAreSettled() || members.isStepping()) {
+                raft.urgeToTakeOver(ratis, successor.id(), timeoutMillis);
+            } else {
+                ratis.transferTo(successor.id(), timeoutMillis);
+            }
         } finally {
             handingOver.set(false);
         }
         return node.cluster().node(successor.id()).orElseThrow();
     }
 
-    /** Blocks until the newcomers have caught up and the change is committed. */
-    public void changeMembers(List<NodeConfig> members) throws IOException {
-        RatisServer ratis = requireLeading();
-        if (!members.contains(node.config())) {
-            throw new IOException("the leader cannot remove itself: transfer first");
-        }
-        ratis.changeVoters(members.stream().map(NodeConfig::id).distinct().toList());
+    public MemberChanges members() {
+        return members;
     }
 
-    /** Ratis commits nothing that the leader has not written itself, so a leader with a slow disk has to go. */
+    /**
+     * Ratis commits nothing that the leader has not written itself, so a leader with a slow disk has to go, even one that has
+     * yet to write its first entry.
+     */
     void review(RatisServer ratis, Optional<String> unfit, long nowNanos) {
         int majority = ratis.membership().voters().size() / 2 + 1;
         boolean holdingUp = ratis.flushedIndex() == flushedIndex && ratis.followersAheadOfDisk() >= majority;
@@ -124,7 +129,7 @@ public final class Leadership implements ReplicatedLog {
                 ? Optional.of("its disk is slow")
                 : unfit.or(() -> whyOutOfReach(successors, nowNanos)).or(() -> whyTooSlow(successors));
         if (reason.isPresent()
-                && leadingTerm() != NOT_LEADING
+                && (leadingTerm() != NOT_LEADING || (slowDiskScore >= SLOW_DISK_SCORE && !handingOver.get()))
                 && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
                 && !successors.isEmpty()) {
             steppedAsideNanos = nowNanos;
@@ -171,12 +176,17 @@ public final class Leadership implements ReplicatedLog {
         NodeConfig make() throws IOException;
     }
 
-    /** Over a slow link no answer is to a recent question, but acknowledgements show that a peer is still there. */
-    private List<Report> successors(RatisServer ratis) {
+    List<Report> successors(RatisServer ratis) {
         List<Integer> voters = ratis.membership().voters();
-        return survey.inTouchSince(node.clock().nanoTime() - FRESH_NANOS).stream()
+        return inTouch().stream()
                 .filter(peer -> voters.contains(peer.id()) && peer.is(Flag.TRUSTED) && peer.is(Flag.CURRENT))
+                .filter(Report::couldLead)
                 .toList();
+    }
+
+    /** Over a slow link no answer is to a recent question, but acknowledgements show that a peer is still there. */
+    List<Report> inTouch() {
+        return survey.inTouchSince(node.clock().nanoTime() - FRESH_NANOS);
     }
 
     private RatisServer requireLeading() throws IOException {

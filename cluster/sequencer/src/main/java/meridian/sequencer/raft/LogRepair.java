@@ -33,7 +33,7 @@ final class LogRepair {
 
     /** Returns whether entries that may have been acknowledged are gone. */
     boolean perform(long syncedIndex) throws IOException {
-        long endIndex = Math.max(checkpointIndex, keepUsableSegments());
+        long endIndex = Math.max(checkpointIndex, keepUsableSegments(syncedIndex));
         if (endIndex < syncedIndex && !lostEntries) {
             lose("ends at entry " + endIndex + ", short of what had been fsynced");
         }
@@ -41,7 +41,7 @@ final class LogRepair {
     }
 
     /** Returns the index of the last entry kept. */
-    private long keepUsableSegments() throws IOException {
+    private long keepUsableSegments(long syncedIndex) throws IOException {
         List<Segment> segments = files.segments();
         List<Segment> kept = new ArrayList<>();
         long endIndex = checkpointIndex;
@@ -51,6 +51,9 @@ final class LogRepair {
             SegmentScan scan = SegmentScan.of(read(segment));
             endIndex = segment.firstIndex() + scan.entries() - 1;
             kept.add(segment);
+            if (scan.entries() > 0 && endIndex > syncedIndex) {
+                files.writeAfresh(segment, contents.duplicate());
+            }
             boolean whole = segment.isOpen() ? !scan.damaged() : endIndex == segment.lastIndex();
             if (whole && (next == null || next.firstIndex() == endIndex + 1)) {
                 if (segment.isOpen()) {

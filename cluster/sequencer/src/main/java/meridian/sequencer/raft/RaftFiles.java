@@ -2,11 +2,13 @@ package meridian.sequencer.raft;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,6 +86,23 @@ final class RaftFiles {
                 file.force(false);
             }
         }
+    }
+
+    /**
+     * For a segment whose fsync is not known to have succeeded. When one fails, Linux keeps the pages and marks them clean, so
+     * they read back well and a second fsync writes nothing. Only writing them again puts them on the disk.
+     */
+    void writeAfresh(Segment segment, ByteBuffer contents) throws IOException {
+        Path fresh = root.resolveSibling("raft-segment.new");
+        try (FileChannel file = FileChannel.open(
+                fresh, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+            while (contents.hasRemaining()) {
+                file.write(contents);
+            }
+            file.force(true);
+        }
+        Files.move(fresh, segment.path(), StandardCopyOption.ATOMIC_MOVE);
+        forceNames();
     }
 
     /** Keeps the term and the vote. */

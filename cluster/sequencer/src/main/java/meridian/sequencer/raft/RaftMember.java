@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.sequencer.peer.Lives;
+import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
@@ -23,6 +26,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     /** A power cut can leave the {@link SyncedMark} this far behind. */
     private static final long MARK_FORCED_NANOS = 250_000_000;
 
+    private static final long URGE_AGAIN_NANOS = 10_000_000;
+
     private final Node node;
     private final Peers peers;
     private final RejoinGuard guard;
@@ -37,6 +42,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private final Opener opener;
     private final Inbox inbox;
     private final Replication replication = new Replication();
+    private final DiskWatch disk = new DiskWatch();
     private final Runnable onCommit;
 
     private volatile RatisServer server;
@@ -85,7 +91,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         opener = new Opener(
                 node,
                 files,
-                new Transport(node, peers, guard, replication),
+                new Transport(node, peers, guard, disk, replication),
                 position -> new Hooks(position, peers::wakeUp, this::onApplied, this::onLogFailure));
         inbox = new Inbox(this, peers, guard, onCommit);
         settledLives = new SettledLives(node, peers.roll(), lane);
@@ -94,7 +100,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     public void start() {
         reopenSoon();
-        node.background().execute(() -> Rehearsal.perform(node, new Transport(node, peers, guard, new Replication())));
+        node.background().execute(() -> Rehearsal.perform(node, new Transport(node, peers, guard, disk, new Replication())));
     }
 
     /** Opens a server in the background, in place of any that is open. */
@@ -146,6 +152,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             node.admin().event("damage", 0, "the Raft log ends at " + opened.last() + ", short of its own stream");
         }
         markedLost = files.isMarkedLost();
+        guard.onLogSeen(opened.last());
         if (!remembers || result.damaged()) {
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
@@ -199,7 +206,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     public int replicate(long nowNanos) {
         RatisServer open = server;
         if (open != null && !open.isAlive() && !closed) {
-            reopen(); // Ratis shuts itself down when it has been voted out of the group.
+            reopen(); // Ratis shuts itself down after a failure of its own.
         }
         int work = replication.doWork(nowNanos);
         settledLives.follow();
@@ -290,6 +297,33 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     public long unsyncedEntries() {
         RatisServer open = server;
         return open == null ? 0 : Math.max(0, open.last().index() - open.flushedIndex());
+    }
+
+    /** For the consensus thread, at each survey. */
+    public void watchDisk(RatisServer open, long nowNanos) {
+        disk.review(open.last().index(), open.flushedIndex(), nowNanos);
+    }
+
+    public boolean isDiskStuck() {
+        return disk.isStuck();
+    }
+
+    /**
+     * Blocks until the successor leads, or throws. Ratis hands over only when the leader is ready and the members are not
+     * changing. This asks the successor to stand as Ratis would, which abandons a change that is not yet in the log.
+     */
+    public void urgeToTakeOver(RatisServer open, int successor, long timeoutMillis) throws IOException {
+        long deadlineNanos = node.clock().nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        while (open.leaderId() != successor) {
+            if (node.clock().nanoTime() - deadlineNanos > 0) {
+                throw new IOException("sequencer " + successor + " has not taken over in " + timeoutMillis + " ms");
+            }
+            if (open.leads()) {
+                byte[] request = open.takeOverRequest(successor).toByteArray();
+                peers.post(() -> peers.find(successor).ifPresent(peer -> peer.tell(PeerFrame.Type.TAKE_OVER, request)));
+            }
+            LockSupport.parkNanos(URGE_AGAIN_NANOS);
+        }
     }
 
     /** For fault injection: no fsync of the log ends within this time. */

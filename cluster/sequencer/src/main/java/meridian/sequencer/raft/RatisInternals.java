@@ -13,14 +13,16 @@ import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.function.UnaryOperator;
 import meridian.platform.config.ConfigException;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 
 /**
- * The four places where we reach past Ratis's API. Each changes which thread runs a step or what it costs, never the step, and
- * has no setting. {@code journal/137} says why each is needed.
+ * The places where we reach past Ratis's API. Four change which thread runs a step or what it costs, and {@code journal/137}
+ * says why each is needed. Two let a member vote where Raft does and Ratis would not ({@code docs/sequencer.md}).
  */
 final class RatisInternals {
     /** We also rely on its locks, its file names and its format, which no lookup can check. Read them again before changing this. */
@@ -46,6 +48,13 @@ final class RatisInternals {
     private static final Field SEGMENT_FILE =
             field(LOG + "BufferedWriteChannel", "fileChannel", FileChannel.class.getName());
     private static final Method UPDATE_COMMIT = method(IMPL + "LeaderStateImpl", "updateCommit");
+
+    private static final Field STATE = field(IMPL + "RaftServerImpl", "state", IMPL + "ServerState");
+    private static final Method START_AS_PEER = method(IMPL + "RaftServerImpl", "startAsPeer", RaftPeerRole.class);
+    private static final Method FOLLOW = method(
+            IMPL + "RaftServerImpl", "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
+    private static final Method GRANT_VOTE = method(IMPL + "ServerState", "grantVote", RaftPeerId.class);
+    private static final Method SAVE_VOTE = method(IMPL + "ServerState", "persistMetadata");
 
     private RatisInternals() {}
 
@@ -94,10 +103,27 @@ final class RatisInternals {
 
     /** What that commit thread would do. The caller holds the division's lock, as it would. */
     static void updateCommit(LeaderState leader) {
+        call(UPDATE_COMMIT, leader);
+    }
+
+    /** Ratis opens the log of a member that is joining or leaving in a state that refuses every vote until a leader speaks. */
+    static void startAsFollower(RaftServer.Division division) {
+        call(START_AS_PEER, division, RaftPeerRole.FOLLOWER);
+    }
+
+    /** What Ratis does to grant a vote in a term later than its own. The caller holds the division's lock. */
+    static void grantVote(RaftServer.Division division, RaftPeerId candidate, long term) {
+        Object state = read(STATE, division);
+        call(FOLLOW, division, term, false, "candidate:" + candidate);
+        call(GRANT_VOTE, state, candidate);
+        call(SAVE_VOTE, state);
+    }
+
+    private static void call(Method method, Object owner, Object... arguments) {
         try {
-            UPDATE_COMMIT.invoke(leader);
+            method.invoke(owner, arguments);
         } catch (IllegalAccessException | InvocationTargetException e) {
-            throw new IllegalStateException("Ratis failed to commit", e);
+            throw new IllegalStateException("Ratis failed in " + method.getName(), e);
         }
     }
 
@@ -125,9 +151,9 @@ final class RatisInternals {
         }
     }
 
-    private static Method method(String owner, String name) {
+    private static Method method(String owner, String name, Class<?>... parameters) {
         try {
-            Method method = Class.forName(owner).getDeclaredMethod(name);
+            Method method = Class.forName(owner).getDeclaredMethod(name, parameters);
             method.setAccessible(true);
             return method;
         } catch (ReflectiveOperationException | InaccessibleObjectException e) {

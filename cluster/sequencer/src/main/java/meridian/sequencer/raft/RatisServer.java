@@ -39,6 +39,9 @@ import org.apache.ratis.util.LifeCycle;
 
 /** One life of a Ratis server, in our terms. Any thread may call. */
 public final class RatisServer implements AutoCloseable {
+    /** A report is some tens of milliseconds old. */
+    private static final long CLOSE_BEHIND_ENTRIES = 256;
+
     private static final long CLOSING_SECONDS = 30;
     private static final long CLOSING_POLL_NANOS = 1_000_000;
 
@@ -46,6 +49,7 @@ public final class RatisServer implements AutoCloseable {
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
     private final Hooks hooks;
+    private final Franchise franchise;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final OneShort oneShort = new OneShort();
@@ -56,6 +60,7 @@ public final class RatisServer implements AutoCloseable {
         this.groupId = groupId;
         this.hooks = hooks;
         division = server.getDivision(groupId);
+        franchise = new Franchise(server, division);
         RatisInternals.appendOnCallingThread(division);
     }
 
@@ -72,6 +77,7 @@ public final class RatisServer implements AutoCloseable {
         RatisServer fresh = new RatisServer(server, group.getGroupId(), hooks);
         try {
             server.start();
+            fresh.franchise.onOpened();
         } catch (IOException | RuntimeException e) {
             fresh.close();
             throw e;
@@ -182,7 +188,9 @@ public final class RatisServer implements AutoCloseable {
 
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
         try {
-            return server.appendEntriesAsync(request);
+            CompletableFuture<AppendEntriesReplyProto> answer = server.appendEntriesAsync(request);
+            franchise.review();
+            return answer;
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -202,7 +210,7 @@ public final class RatisServer implements AutoCloseable {
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-        return server.requestVote(request);
+        return franchise.vote(request, this::last);
     }
 
     void takeOver(StartLeaderElectionRequestProto request) throws IOException {
@@ -214,11 +222,20 @@ public final class RatisServer implements AutoCloseable {
         RaftPeerId leader = division.getInfo().getLeaderId();
         RaftGroupMemberId from = RaftGroupMemberId.valueOf(leader == null ? server.getId() : leader, groupId);
         if (term > 0 && followsIn(term) && last().term() == term) {
-            takeOver(StartLeaderElectionRequestProto.newBuilder()
-                    .setServerRequest(Protos.envelope(from, server.getId()))
-                    .setLeaderLastEntry(Protos.termIndex(last()).toProto())
-                    .build());
+            takeOver(takeOverRequest(from, server.getId()));
         }
+    }
+
+    /** Has a successor stand at once, if its log has reached the present end of this one. */
+    StartLeaderElectionRequestProto takeOverRequest(int successor) {
+        return takeOverRequest(division.getMemberId(), Protos.peerId(successor));
+    }
+
+    private StartLeaderElectionRequestProto takeOverRequest(RaftGroupMemberId from, RaftPeerId to) {
+        return StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(Protos.envelope(from, to))
+                .setLeaderLastEntry(Protos.termIndex(last()).toProto())
+                .build();
     }
 
     /** Blocks until the successor leads, or throws. */
@@ -227,10 +244,29 @@ public final class RatisServer implements AutoCloseable {
                 clientId, server.getId(), groupId, calls.incrementAndGet(), Protos.peerId(successor), timeoutMillis)));
     }
 
-    /** Blocks until newcomers have caught up and the change is committed, or throws. */
-    public void changeVoters(List<Integer> voters) throws IOException {
-        require(server.setConfiguration(new SetConfigurationRequest(
-                clientId, server.getId(), groupId, calls.incrementAndGet(), Protos.peers(voters))));
+    /**
+     * Blocks until a newcomer has caught up and the change is committed, or throws. The two must differ by one member: a
+     * leader elected in the middle goes straight to the new voters, which is safe only if any two majorities overlap.
+     */
+    public void changeVoters(List<Integer> from, List<Integer> to) throws IOException {
+        var arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(Protos.peers(from))
+                .setServersInNewConf(Protos.peers(to))
+                .build();
+        require(server.setConfiguration(
+                new SetConfigurationRequest(clientId, server.getId(), groupId, calls.incrementAndGet(), arguments)));
+    }
+
+    /** Whether a peer's log, as last reported, could complete a majority for this one without catching up first. */
+    public boolean isCloseBehind(Position peerLast) {
+        return committedIndex() - peerLast.index() <= CLOSE_BEHIND_ENTRIES;
+    }
+
+    /** Whether the newest entry that names the members is committed, and names one set. */
+    public boolean membersAreSettled() {
+        RaftConfiguration members = division.getRaftConf();
+        return members.getPreviousPeers().isEmpty() && members.getLogEntryIndex() <= committedIndex();
     }
 
     private static void require(RaftClientReply reply) throws IOException {

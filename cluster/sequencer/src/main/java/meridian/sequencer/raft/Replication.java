@@ -1,8 +1,10 @@
 package meridian.sequencer.raft;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 
@@ -61,20 +63,45 @@ final class Replication {
                 || members.getPeer(follower.getFollowerId()) == null) {
             return committedIndex;
         }
-        int voters = members.getCurrentPeers().size();
-        if (written.length != voters) {
-            written = new long[voters];
+        return Math.max(committedIndex, onMajority(division, members.getCurrentPeers(), follower));
+    }
+
+    /**
+     * The last entry that the follower may have. One that is leaving cannot stand, yet its vote may be needed, so it gets the
+     * change and what follows only when a majority of those who stay have it. Under Ratis's lock.
+     */
+    long mostToSend(Replicator follower) {
+        RaftServer.Division division = follower.getServer();
+        RaftConfiguration members = division.getRaftConf();
+        if (members.getPreviousPeers().isEmpty() || includes(members.getCurrentPeers(), follower)) {
+            return division.getRaftLog().getNextIndex() - 1;
+        }
+        return Math.max(members.getLogEntryIndex() - 1, onMajority(division, members.getCurrentPeers(), null));
+    }
+
+    /** @param assumed a follower that is taken to have everything, or null */
+    private long onMajority(RaftServer.Division leader, Collection<RaftPeer> voters, Replicator assumed) {
+        if (written.length != voters.size()) {
+            written = new long[voters.size()];
         }
         Arrays.fill(written, OneShort.NOTHING);
         int count = 0;
-        written[count++] = Long.MAX_VALUE;
-        written[count++] = division.getRaftLog().getFlushIndex();
+        written[count++] = leader.getRaftLog().getFlushIndex();
         for (Replicator other : replicators) {
-            if (other != follower && other.isRunning() && members.getPeer(other.getFollowerId()) != null) {
-                written[count++] = other.getFollower().getMatchIndex();
+            if (other.isRunning() && includes(voters, other)) {
+                written[count++] = other == assumed ? Long.MAX_VALUE : other.getFollower().getMatchIndex();
             }
         }
         Arrays.sort(written);
-        return Math.max(committedIndex, written[(voters - 1) / 2]);
+        return written[(written.length - 1) / 2];
+    }
+
+    private static boolean includes(Collection<RaftPeer> voters, Replicator follower) {
+        for (RaftPeer voter : voters) {
+            if (voter.getId().equals(follower.getFollowerId())) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -113,6 +113,7 @@ final class Replicator extends LogAppenderBase {
     }
 
     int doWork(long nowNanos) {
+        dismissIfRemoved();
         Link open = peer.map(Peer::link).orElse(null);
         if (open == null) {
             return 0;
@@ -136,6 +137,19 @@ final class Replicator extends LogAppenderBase {
         }
         link.flush();
         return requests;
+    }
+
+    /** A leader elected in the middle of a removal would feed the leaver for ever, and twice over if it joined again. */
+    private void dismissIfRemoved() {
+        if (getServer().getRaftConf().getPeer(getFollowerId()) == null) {
+            synchronized (getServer()) {
+                if (isRunning()
+                        && getServer().getRaftConf().getPeer(getFollowerId()) == null
+                        && !getLeaderState().isFollowerBootstrapping(getFollower())) {
+                    getLeaderState().restart(this); // With no such member, Ratis only stops it.
+                }
+            }
+        }
     }
 
     private void probeFrom(long index, long whenNanos) {
@@ -170,7 +184,7 @@ final class Replicator extends LogAppenderBase {
 
     private int queueEntries() {
         long logEndIndex = getRaftLog().getNextIndex();
-        long endIndex = Math.min(logEndIndex, reachedIndex + 1 + WINDOW_ENTRIES);
+        long endIndex = Math.min(replication.mostToSend(this) + 1, reachedIndex + 1 + WINDOW_ENTRIES);
         if (nextIndex >= endIndex || calls - answeredCall > WINDOW_BYTES) {
             return 0;
         }

@@ -34,13 +34,15 @@ final class Transport implements ServerFactory, RaftServerRpc {
     private final Node node;
     private final Peers peers;
     private final RejoinGuard guard;
+    private final DiskWatch disk;
     private final Replication replication;
     private volatile Canvass canvass;
 
-    Transport(Node node, Peers peers, RejoinGuard guard, Replication replication) {
+    Transport(Node node, Peers peers, RejoinGuard guard, DiskWatch disk, Replication replication) {
         this.node = node;
         this.peers = peers;
         this.guard = guard;
+        this.disk = disk;
         this.replication = replication;
     }
 
@@ -59,6 +61,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (disk.isStuck()) {
+            throw new IOException("this member's log is stuck, so it could not lead");
+        }
         return canvass.requestVote(request);
     }
 

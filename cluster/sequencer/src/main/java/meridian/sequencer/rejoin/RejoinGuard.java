@@ -34,11 +34,16 @@ public final class RejoinGuard {
 
     /** Forgets the survey: whatever is on the disk now has to be vouched for again. */
     public synchronized void distrust(boolean knownToHaveLostData) {
-        lostData |= knownToHaveLostData && !founding;
+        lostData |= knownToHaveLostData;
         surveyed = false;
         overridden = false;
         trusted = false;
         floor = Position.NONE;
+    }
+
+    /** Beside any log with entries, its own or a peer's, an empty disk is a lost one, whatever the operator said. */
+    public synchronized void onLogSeen(Position last) {
+        founding &= last.equals(Position.NONE);
     }
 
     /** The member remembers, although its log is about to be read again and may come back shorter. */
@@ -54,11 +59,15 @@ public final class RejoinGuard {
         if (trusted) {
             return;
         }
+        peers.forEach(peer -> onLogSeen(peer.last()));
         // A peer that counts other lives than we do may yet be acting on the word of a machine that has been replaced.
         List<Report> reports = new ArrayList<>(peers);
         reports.removeIf(peer -> !peer.lives().equals(own.lives()));
         reports.add(own);
-        Report best = mostAdvanced(reports);
+        // A newcomer may have been sent entries that no member kept, and may not know who the members are.
+        Report best = mostAdvanced(reports.stream()
+                .filter(report -> report == own || report.membership().contains(report.id()))
+                .toList());
         Membership membership = best.membership();
         reports.removeIf(report -> report != own && !membership.contains(report.id()));
         if (isConclusive(membership, reports)) {
@@ -139,7 +148,7 @@ public final class RejoinGuard {
     }
 
     public synchronized boolean hasLostData() {
-        return lostData;
+        return lostData && !founding;
     }
 
     /** Leaders of earlier terms are refused. */

@@ -42,11 +42,18 @@ public record Report(
         /** It could do without the leader: it makes a majority with the followers that answer it promptly. */
         WELL_LINKED,
         /** In the last few seconds it has given up the lead because its link was slow. */
-        LED_SLOWLY
+        LED_SLOWLY,
+        /** Entries have waited for its disk for a second, and none has been written. */
+        DISK_STUCK
     }
 
     public boolean is(Flag flag) {
         return flags.contains(flag);
+    }
+
+    /** Whether it could win an election, and then write its term's first entry. */
+    public boolean couldLead() {
+        return membership.voters().contains(id) && !is(Flag.DISK_STUCK);
     }
 
     public byte[] encode() {

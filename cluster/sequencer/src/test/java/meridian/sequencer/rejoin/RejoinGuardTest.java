@@ -108,6 +108,31 @@ class RejoinGuardTest {
         assertThat(founder.isSurveyed()).as("the last of three true founders").isTrue();
     }
 
+    @Test
+    void aWipedMemberThatIsToldThatTheClusterIsNewOwnsUpOnceItSeesALog() {
+        RejoinGuard wiped = new RejoinGuard(true);
+        wiped.distrust(true);
+        assertThat(wiped.hasLostData()).isFalse();
+
+        wiped.consider(report(1, 0, -1), List.of(report(2, 4, 90, SURVEYED, LEADS), report(3, 4, 50, SURVEYED)));
+        assertThat(wiped.hasLostData()).isTrue();
+
+        Report own = report(1, 4, 20, SURVEYED, LOST_DATA);
+        wiped.consider(own, List.of(report(2, 0, -1, LOST_DATA), report(3, 4, 50, SURVEYED)));
+        assertThat(wiped.mayVote(5, new Position(4, 50))).isFalse();
+    }
+
+    @Test
+    void aNewcomerThatWasStillCatchingUpDoesNotHoldUpAColdStart() {
+        membership = Membership.UNKNOWN;
+        Report newcomer = report(4, 4, 91);
+        membership = THREE;
+
+        guard.consider(report(1, 4, 90), List.of(report(2, 4, 90), report(3, 4, 90), newcomer));
+
+        assertThat(guard.isTrusted()).isTrue();
+    }
+
     /** What a power cut left of one member's copy of an acknowledged entry. */
     private enum Copy {
         NEVER_HAD,

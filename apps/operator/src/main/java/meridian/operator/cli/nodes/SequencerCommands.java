@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.platform.admin.AdminClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -15,6 +17,8 @@ import picocli.CommandLine.Parameters;
 /** Leadership and membership of the sequencers. */
 public final class SequencerCommands {
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration ASK_AGAIN = Duration.ofMillis(200);
 
     private SequencerCommands() {}
 
@@ -43,7 +47,7 @@ public final class SequencerCommands {
     @Command(
             name = "members",
             description = "Show the sequencers that vote, or change them while trading.",
-            footer = {"", "A new member must be running, without --new-cluster, and be in every node's cluster file."})
+            footer = {"", "A new member must be running, without --new-cluster, and be in every node's cluster file.", "Members change one at a time, and the command waits for as long as a new one takes to catch up."})
     public static final class Members extends ClusterCommand {
         @Option(names = "--set", split = ",", paramLabel = "SEQUENCER", description = "All the members from now on.")
         private List<String> members;
@@ -52,13 +56,44 @@ public final class SequencerCommands {
         public Integer call() {
             Cluster cluster = target.cluster();
             NodeStatus leader = cluster.awaitLeader(ELECTION_PATIENCE);
-            NodeStatus answer = members == null
-                    ? leader
-                    : new NodeStatus(
-                            leader.node(),
-                            cluster.action(leader.node(), "members", Map.of("set", String.join(",", members))));
+            NodeStatus answer = members == null ? leader : change(cluster, leader);
             out().println("Members: " + String.join(", ", answer.texts("members")));
             return 0;
+        }
+
+        /** A leader says every so often how far it has got. If it dies or hands over, the next is asked to go on. */
+        private NodeStatus change(Cluster cluster, NodeStatus firstLeader) {
+            String told = "";
+            for (NodeStatus leader = firstLeader; ; leader = nextLeader(cluster)) {
+                String awaited = "an answer from " + leader.name();
+                try {
+                    JsonNode answer = cluster.action(leader.node(), "members", Map.of("set", String.join(",", members)));
+                    if (answer.path("done").asBoolean()) {
+                        return new NodeStatus(leader.node(), answer);
+                    }
+                    awaited = answer.path("waiting_for").asText();
+                } catch (OperatorException e) {
+                    if (e.getCause() instanceof AdminClient.Refusal) {
+                        throw e;
+                    }
+                }
+                if (!awaited.equals(told)) {
+                    told = awaited;
+                    out().println("Not done yet: waiting for " + awaited + ".");
+                    out().flush();
+                }
+                Await.pause(ASK_AGAIN);
+            }
+        }
+
+        private static NodeStatus nextLeader(Cluster cluster) {
+            try {
+                return cluster.awaitLeader(ELECTION_PATIENCE);
+            } catch (OperatorException e) {
+                throw new OperatorException(
+                        "no sequencer leads, so how far the change got is not known. Give the command again when one does",
+                        e);
+            }
         }
     }
 

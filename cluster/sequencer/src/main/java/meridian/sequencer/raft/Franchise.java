@@ -1,0 +1,84 @@
+package meridian.sequencer.raft;
+
+import java.io.IOException;
+import java.util.function.Supplier;
+import meridian.sequencer.rejoin.Position;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Who stands and who votes while the members change. In Raft a member votes whatever its own log says of the members,
+ * because that log may be behind. Ratis is stricter in three ways, each of which can leave a living majority without a
+ * leader: it shuts down a member that would stand although it is not among the new voters, it refuses all votes after
+ * opening such a member's log, and it refuses a candidate whose admission it has not heard of.
+ */
+final class Franchise {
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+    private RaftConfiguration reviewed;
+    private boolean stands = true;
+
+    Franchise(RaftServer server, RaftServer.Division division) {
+        this.server = server;
+        this.division = division;
+    }
+
+    void onOpened() throws IOException {
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+            RatisInternals.startAsFollower(division);
+        }
+        review();
+    }
+
+    /** After each append, which may have brought other members or taken them back. For one thread at a time. */
+    void review() throws IOException {
+        RaftConfiguration members = division.getRaftConf();
+        if (members != reviewed && stands != isVoter(server.getId())) {
+            var group = division.getMemberId().getGroupId();
+            server.leaderElectionManagement(
+                    stands
+                            ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), group, 0)
+                            : LeaderElectionManagementRequest.newResume(clientId, server.getId(), group, 0));
+            stands = !stands;
+        }
+        reviewed = members;
+    }
+
+    /**
+     * A candidate that this member does not know as a voter gets its vote if its log is the longer, and so may hold the
+     * entry that admits it. One that was removed has the shorter log, and disturbs nobody.
+     */
+    RequestVoteReplyProto vote(RequestVoteRequestProto request, Supplier<Position> ownLast) throws IOException {
+        RequestVoteReplyProto reply = server.requestVote(request);
+        RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        synchronized (division) {
+            if (isVoter(candidate)
+                    || division.getInfo().isLeader()
+                    || !ownLast.get().isBefore(Protos.position(request.getCandidateLastEntry()))) {
+                return reply;
+            }
+            if (!request.getPreVote()) {
+                if (request.getCandidateTerm() <= division.getInfo().getCurrentTerm()) {
+                    return reply;
+                }
+                RatisInternals.grantVote(division, candidate, request.getCandidateTerm());
+            }
+            return reply.toBuilder()
+                    .setServerReply(reply.getServerReply().toBuilder().setSuccess(true))
+                    .setTerm(division.getInfo().getCurrentTerm())
+                    .build();
+        }
+    }
+
+    private boolean isVoter(RaftPeerId id) {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().equals(id));
+    }
+}
