@@ -185,7 +185,8 @@ final class Cluster implements AutoCloseable {
     /** One request, on a thread of its own. */
     Future<Map<?, ?>> askForMembers(String leader, List<String> members) {
         var action = running.get(leader).admin().actionAt("/admin/members");
-        var answer = new FutureTask<Map<?, ?>>(() -> (Map<?, ?>) action.perform(Map.of("set", String.join(",", members))));
+        var answer =
+                new FutureTask<Map<?, ?>>(() -> (Map<?, ?>) action.perform(Map.of("set", String.join(",", members))));
         Thread asker = new Thread(answer);
         asker.setDaemon(true);
         asker.start();

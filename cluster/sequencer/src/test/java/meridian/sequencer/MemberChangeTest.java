@@ -55,7 +55,8 @@ class MemberChangeTest {
             cluster.changeMembers(staying);
 
             assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(staying);
-            assertThat(all.stream().map(name -> cluster.status(name).get("events").toString()))
+            assertThat(all.stream()
+                            .map(name -> cluster.status(name).get("events").toString()))
                     .anyMatch(events -> events.matches(".*now \\[(sequencer-., ){3}sequencer-.].*"));
             all.stream().filter(name -> !staying.contains(name)).forEach(cluster::crash);
             cluster.stopAndCheckStreams();
@@ -100,11 +101,15 @@ class MemberChangeTest {
         try (Cluster cluster = Cluster.of(directory, 4)) {
             String leader = cluster.leader();
             List<String> staying = cluster.followers().subList(0, 2);
+            String leaver = cluster.followers().get(2);
             staying.forEach(name -> cluster.isolate(name, true));
 
             beginChange(cluster, leader, List.of(leader, staying.get(0), staying.get(1)));
             cluster.crash(leader);
             Cluster.pause(LINKS_GIVEN_UP_MILLIS);
+            assertThat(cluster.gauge(leaver, "voters"))
+                    .as("by the leaver's log")
+                    .isEqualTo(4);
             staying.forEach(name -> cluster.isolate(name, false));
 
             cluster.trade(100);
@@ -113,19 +118,22 @@ class MemberChangeTest {
 
     @Test
     void aMemberThatMissedANewcomersAdmissionVotesForIt() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 4)) {
+        try (Cluster cluster = Cluster.of(directory, 5)) {
             String newcomer = removeAndWipeAFollower(cluster);
             String leader = cluster.leader();
             List<String> others = cluster.followers().stream()
                     .filter(name -> !name.equals(newcomer))
                     .toList();
             cluster.isolate(others.get(0), true);
+            Cluster.pause(LINKS_GIVEN_UP_MILLIS);
             cluster.changeMembers(cluster.names());
             cluster.isolate(others.get(1), true);
-            Cluster.pause(LINKS_GIVEN_UP_MILLIS); // The last ticks reach the newcomer alone.
+            Cluster.pause(LINKS_GIVEN_UP_MILLIS);
+            cluster.trade(100); // Of the three that will be left, only the newcomer has these.
 
             cluster.crash(leader);
-            others.forEach(name -> cluster.isolate(name, false));
+            cluster.crash(others.get(2));
+            others.subList(0, 2).forEach(name -> cluster.isolate(name, false));
 
             cluster.trade(100);
             cluster.stopAndCheckStreams();

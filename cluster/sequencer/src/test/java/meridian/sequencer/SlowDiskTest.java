@@ -3,6 +3,7 @@ package meridian.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -70,15 +71,19 @@ class SlowDiskTest {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             String leader = cluster.leader();
             String slow = cluster.followers().get(0); // Of equal logs, the lowest ID stands.
-            long term = cluster.gauge(leader, "term");
+            List<String> followers = cluster.followers();
 
             cluster.stall(slow, 180_000);
             cluster.isolate(leader, true);
-            cluster.await("an election", () -> cluster.gauge(slow, "term") > term);
+            cluster.await("an election", () -> followers.stream().anyMatch(name -> hasWonAnElection(cluster, name)));
             cluster.isolate(leader, false);
 
             cluster.trade(100);
         }
+    }
+
+    private static boolean hasWonAnElection(Cluster cluster, String name) {
+        return cluster.status(name).get("events").toString().contains("leads in term " + cluster.gauge(name, "term"));
     }
 
     private static String stallAFollower(Cluster cluster) throws Exception {

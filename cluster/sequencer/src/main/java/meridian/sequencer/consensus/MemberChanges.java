@@ -50,7 +50,9 @@ public final class MemberChanges {
             return Optional.of(Optional.ofNullable(step).orElse("the next step"));
         } catch (ExecutionException e) {
             throw new IOException(
-                    e.getCause().getMessage() + ". The members are " + names(raft.membership().voters()), e);
+                    e.getCause().getMessage() + ". The members are "
+                            + names(raft.membership().voters()),
+                    e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return Optional.of("a leader: this one is stopping");
@@ -78,7 +80,10 @@ public final class MemberChanges {
         long steppedNanos = node.clock().nanoTime();
         while (ratis != null && term != ReplicatedLog.NOT_LEADING && leadership.leadingTerm() == term) {
             MemberSteps steps = new MemberSteps(
-                    ratis.membership().voters(), members, ready(ratis), node.config().id());
+                    ratis.membership().voters(),
+                    members,
+                    ready(ratis),
+                    node.config().id());
             if (!ratis.membersAreSettled()) {
                 return Optional.of("an earlier change to be committed");
             } else if (steps.voters().equals(members)) {
@@ -116,7 +121,8 @@ public final class MemberChanges {
         if (!steps.silentNewcomers().isEmpty()) {
             return Optional.of(names(steps.silentNewcomers()) + " must be running, and reach the leader, to be added");
         }
-        for (List<Integer> members : List.of(steps.target(), steps.voters(), steps.next().orElse(steps.target()))) {
+        for (List<Integer> members :
+                List.of(steps.target(), steps.voters(), steps.next().orElse(steps.target()))) {
             if (!steps.works(members)) {
                 return Optional.of("no majority of " + names(members) + " is ready, because "
                         + names(MemberSteps.without(members, steps.ready())) + " cannot be counted on");

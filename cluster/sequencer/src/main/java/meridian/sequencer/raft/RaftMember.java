@@ -100,7 +100,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     public void start() {
         reopenSoon();
-        node.background().execute(() -> Rehearsal.perform(node, new Transport(node, peers, guard, disk, new Replication())));
+        node.background()
+                .execute(() -> Rehearsal.perform(node, new Transport(node, peers, guard, disk, new Replication())));
     }
 
     /** Opens a server in the background, in place of any that is open. */

@@ -89,7 +89,8 @@ final class Replication {
         written[count++] = leader.getRaftLog().getFlushIndex();
         for (Replicator other : replicators) {
             if (other.isRunning() && includes(voters, other)) {
-                written[count++] = other == assumed ? Long.MAX_VALUE : other.getFollower().getMatchIndex();
+                written[count++] =
+                        other == assumed ? Long.MAX_VALUE : other.getFollower().getMatchIndex();
             }
         }
         Arrays.sort(written);

@@ -27,7 +27,9 @@ class MemberStepsTest {
     }
 
     private static void follow(MemberSteps first) {
-        if (!first.works(first.voters()) || !first.works(first.target()) || !first.silentNewcomers().isEmpty()) {
+        if (!first.works(first.voters())
+                || !first.works(first.target())
+                || !first.silentNewcomers().isEmpty()) {
             return;
         }
         MemberSteps steps = first;
@@ -35,7 +37,9 @@ class MemberStepsTest {
             List<Integer> next = steps.next().get();
             int changed = MemberSteps.without(next, steps.voters()).size()
                     + MemberSteps.without(steps.voters(), next).size();
-            assertThat(changed == 1 && steps.works(next)).as("%s to %s", steps, next).isTrue();
+            assertThat(changed == 1 && steps.works(next))
+                    .as("%s to %s", steps, next)
+                    .isTrue();
             steps = new MemberSteps(next, first.target(), first.ready(), LEADER);
         }
         assertThat(steps.voters()).hasSameElementsAs(first.target());

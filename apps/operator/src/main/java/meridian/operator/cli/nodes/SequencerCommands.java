@@ -47,7 +47,11 @@ public final class SequencerCommands {
     @Command(
             name = "members",
             description = "Show the sequencers that vote, or change them while trading.",
-            footer = {"", "A new member must be running, without --new-cluster, and be in every node's cluster file.", "Members change one at a time, and the command waits for as long as a new one takes to catch up."})
+            footer = {
+                "",
+                "A new member must be running, without --new-cluster, and be in every node's cluster file.",
+                "Members change one at a time, and the command waits for as long as a new one takes to catch up."
+            })
     public static final class Members extends ClusterCommand {
         @Option(names = "--set", split = ",", paramLabel = "SEQUENCER", description = "All the members from now on.")
         private List<String> members;
@@ -67,7 +71,8 @@ public final class SequencerCommands {
             for (NodeStatus leader = firstLeader; ; leader = nextLeader(cluster)) {
                 String awaited = "an answer from " + leader.name();
                 try {
-                    JsonNode answer = cluster.action(leader.node(), "members", Map.of("set", String.join(",", members)));
+                    JsonNode answer =
+                            cluster.action(leader.node(), "members", Map.of("set", String.join(",", members)));
                     if (answer.path("done").asBoolean()) {
                         return new NodeStatus(leader.node(), answer);
                     }
