@@ -122,7 +122,7 @@ final class CoreThread implements Duty {
             follower.summarise();
         }
         idleNanos = IdlePace.napNanos(onOrderPath, follower.quietNanos(nowNanos));
-        if (follower.lendOutIfAtMarker()) {
+        if (follower.lendOutIfDue()) {
             replicaThread.wakeUp();
         }
         return records + looks;

@@ -50,6 +50,7 @@ final class Follower implements RecordHandler {
     private volatile long tradedAtNanos;
     private volatile CoreSummary summary;
     private volatile boolean lentOut;
+    private volatile boolean loanAsked;
 
     /** @param savesMarkerOf whether to stop at a snapshot marker that a given node put into the sequence */
     Follower(Core core, int nodeId, StreamTail tail, CoreOutput output, IntPredicate savesMarkerOf, long nowNanos) {
@@ -162,10 +163,11 @@ final class Follower implements RecordHandler {
     }
 
     /** If it returns true, this thread must leave the core alone for as long as it {@link #isLentOut}. */
-    boolean lendOutIfAtMarker() {
-        if (!atMarker) {
+    boolean lendOutIfDue() {
+        if (!atMarker && !loanAsked) {
             return false;
         }
+        loanAsked = false;
         atMarker = false;
         summarise();
         lentOut = true;
@@ -177,9 +179,14 @@ final class Follower implements RecordHandler {
         return core;
     }
 
-    /** Whether the core has stopped at a marker, for another thread to save it. */
+    /** Whether the core has stopped, for another thread to save it. */
     boolean isLentOut() {
         return lentOut;
+    }
+
+    /** Has the core stop after its present cycle, marker or no. */
+    void askToLendOut() {
+        loanAsked = true;
     }
 
     void giveBack() {

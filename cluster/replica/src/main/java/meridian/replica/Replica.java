@@ -32,6 +32,7 @@ import meridian.replica.snapshot.SnapshotLoader;
 import meridian.replica.snapshot.SnapshotOnDemand;
 import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotStore;
+import meridian.replica.snapshot.SnapshotWriter;
 import meridian.stream.RelayTail;
 import meridian.stream.StreamTail;
 import meridian.stream.ingress.Ingress;
@@ -71,7 +72,8 @@ public final class Replica implements Duty {
     private final SnapshotLoader loader;
     private final Fencing fencing;
     private final Snapshotting snapshotting; // Snapshotters only.
-    private final SnapshotKeeper standIn; // Only those that hold copies while a snapshotter is away.
+    private final SnapshotKeeper keeper;
+    private final Saving saving;
 
     private Follower follower; // None while loading or fenced, like the next two.
     private Agreement agreement;
@@ -142,10 +144,11 @@ public final class Replica implements Duty {
         store.deleteDrafts();
         SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
         loader = new SnapshotLoader(node, store, sources);
-        snapshotting = has(NodeRole.SNAPSHOTTER)
-                ? new Snapshotting(node, store, sources, ingress, announcer, peers, mailbox)
-                : null;
-        standIn = sources.isStandIn() ? new SnapshotKeeper(node, store, sources, ingress) : null;
+        keeper = new SnapshotKeeper(node, store, sources, ingress);
+        SnapshotWriter writer = new SnapshotWriter(node, store, sources);
+        saving = new Saving(writer, keeper.rescue());
+        snapshotting =
+                has(NodeRole.SNAPSHOTTER) ? new Snapshotting(node, writer, keeper, announcer, peers, mailbox) : null;
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
         nextUpkeepNanos = startNanos;
@@ -192,7 +195,7 @@ public final class Replica implements Duty {
 
     private void superviseOrFence(long nowNanos) {
         try {
-            if (follower.standing().failure() != null && !isSaving()) {
+            if (follower.standing().failure() != null && !saving.isReadingCore()) {
                 throw follower.standing().failure();
             }
             supervise(nowNanos);
@@ -224,9 +227,11 @@ public final class Replica implements Duty {
         if (agreement.awaitsWitnesses()) {
             idleNanos = IdlePace.napNanos(servesOrders, follower.quietNanos(nowNanos));
         }
-        if (snapshotting != null
-                && snapshotting.poll(nowNanos, follower, agreement.progress().current(nowNanos))) {
+        if (saving.poll(nowNanos, follower, agreement)) {
             coreThread.wakeUp();
+        }
+        if (snapshotting != null) {
+            snapshotting.poll(nowNanos, follower, agreement.progress(), coreThread.oldest());
         }
         if (nowNanos - nextUpkeepNanos >= 0) {
             nextUpkeepNanos = nowNanos + UPKEEP_NANOS;
@@ -239,13 +244,13 @@ public final class Replica implements Duty {
         if (warm && !fencing.savingEvidence()) {
             memory.poll(nowNanos, follower.summary()); // Before the roles open, where possible: it may pause.
         }
-        if (standIn != null) {
-            standIn.poll(nowNanos, follower.applied(), Long.MAX_VALUE);
+        if (snapshotting == null) {
+            keeper.poll(nowNanos, follower.applied(), coreThread.oldest(), Long.MAX_VALUE);
         }
         lookForTwin();
         decideWhetherLive(nowNanos, warm);
         status.update(nowNanos, follower, agreement.progress(), head);
-        if (!skipAhead(nowNanos, head) && !isSaving()) {
+        if (!saving.isReadingCore() && !skipAhead(nowNanos, head)) {
             review(nowNanos);
         }
     }
@@ -361,16 +366,13 @@ public final class Replica implements Duty {
         coreThread
                 .stop()
                 .thenRun(() -> mailbox.execute(() -> {
+                    saving.abandon();
                     if (snapshotting != null) {
                         snapshotting.abandon();
                     }
                     memory.onGivenUp(givenUp.core());
                     whenStopped.accept(givenUp);
                 }));
-    }
-
-    private boolean isSaving() {
-        return snapshotting != null && snapshotting.saving();
     }
 
     private Follower running(Follower orNull) {

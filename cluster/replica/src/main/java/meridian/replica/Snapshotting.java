@@ -3,7 +3,6 @@ package meridian.replica;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import meridian.core.DamagedStateException;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.replica.archive.ArchiveRefill;
@@ -15,13 +14,10 @@ import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotOnDemand;
 import meridian.replica.snapshot.SnapshotSchedule;
-import meridian.replica.snapshot.SnapshotSources;
-import meridian.replica.snapshot.SnapshotStore;
 import meridian.replica.snapshot.SnapshotTurns;
 import meridian.replica.snapshot.SnapshotWriter;
-import meridian.stream.ingress.Ingress;
 
-/** A snapshotter's own duty: asks for markers, saves the state at them, and archives all output. For the replica's thread. */
+/** A snapshotter's own duty: asks for the markers at which it saves, and archives all output. For the replica's thread. */
 final class Snapshotting {
     /** A snapshot that the peer has and we have only just passed is probably on its way from our own core. */
     private static final long OWN_COPY_GRACE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -35,22 +31,20 @@ final class Snapshotting {
     private final SnapshotSchedule schedule;
     private final SnapshotTurns turns;
     private ArchiveWriter outputs;
-    private CompletableFuture<Void> copying;
     private long coreStart;
     private long passedOverMarker;
     private long wantedAfterMarker = -1;
 
     Snapshotting(
             Node node,
-            SnapshotStore store,
-            SnapshotSources sources,
-            Ingress ingress,
+            SnapshotWriter writer,
+            SnapshotKeeper keeper,
             Announcer announcer,
             PeerClient peers,
             Executor replicaThread) {
         this.announcer = announcer;
-        writer = new SnapshotWriter(node, store, sources);
-        keeper = new SnapshotKeeper(node, store, sources, ingress);
+        this.writer = writer;
+        this.keeper = keeper;
         archive = OutputArchive.start(node);
         refill = archive.newRefill(peers, replicaThread);
         schedule = new SnapshotSchedule(
@@ -101,9 +95,7 @@ final class Snapshotting {
         return outputs;
     }
 
-    /** Returns whether the core has just been given back to its thread. */
-    boolean poll(long nowNanos, Follower follower, boolean current) {
-        writer.publishThrough(follower.certifier().certified());
+    void poll(long nowNanos, Follower follower, Progress progress, long oldestRecord) {
         refill.poll(nowNanos, coreStart);
         CoreSummary core = follower.summary();
         long marker = core.lastMarker();
@@ -116,11 +108,11 @@ final class Snapshotting {
         }
         onDemand.update(
                 nowNanos,
-                current || saving() || writer.isWriting(),
+                progress.current(nowNanos) || follower.isLentOut() || writer.isWriting(),
                 core.sequence(),
                 Math.max(coreStart, writer.published()));
         if (follower.isLentOut()) {
-            return saveAndGiveBack(follower);
+            return;
         }
         long sinceMarkerNanos = core.timeNanos() - core.lastMarkerTimeNanos();
         boolean awaited = onDemand.wantsMarker(marker) || marker == wantedAfterMarker;
@@ -130,34 +122,12 @@ final class Snapshotting {
             turns.onDue(nowNanos, marker, proposer, awaited, () -> announcer.markSnapshot(marker));
         }
         boolean ownCopyMayCome = !passedOver && (writer.isWriting() || sinceMarkerNanos <= OWN_COPY_GRACE_NANOS);
-        keeper.poll(nowNanos, follower.applied(), ownCopyMayCome ? marker - 1 : marker);
-        return false;
-    }
-
-    /** Whether another thread is reading the core. */
-    boolean saving() {
-        return copying != null && !copying.isDone();
+        keeper.poll(
+                nowNanos, follower.applied(), oldestRecord, ownCopyMayCome ? marker - 1 : Math.max(marker, coreStart));
     }
 
     void abandon() {
-        copying = null;
         onDemand.giveUp();
-        writer.discardDrafts();
         outputs.close();
-    }
-
-    private boolean saveAndGiveBack(Follower follower) {
-        if (copying == null) {
-            copying = writer.isWriting() ? null : writer.save(follower.core());
-        } else if (copying.isDone()) {
-            Throwable damage = copying.handle((done, failure) -> failure).join();
-            copying = null;
-            if (damage != null) {
-                throw new DamagedStateException("found while saving a snapshot: " + damage.getCause());
-            }
-            follower.giveBack();
-            return true;
-        }
-        return false;
     }
 }

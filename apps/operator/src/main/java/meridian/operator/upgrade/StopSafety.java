@@ -20,6 +20,7 @@ public record StopSafety(List<NodeStatus> statuses) {
         return whyQuorumBreaks("sequencers", sequencers(), lost)
                 .or(() -> whyQuorumBreaks("witnesses", witnesses(), lost))
                 .or(() -> whyARoleEnds(lost))
+                .or(() -> whyNoSnapshotIsLeft(lost))
                 .or(() -> whyAFrontEndStalls(lost));
     }
 
@@ -100,6 +101,25 @@ public record StopSafety(List<NodeStatus> statuses) {
             }
         }
         return Optional.empty();
+    }
+
+    /** Once history has been dropped, a replica comes back only from a snapshot. Its own does not count: its disk may go with it. */
+    private Optional<String> whyNoSnapshotIsLeft(Predicate<NodeStatus> lost) {
+        long oldestRecord = ofRole(NodeRole.RELAY).stream()
+                .mapToLong(relay -> relay.number("stream_oldest"))
+                .max()
+                .orElse(0);
+        Predicate<NodeStatus> offersStart = status -> status.number("snapshot_held") + 1 >= oldestRecord;
+        List<NodeStatus> replicas =
+                statuses.stream().filter(status -> status.node().isReplica()).toList();
+        boolean losesACopy =
+                replicas.stream().anyMatch(lost.and(offersStart.or(status -> status.sequence() >= oldestRecord)));
+        return Await.unless(
+                oldestRecord <= 1
+                        || !losesACopy
+                        || replicas.stream().anyMatch(lost.negate().and(offersStart)),
+                "no other replica holds a snapshot that the stream, which starts at " + oldestRecord
+                        + ", follows on from");
     }
 
     /** A replica that has just come back is ready a moment before the front ends have connected to it again. */

@@ -77,6 +77,19 @@ class StopSafetyTest {
     }
 
     @Test
+    void aReplicaStaysUntilAnotherHoldsASnapshotToStartFrom() {
+        json("relay-b1").put("stream_oldest", 51);
+        json("matching-a").put("sequence", 100).put("snapshot_held", 80);
+        json("matching-b").put("sequence", 100).put("snapshot_held", 49);
+
+        assertThat(verdict("matching-a")).startsWith("no other replica holds a snapshot");
+        assertThat(verdict("matching-b")).isEqualTo("may stop");
+
+        json("matching-b").put("snapshot_held", 50);
+        assertThat(verdict("matching-a")).isEqualTo("may stop");
+    }
+
+    @Test
     void aReplicaStaysUntilEveryFrontEndHasAnother() {
         json("orders-c").putArray("depends_on").add("matching-a");
 

@@ -32,10 +32,9 @@ public final class PeerClient implements LinkHandler {
         this.clock = clock;
     }
 
-    /** Gives none for a peer that cannot be reached, which may yet hold some. */
+    /** Fails for a peer that cannot be reached, which may yet hold some. */
     public CompletableFuture<long[]> snapshots(NodeConfig peer) {
-        return ask(peer, PeerQuestion.SNAPSHOTS, 0, 0, LIST_TIMEOUT_NANOS)
-                .handle((answer, failure) -> failure == null ? PeerQuestion.unpack(answer) : new long[0]);
+        return ask(peer, PeerQuestion.SNAPSHOTS, 0, 0, LIST_TIMEOUT_NANOS).thenApply(PeerQuestion::unpack);
     }
 
     /** Gives 0 if the peer takes none, or cannot be asked. */

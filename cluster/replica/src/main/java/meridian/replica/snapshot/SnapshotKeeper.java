@@ -3,10 +3,12 @@ package meridian.replica.snapshot;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
@@ -18,12 +20,20 @@ import meridian.stream.ingress.Ingress;
 import meridian.stream.log.StreamSize;
 
 /**
- * A snapshotter's housekeeping, in rounds: checks some of its files, copies from a peer what it lacks, and lets go of
- * history that snapshots safely replace. A stand-in does the same for just those snapshots that too few snapshotters hold,
- * so that history can go on being dropped while one is away.
+ * A replica's housekeeping, in rounds: checks some of its files, and copies from a peer what it should hold.
+ *
+ * <ul>
+ *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that snapshots safely replace.
+ *   <li>A stand-in holds those that too few snapshotters hold, so that history can go on being dropped while one is away.
+ *   <li>Every matching replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
+ *       their part as far as the stream's size demands.
+ * </ul>
  */
 public final class SnapshotKeeper {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** For a replica that has nothing to hold, and only looks whether it is needed. */
+    private static final long IDLE_ROUND_NANOS = TimeUnit.SECONDS.toNanos(6);
+
     private static final int ROUNDS_PER_CHECK = 5;
     /** A check takes the files in turn until it has read this much, so a small venue has all of them checked each time. */
     private static final int BYTES_PER_CHECK = Miniature.size(16 << 20, 1);
@@ -44,12 +54,17 @@ public final class SnapshotKeeper {
     private final SnapshotStore store;
     private final SnapshotSources sources;
     private final Ingress ingress;
+    private final List<NodeConfig> snapshotters;
+    private final Rescue rescue;
     private boolean busy;
     private long nextRoundNanos;
     private long rounds;
     private long checks;
     private long released;
     private long scarceRounds;
+    private long roundsWithoutSnapshotters;
+    private boolean startOnOffer = true;
+    private volatile long newestHeld;
     private volatile StreamSize streamSize = StreamSize.UNKNOWN;
 
     public SnapshotKeeper(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress) {
@@ -57,28 +72,37 @@ public final class SnapshotKeeper {
         this.store = store;
         this.sources = sources;
         this.ingress = ingress;
+        snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
+        rescue = new Rescue(node.cluster(), node.config());
         nextRoundNanos = node.clock().nanoTime();
+        node.admin().gauge("snapshot_held", "The newest snapshot on this node's disk; 0 if none", () -> newestHeld);
+    }
+
+    public Rescue rescue() {
+        return rescue;
     }
 
     /** @param ownThrough snapshots up to here are no longer expected from this node's own core */
-    public void poll(long nowNanos, long head, long ownThrough) {
-        if (busy || nowNanos - nextRoundNanos < 0) {
+    public void poll(long nowNanos, long head, long oldestRecord, long ownThrough) {
+        // With no snapshotter in the cluster, all history stays.
+        if (busy || nowNanos - nextRoundNanos < 0 || snapshotters.isEmpty() || (isIdle() && oldestRecord <= 1)) {
             return;
         }
         busy = true;
         long round = rounds++;
         sources.runInBackground(() -> {
                     checkSome(round);
-                    streamSize = measureStream();
+                    streamSize = isIdle() ? StreamSize.UNKNOWN : measureStream();
                 })
-                .thenCompose(checked -> sources.survey())
-                .thenCompose(copies -> tidy(copies, head, ownThrough))
+                .thenCompose(checked -> survey(oldestRecord))
+                .thenCompose(survey -> tidy(survey, head, oldestRecord, ownThrough))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
                         node.admin().event("snapshot_upkeep_failed", head, String.valueOf(failure.getCause()));
                     }
                     busy = false;
-                    nextRoundNanos = node.clock().nanoTime() + ROUND_NANOS;
+                    nextRoundNanos =
+                            node.clock().nanoTime() + (isIdle() && startOnOffer ? IDLE_ROUND_NANOS : ROUND_NANOS);
                 });
     }
 
@@ -115,51 +139,97 @@ public final class SnapshotKeeper {
         }
     }
 
-    private CompletableFuture<Void> tidy(List<Copy> copies, long head, long ownThrough) {
-        List<NodeConfig> snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
+    private boolean isIdle() {
+        return !has(NodeRole.SNAPSHOTTER) && !has(NodeRole.MATCHING) && !sources.isStandIn();
+    }
+
+    /** Not before the stream is half its size, since history that no snapshotter has replayed is output that nobody has archived. */
+    private boolean actsForSnapshotters() {
+        return has(NodeRole.MATCHING)
+                && roundsWithoutSnapshotters >= ROUNDS_BEFORE_STANDING_IN
+                && streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB) / 2) > 0;
+    }
+
+    private CompletableFuture<Survey> survey(long oldestRecord) {
+        return sources.survey().thenCompose(usual -> {
+            roundsWithoutSnapshotters = usual.silent().containsAll(snapshotters) ? roundsWithoutSnapshotters + 1 : 0;
+            return usual.offersStart(oldestRecord) && !actsForSnapshotters()
+                    ? CompletableFuture.completedFuture(usual)
+                    : sources.surveyEveryReplica();
+        });
+    }
+
+    private CompletableFuture<Void> tidy(Survey survey, long head, long oldestRecord, long ownThrough) {
+        List<Copy> copies = survey.copies();
+        newestHeld = own(copies).stream().findFirst().orElse(0L);
+        startOnOffer = survey.offersStart(oldestRecord);
+        boolean acting = actsForSnapshotters();
+        rescue.onRound(
+                !startOnOffer || (acting && wantsMarker(survey.newest())),
+                !startOnOffer && survey.silent().isEmpty());
+
         int wantedCopies = Math.min(2, snapshotters.size());
         Retention retention = Retention.of(
                 Retention.independentCopies(copies, snapshotters),
                 wantedCopies,
-                head - node.cluster().get(Setting.RETAIN_MESSAGES),
+                acting ? 0 : head - node.cluster().get(Setting.RETAIN_MESSAGES),
                 streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
                 MAX_SNAPSHOTS);
-        if (!node.config().has(NodeRole.SNAPSHOTTER)) {
-            return standIn(copies, retention.kept(), wantedCopies);
+        if (has(NodeRole.SNAPSHOTTER) || acting) {
+            if (retention.base() > released) {
+                released = retention.base();
+                ingress.releaseHistoryBefore(released + 1);
+            }
+            return holdOnly(retention.kept(), copies, sequence -> sequence <= ownThrough);
         }
-        if (retention.base() > released) {
-            released = retention.base();
-            ingress.releaseHistoryBefore(released + 1);
+
+        Set<Long> wanted =
+                new HashSet<>(sources.isStandIn() ? scarce(copies, retention.kept(), wantedCopies) : Set.of());
+        scarceRounds = wanted.isEmpty() ? 0 : scarceRounds + 1;
+        int patience = has(NodeRole.MATCHING) ? ROUNDS_BEFORE_A_WITNESS_STANDS_IN : ROUNDS_BEFORE_STANDING_IN;
+        if (newestHeld + 1 >= oldestRecord || !startOnOffer) {
+            wanted.add(newestHeld);
         }
-        return holdOnly(retention.kept(), copies, ownThrough);
+        // The reserve is renewed only when the stream is about to leave it behind, which is rare.
+        long streamStart = Math.max(retention.base(), oldestRecord - 1);
+        boolean renews = has(NodeRole.MATCHING) && streamStart > 0 && newestHeld <= streamStart && startOnOffer;
+        if (renews) {
+            wanted.add(survey.newest());
+        }
+        return holdOnly(
+                wanted, copies, sequence -> scarceRounds >= patience || (renews && sequence == survey.newest()));
     }
 
-    private CompletableFuture<Void> standIn(List<Copy> copies, Set<Long> kept, int wantedCopies) {
+    private static Set<Long> scarce(List<Copy> copies, Set<Long> kept, int wantedCopies) {
         List<Long> atSnapshotters = copies.stream()
                 .filter(copy -> copy.holder().has(NodeRole.SNAPSHOTTER))
                 .map(Copy::sequence)
                 .toList();
-        Set<Long> scarce = kept.stream()
+        return kept.stream()
                 .filter(sequence -> Collections.frequency(atSnapshotters, sequence) < wantedCopies)
                 .collect(Collectors.toSet());
-        scarceRounds = scarce.isEmpty() ? 0 : scarceRounds + 1;
-        int patience =
-                node.config().has(NodeRole.MATCHING) ? ROUNDS_BEFORE_A_WITNESS_STANDS_IN : ROUNDS_BEFORE_STANDING_IN;
-        return holdOnly(scarce, copies, scarceRounds < patience ? 0 : Long.MAX_VALUE);
     }
 
-    /** Retires the others, and copies the newest of these that is missing here, unless it is after {@code copyThrough}. */
-    private CompletableFuture<Void> holdOnly(Set<Long> wanted, List<Copy> copies, long copyThrough) {
-        List<Long> own =
-                copies.stream().filter(sources::isOwn).map(Copy::sequence).toList();
+    /** Retires the others, and copies the newest of these that is missing here and due. */
+    private CompletableFuture<Void> holdOnly(Set<Long> wanted, List<Copy> copies, LongPredicate due) {
+        List<Long> own = own(copies);
         CompletableFuture<Void> pruned = sources.runInBackground(() ->
                 own.stream().filter(sequence -> !wanted.contains(sequence)).forEach(store::retire));
         return copies.stream()
-                .filter(copy -> copy.sequence() <= copyThrough && wanted.contains(copy.sequence()))
+                .filter(copy -> due.test(copy.sequence()) && wanted.contains(copy.sequence()))
                 .filter(copy -> !own.contains(copy.sequence()))
                 .findFirst()
                 .map(missing -> pruned.thenCompose(done -> copy(missing)))
                 .orElse(pruned);
+    }
+
+    /** Newest first. */
+    private List<Long> own(List<Copy> copies) {
+        return copies.stream().filter(sources::isOwn).map(Copy::sequence).toList();
+    }
+
+    private boolean has(NodeRole role) {
+        return node.config().has(role);
     }
 
     private CompletableFuture<Void> copy(Copy copy) {
@@ -168,6 +238,7 @@ public final class SnapshotKeeper {
                     try {
                         SnapshotStore.verify(draft);
                         store.publish(draft, copy.sequence());
+                        newestHeld = Math.max(newestHeld, copy.sequence());
                         node.admin()
                                 .event(
                                         "snapshot_copied",

@@ -30,25 +30,36 @@ public final class SnapshotLoader {
      * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it
      */
     public CompletableFuture<Core> load(OutputHandler outputs, long oldestRecord, long latestStart) {
-        CompletableFuture<List<Copy>> held = sources.survey().exceptionally(failure -> List.of());
+        CompletableFuture<List<Copy>> held = sources.survey().thenApply(Survey::copies);
         boolean wantsNewest = latestStart == Long.MAX_VALUE;
-        return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held).thenCompose(copies -> {
-            Stream<Copy> early = copies.stream()
-                    .filter(copy -> copy.sequence() <= latestStart && copy.sequence() + 1 >= oldestRecord);
-            Stream<Copy> late = copies.stream().filter(copy -> copy.sequence() > latestStart && oldestRecord > 1);
-            return firstGood(Stream.concat(early, late).iterator(), outputs)
-                    .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> new Core(outputs))));
-        });
+        return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held)
+                .thenCompose(copies -> firstUsable(copies, outputs, oldestRecord, latestStart))
+                .thenCompose(found -> found.isPresent() || oldestRecord <= 1
+                        ? CompletableFuture.completedFuture(found)
+                        : sources.surveyEveryReplica()
+                                .thenCompose(all -> firstUsable(all.copies(), outputs, oldestRecord, latestStart)))
+                .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> new Core(outputs))));
     }
 
     /** Gives nothing if no snapshot after that number can be had and verified. */
     CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
         return sources.survey()
-                .thenCompose(copies -> firstGood(
-                        copies.stream()
+                .thenCompose(survey -> firstGood(
+                        survey.copies().stream()
                                 .filter(copy -> copy.sequence() > sequence)
                                 .iterator(),
                         outputs));
+    }
+
+    private CompletableFuture<Optional<Core>> firstUsable(
+            List<Copy> copies, OutputHandler outputs, long oldestRecord, long latestStart) {
+        Stream<Copy> early = copies.stream().filter(copy -> copy.sequence() <= latestStart);
+        Stream<Copy> late = copies.stream().filter(copy -> copy.sequence() > latestStart && oldestRecord > 1);
+        return firstGood(
+                Stream.concat(early, late)
+                        .filter(copy -> copy.sequence() + 1 >= oldestRecord)
+                        .iterator(),
+                outputs);
     }
 
     private CompletableFuture<Optional<Core>> firstGood(Iterator<Copy> copies, OutputHandler outputs) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -52,28 +53,38 @@ public final class SnapshotSources {
                 .toList();
     }
 
-    public boolean isStandIn() {
+    boolean isStandIn() {
         return standIns.stream().anyMatch(each -> each.id() == node.config().id());
     }
 
-    /** Every copy within reach: newest first, and among equals this node's own first, then this machine's. */
-    CompletableFuture<List<Copy>> survey() {
-        CompletableFuture<List<Copy>> copies = inBackground(store::list).thenApply(own -> copies(own, node.config()));
+    /** Asks those that hold snapshots while all is well. */
+    CompletableFuture<Survey> survey() {
+        return survey(peer -> peer.has(NodeRole.SNAPSHOTTER) || standIns.contains(peer));
+    }
+
+    CompletableFuture<Survey> surveyEveryReplica() {
+        return survey(NodeConfig::isReplica);
+    }
+
+    /** The copies come newest first, and among equals this node's own first, then this machine's. */
+    private CompletableFuture<Survey> survey(Predicate<NodeConfig> asked) {
+        CompletableFuture<Survey> survey = heldBy(node.config(), inBackground(store::list));
         for (NodeConfig peer : node.cluster().nodes()) {
-            boolean keepsSnapshots = peer.has(NodeRole.SNAPSHOTTER) || standIns.contains(peer);
-            if (keepsSnapshots && peer.id() != node.config().id()) {
-                copies = copies.thenCombine(
-                        peers.snapshots(peer),
-                        (found, held) -> Stream.concat(found.stream(), copies(held, peer).stream())
-                                .toList());
+            if (asked.test(peer) && peer.id() != node.config().id()) {
+                survey = survey.thenCombine(heldBy(peer, peers.snapshots(peer)), Survey::and);
             }
         }
-        return copies.thenApply(found -> found.stream()
-                .sorted(Comparator.comparingLong((Copy copy) -> -copy.sequence())
-                        .thenComparing(copy -> !isOwn(copy))
-                        .thenComparing(copy ->
-                                !copy.holder().host().equals(node.config().host())))
-                .toList());
+        Comparator<Copy> order = Comparator.comparingLong((Copy copy) -> -copy.sequence())
+                .thenComparing(copy -> !isOwn(copy))
+                .thenComparing(
+                        copy -> !copy.holder().host().equals(node.config().host()));
+        return survey.thenApply(
+                found -> new Survey(found.copies().stream().sorted(order).toList(), found.silent()));
+    }
+
+    private static CompletableFuture<Survey> heldBy(NodeConfig holder, CompletableFuture<long[]> answer) {
+        return answer.handle((held, failure) ->
+                failure == null ? new Survey(copies(held, holder), List.of()) : new Survey(List.of(), List.of(holder)));
     }
 
     /** Puts a new snapshot in front of the copies, if a snapshotter that has just answered finds one worth taking. */

@@ -79,8 +79,27 @@ public final class SnapshotWriter {
                 });
     }
 
+    /** Whether a file waits for the witnesses. */
+    public boolean hasDraft() {
+        return !drafts.isEmpty();
+    }
+
+    /** Only for a state that is nowhere else, and that too few witnesses are left to certify. */
+    public void publishUncertified() {
+        node.admin()
+                .event(
+                        "snapshot_uncertified",
+                        drafts.element().sequence(),
+                        "no replica has a snapshot, and no majority has a core: the others start from this one's word");
+        publishThrough(drafts.element().sequence(), "saved");
+    }
+
     public void publishThrough(long certified) {
-        while (!drafts.isEmpty() && drafts.element().sequence() <= certified) {
+        publishThrough(certified, "saved and certified");
+    }
+
+    private void publishThrough(long sequence, String outcome) {
+        while (!drafts.isEmpty() && drafts.element().sequence() <= sequence) {
             Draft draft = drafts.remove();
             sources.runInBackground(() -> store.publish(draft.file(), draft.sequence()))
                     .whenComplete((done, failure) -> {
@@ -90,7 +109,7 @@ public final class SnapshotWriter {
                                     .event(
                                             "snapshot",
                                             draft.sequence(),
-                                            "saved and certified; the core stood still for " + stoppedMillis + " ms");
+                                            outcome + "; the core stood still for " + stoppedMillis + " ms");
                         } else {
                             node.admin()
                                     .event(

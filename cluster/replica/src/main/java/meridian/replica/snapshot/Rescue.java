@@ -1,0 +1,49 @@
+package meridian.replica.snapshot;
+
+import java.util.Comparator;
+import java.util.List;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+
+/**
+ * Says when a replica must save its own state outside the snapshotters' schedule, because no snapshot is left to start from or
+ * because nobody else makes one. Each replica waits a round longer than the one before it, so the first that can spares the rest.
+ */
+public final class Rescue {
+    private final int patienceRounds;
+
+    private int neededRounds;
+    private boolean wanted;
+    private boolean lastCopy;
+
+    Rescue(ClusterConfig cluster, NodeConfig self) {
+        List<Integer> inTurn = cluster.nodes().stream()
+                .filter(NodeConfig::isReplica)
+                .sorted(Comparator.comparing(replica -> !replica.has(NodeRole.MATCHING)))
+                .map(NodeConfig::id)
+                .toList();
+        patienceRounds = 1 + inTurn.indexOf(self.id());
+    }
+
+    /** @param noneAnywhere every replica has answered, and none has a snapshot to start from */
+    void onRound(boolean needed, boolean noneAnywhere) {
+        neededRounds = needed ? neededRounds + 1 : 0;
+        wanted = neededRounds > patienceRounds;
+        lastCopy = noneAnywhere;
+    }
+
+    public boolean isWanted() {
+        return wanted;
+    }
+
+    public void onBegun() {
+        wanted = false;
+        neededRounds = 0;
+    }
+
+    /** Whether the state is in memory and nowhere else, so that no witness can come back to certify it. */
+    public boolean isLastResort() {
+        return lastCopy;
+    }
+}
