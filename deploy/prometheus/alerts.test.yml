@@ -176,6 +176,27 @@ tests:
       - {eval_time: 8m, expr: *firing, exp_samples: [{labels: '{alertname="VenueNearCapacity"}', value: 1}]}
       - {eval_time: 16m, expr: *firing, exp_samples: [{labels: '{alertname="HeapTooSmallForCapacity",node="a"}', value: 1}]}
 
+  - name: keys grow old, and one machine misses a revocation
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_keys_expire_in_seconds{node="a"}', values: 3888300-60x20}
+      - {series: 'meridian_keys_expire_in_seconds{node="b"}', values: 70000000x10 600000x9}
+      - {series: 'meridian_keys_revoked{node="a"}', values: 0x20}
+      - {series: 'meridian_keys_revoked{node="b"}', values: 0x8 1x11}
+      - {series: 'meridian_events_total{node="b",kind="key_refused"}', values: _x12 1x8}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - {eval_time: 8m, expr: *firing, exp_samples: [{labels: '{alertname="KeysExpireSoon",node="a"}', value: 1}]}
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeysExpireSoon",node="a"}', value: 1}
+          - {labels: '{alertname="KeysExpireSoon",node="b"}', value: 1}
+          - {labels: '{alertname="KeysExpireNow",node="b"}', value: 1}
+          - {labels: '{alertname="RevocationMissing",node="a"}', value: 1}
+          - {labels: '{alertname="KeyTrouble",node="b"}', value: 1}
+
   - name: one machine is neglected
     interval: 1m
     input_series:

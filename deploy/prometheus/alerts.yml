@@ -178,6 +178,33 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has written no snapshot for two hours, so history piles up"
           runbook: monitoring.md
+      - alert: KeysExpireSoon
+        expr: meridian_keys_expire_in_seconds < 45 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The keys of {{ $labels.node }} expire within 45 days"
+          runbook: runbooks/keys.md
+      - alert: KeysExpireNow
+        expr: meridian_keys_expire_in_seconds < 7 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The keys of {{ $labels.node }} expire within a week, and then nobody can connect to it"
+          runbook: runbooks/keys.md
+      - alert: RevocationMissing
+        expr: meridian_keys_revoked < scalar(max(meridian_keys_revoked))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} still obeys a key that other nodes know to be revoked"
+          runbook: runbooks/keys.md
+      - alert: KeyTrouble
+        expr: |
+          meridian_events_total{kind=~"key_refused|keys_not_taken"}
+            unless meridian_events_total == meridian_events_total offset 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} reports {{ $labels.kind }}"
+          runbook: runbooks/keys.md
       - alert: DiskNearlyFull
         expr: meridian_disk_free_bytes / meridian_disk_size_bytes < 0.1
         for: 2m

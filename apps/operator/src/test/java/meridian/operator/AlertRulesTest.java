@@ -53,7 +53,7 @@ class AlertRulesTest {
     /** An alert on a misspelt metric would pass its own tests, and never fire. */
     @Test
     void realNodesExportEveryMetricThatAnAlertUses(@TempDir Path directory) throws IOException {
-        ClusterLayout layout = new ClusterLayout(directory);
+        ClusterLayout layout = new ClusterLayout(directory).withKeys();
         List.of(
                         NodeRole.SEQUENCER,
                         NodeRole.RELAY,
@@ -68,7 +68,10 @@ class AlertRulesTest {
             cluster.awaitReady(Duration.ofMinutes(3));
             List<String> exported = new ArrayList<>();
             for (NodeConfig node : cluster.config().nodes()) {
-                new AdminClient().metrics(node).lines().forEach(line -> exported.add(line.split("[ {]")[0]));
+                new AdminClient(cluster.config().keys())
+                        .metrics(node)
+                        .lines()
+                        .forEach(line -> exported.add(line.split("[ {]")[0]));
             }
             cluster.erase();
             assertThat(exported).containsAll(inRules("(meridian_\\w+)"));

@@ -1,5 +1,6 @@
 package meridian.delivery;
 
+import meridian.platform.LoginTickets;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -10,10 +11,18 @@ import org.agrona.MutableDirectBuffer;
  *
  * @param current whether the replica was close behind the sequence; if not, a refusal may be out of date
  * @param holder the {@code gatewayId} of the session's order-entry login, or 0 if it is logged out
+ * @param ticket lets the front end that asked replace this epoch, if the claim is admitted
  */
 public record LoginVerdict(
-        Access access, boolean current, SessionKind kind, int accountId, int epoch, int holder, long lastResponse) {
-    public static final int BYTES = 24;
+        Access access,
+        boolean current,
+        SessionKind kind,
+        int accountId,
+        int epoch,
+        int holder,
+        long lastResponse,
+        long ticket) {
+    public static final int BYTES = 32;
 
     private static final int CURRENT = 1;
     private static final int KIND = 2;
@@ -21,6 +30,7 @@ public record LoginVerdict(
     private static final int EPOCH = 8;
     private static final int HOLDER = 12;
     private static final int LAST_RESPONSE = 16;
+    private static final int TICKET = 24;
 
     public enum Access {
         ADMITTED,
@@ -29,7 +39,7 @@ public record LoginVerdict(
     }
 
     public static LoginVerdict refusal(Access access, boolean current) {
-        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0);
+        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE);
     }
 
     public boolean admits() {
@@ -44,7 +54,8 @@ public record LoginVerdict(
                 bytes.getInt(offset + ACCOUNT),
                 bytes.getInt(offset + EPOCH),
                 bytes.getInt(offset + HOLDER),
-                bytes.getLong(offset + LAST_RESPONSE));
+                bytes.getLong(offset + LAST_RESPONSE),
+                bytes.getLong(offset + TICKET));
     }
 
     public void encode(MutableDirectBuffer bytes, int offset) {
@@ -55,5 +66,6 @@ public record LoginVerdict(
         bytes.putInt(offset + EPOCH, epoch);
         bytes.putInt(offset + HOLDER, holder);
         bytes.putLong(offset + LAST_RESPONSE, lastResponse);
+        bytes.putLong(offset + TICKET, ticket);
     }
 }

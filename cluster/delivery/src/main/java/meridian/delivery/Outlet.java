@@ -41,6 +41,10 @@ final class Outlet {
         sendBatch(sentThrough);
     }
 
+    Link link() {
+        return link;
+    }
+
     /** Whose output the front end has asked for, in the terms of the role. */
     int audience() {
         return audience;

@@ -117,6 +117,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     }
 
     void handle(Question question) {
-        questions.accept(question);
+        try {
+            questions.accept(question);
+        } catch (IndexOutOfBoundsException | IllegalArgumentException senseless) {
+            // A front end may be in a stranger's hands, and must not be able to end a replica.
+            question.hangUp();
+        }
     }
 }

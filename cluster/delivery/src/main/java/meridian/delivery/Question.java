@@ -33,6 +33,15 @@ public final class Question {
         return topic;
     }
 
+    /** The node whose key the asker holds, or 0 in a cluster without keys. */
+    public int frontEndId() {
+        return outlet.link().peerId();
+    }
+
+    public boolean mayComeFrom(int nodeId) {
+        return outlet.link().maySpeakFor(nodeId);
+    }
+
     /** It fills the buffer, and may be kept. */
     public DirectBuffer body() {
         return body;
@@ -46,6 +55,10 @@ public final class Question {
     /** Not to be called in the middle of a record's output. The answer must be certified, and under 16 MiB. */
     public void answer(DirectBuffer answer, int offset, int length) {
         outlet.answer(this, answer, offset, length);
+    }
+
+    void hangUp() {
+        outlet.close();
     }
 
     long id() {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Where a cluster's PEM files lie. Nodes and operators have an authority each, so that neither can pass for the other.
@@ -23,22 +25,35 @@ public record Keys(Path directory) {
         return identity("nodes", name);
     }
 
+    public Path operators() {
+        return directory.resolve("operators");
+    }
+
     public Identity operator(String name) {
         return identity("operators", name);
     }
 
-    /** Operators' certificates that no longer count: a serial number in hexadecimal on each line, then any remark. */
+    /** What a sequencer or a gateway replica needs for {@link LoginTickets}. */
+    public Path ticketSecrets(String nodeName) {
+        return directory.resolve("nodes").resolve(nodeName + ".tickets");
+    }
+
+    /** Certificates that no longer count: a serial number in hexadecimal on each line, then any remark. */
     public Path revocations() {
         return directory.resolve("authorities").resolve("revoked");
     }
 
-    /** @throws IOException if there may be a list that cannot be read, which must not let anybody in */
-    public boolean isRevoked(BigInteger serialNumber) throws IOException {
-        String serial = serialNumber.toString(16);
-        return !Files.notExists(revocations())
-                && Files.readAllLines(revocations()).stream()
-                        .map(line -> line.strip().split("\\s")[0].replaceFirst("^0+", ""))
-                        .anyMatch(serial::equalsIgnoreCase);
+    /** @throws IOException if the list is missing or damaged, which must not let anybody in */
+    public Set<BigInteger> revoked() throws IOException {
+        try {
+            return Files.readAllLines(revocations()).stream()
+                    .map(line -> line.strip().split("\\s")[0])
+                    .filter(word -> !word.isEmpty() && !word.startsWith("#"))
+                    .map(serial -> new BigInteger(serial, 16))
+                    .collect(Collectors.toSet());
+        } catch (NumberFormatException e) {
+            throw new IOException(revocations() + " has a line that does not begin with a serial number", e);
+        }
     }
 
     private Identity identity(String kind, String name) {

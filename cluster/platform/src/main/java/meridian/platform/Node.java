@@ -1,5 +1,6 @@
 package meridian.platform;
 
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import meridian.platform.memory.Heap;
 import meridian.platform.net.Network;
@@ -16,6 +17,16 @@ public interface Node {
 
     /** A random non-zero number that tells this start of the node from every other. */
     int incarnation();
+
+    /** A node of the newest cluster file that this one has been given. */
+    default Optional<NodeConfig> member(int id) {
+        return cluster().node(id);
+    }
+
+    /** To be asked for at each use, since the secrets may change. */
+    default LoginTickets tickets() {
+        return LoginTickets.WITHOUT_KEYS;
+    }
 
     /** A network for one duty; pass both to {@link #run}. */
     Network newNetwork();

@@ -32,6 +32,12 @@ public record NodeConfig(
     /** How many ports a node with one role uses. */
     public static final int PORTS = 4;
 
+    /** How far {@link #peerAddress}, {@link #serviceAddress()} and {@link #extraAddress} are from the first port. */
+    public static final int PEER_PORT = 1;
+
+    public static final int SERVICE_PORT = 2;
+    public static final int EXTRA_PORT = 3;
+
     /** Enough for a node with any roles. */
     public static final int MAX_PORTS = 8;
 
@@ -108,12 +114,12 @@ public record NodeConfig(
 
     /** Where other nodes fetch from it: the stream from a sequencer or relay, hashes and snapshots from a replica. */
     public InetSocketAddress peerAddress() {
-        return new InetSocketAddress(host, port + 1);
+        return new InetSocketAddress(host, port + PEER_PORT);
     }
 
     /** Where a sequencer takes input. On another node it is the port of the first served role. */
     public InetSocketAddress serviceAddress() {
-        return new InetSocketAddress(clientHost, port + 2);
+        return new InetSocketAddress(clientHost, port + SERVICE_PORT);
     }
 
     /** Where one of its roles is served: to clients by a front end, and to front ends by a replica. */
@@ -127,6 +133,6 @@ public record NodeConfig(
 
     /** Raft on a sequencer; the output archive on a snapshotter. */
     public InetSocketAddress extraAddress() {
-        return new InetSocketAddress(host, port + 3);
+        return new InetSocketAddress(host, port + EXTRA_PORT);
     }
 }

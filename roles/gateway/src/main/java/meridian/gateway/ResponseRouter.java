@@ -103,7 +103,10 @@ final class ResponseRouter implements Role {
 
     private void answer(Question question) {
         if (question.topic() == Start.TOPIC) {
-            abandoned.onStart(Start.decode(question.body()));
+            Start start = Start.decode(question.body());
+            if (question.mayComeFrom(start.nodeId())) {
+                abandoned.onStart(start);
+            }
             question.answer(question.body(), 0, 0);
         } else {
             answerStanding(question);
@@ -113,6 +116,7 @@ final class ResponseRouter implements Role {
     private void answerStanding(Question question) {
         LoginClaim claim = LoginClaim.decode(question.body());
         frontEnds.check(
+                question,
                 claim,
                 verdict -> waste.standing(claim.sessionId(), verdict, replica.venueNanos())
                         .answer(question));

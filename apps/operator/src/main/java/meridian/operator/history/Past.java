@@ -49,16 +49,16 @@ public final class Past implements AutoCloseable {
         peers = new PeerClient(network, Clock.SYSTEM);
     }
 
-    /** History shows every account's orders, so it is for those who hold a node's key. */
+    /** History shows every account's orders, so it is for those who hold a replica's key. */
     private static Tls nodeIdentity(ClusterConfig config) {
-        return config.nodes().stream()
+        return config.replicas().stream()
                 .filter(node -> config.keys()
                         .map(keys -> Files.isReadable(keys.node(node.name()).privateKey()))
                         .orElse(true))
                 .findFirst()
                 .map(node -> ClusterTls.forNode(config, node.name()))
                 .orElseThrow(() ->
-                        new OperatorException("run this on one of the cluster's machines: it needs a node's key"));
+                        new OperatorException("run this on one of the cluster's machines: it needs a replica's key"));
     }
 
     public long head() {

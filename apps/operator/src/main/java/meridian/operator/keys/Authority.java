@@ -1,11 +1,8 @@
 package meridian.operator.keys;
 
 import java.io.IOException;
-import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -14,10 +11,12 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import meridian.platform.Keys.Identity;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -29,58 +28,68 @@ import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** Signs certificates for P-256 keys. */
-record Authority(X500Name name, PrivateKey privateKey) {
-    private static final Duration LIFETIME = Duration.ofDays(825);
+/** Signs certificates for P-256 keys. Its file holds the authorities that are trusted, and the last of them signs. */
+record Authority(X500Name name, PrivateKey privateKey, Instant now) {
+    static final Duration LIFETIME = Duration.ofDays(825);
+
+    /** Clients hold a copy of this one, so replacing it is work for all of them. */
+    private static final Duration OWN_LIFETIME = Duration.ofDays(20 * 365);
+
     private static final Duration CLOCK_SLACK = Duration.ofDays(1);
     private static final int SERIAL_BITS = 120;
+    private static final int SUFFIX_BITS = 32;
 
-    static Authority loadOrCreate(Identity files, String commonName) throws IOException, GeneralSecurityException {
-        if (Files.exists(files.certificate())) {
-            return new Authority(
-                    ((X509CertificateHolder) readPem(files.certificate())).getSubject(),
-                    new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) readPem(files.privateKey())));
+    static Authority loadOrCreate(Identity files, String commonName, Instant now)
+            throws IOException, GeneralSecurityException {
+        if (!Files.exists(files.certificate())) {
+            return add(files, commonName, now);
         }
+        List<X509CertificateHolder> trusted = KeyFiles.certificates(files.certificate());
+        X509CertificateHolder newest = trusted.get(trusted.size() - 1);
+        return new Authority(newest.getSubject(), KeyFiles.privateKey(files.privateKey()), now);
+    }
+
+    /** Makes an authority, which is trusted beside any others in the file. Its name is unlike theirs. */
+    static Authority add(Identity files, String commonName, Instant now) throws IOException, GeneralSecurityException {
         KeyPair pair = newKeyPair();
-        Authority authority = new Authority(nameOf(commonName), pair.getPrivate());
+        String uniqueName = commonName + " " + new BigInteger(SUFFIX_BITS, new SecureRandom()).toString(16);
+        Authority authority = new Authority(nameOf(uniqueName), pair.getPrivate(), now);
         X509v3CertificateBuilder certificate = authority
-                .draft(commonName, pair)
+                .draft(uniqueName, pair, OWN_LIFETIME)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        authority.signAndSave(certificate, pair, files);
+        List<X509CertificateHolder> trusted = new ArrayList<>(KeyFiles.certificates(files.certificate()));
+        trusted.add(authority.sign(certificate));
+        KeyFiles.save(files, pair.getPrivate(), trusted);
         return authority;
     }
 
     /** A certificate that names no host cannot serve. */
     void issue(Identity files, String commonName, String... hosts) throws IOException, GeneralSecurityException {
         KeyPair pair = newKeyPair();
-        X509v3CertificateBuilder certificate = draft(commonName, pair)
+        X509v3CertificateBuilder certificate = draft(commonName, pair, LIFETIME)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
         if (hosts.length > 0) {
             certificate.addExtension(Extension.subjectAlternativeName, false, hostNames(hosts));
         }
-        signAndSave(certificate, pair, files);
+        KeyFiles.noteReplaced(files);
+        KeyFiles.save(files, pair.getPrivate(), List.of(sign(certificate)));
     }
 
-    static boolean isIssuedFor(Identity files, String... hosts) throws IOException {
-        return Files.exists(files.certificate())
-                && hostNames(hosts)
-                        .equals(GeneralNames.fromExtensions(
-                                ((X509CertificateHolder) readPem(files.certificate())).getExtensions(),
-                                Extension.subjectAlternativeName));
-    }
-
-    static BigInteger serialNumber(Identity files) throws IOException {
-        return ((X509CertificateHolder) readPem(files.certificate())).getSerialNumber();
+    /** Whether this authority has signed the certificate for these hosts, and it is not near its end. */
+    boolean stillVouchesFor(Identity files, String... hosts) throws IOException {
+        return KeyFiles.certificates(files.certificate()).stream()
+                .anyMatch(certificate -> certificate.getIssuer().equals(name)
+                        && certificate.getNotAfter().toInstant().isAfter(now.plus(KeyMaker.RENEWAL))
+                        && Objects.equals(
+                                hosts.length == 0 ? null : hostNames(hosts),
+                                GeneralNames.fromExtensions(
+                                        certificate.getExtensions(), Extension.subjectAlternativeName)));
     }
 
     private static GeneralNames hostNames(String... hosts) {
@@ -90,24 +99,19 @@ record Authority(X500Name name, PrivateKey privateKey) {
                 .toArray(GeneralName[]::new));
     }
 
-    private X509v3CertificateBuilder draft(String commonName, KeyPair pair) {
-        Instant now = Instant.now();
+    private X509v3CertificateBuilder draft(String commonName, KeyPair pair, Duration lifetime) {
         return new JcaX509v3CertificateBuilder(
                 name,
                 new BigInteger(SERIAL_BITS, new SecureRandom()),
                 Date.from(now.minus(CLOCK_SLACK)),
-                Date.from(now.plus(LIFETIME)),
+                Date.from(now.plus(lifetime)),
                 nameOf(commonName),
                 pair.getPublic());
     }
 
-    /** The certificate is written last: its presence means that the pair is complete. */
-    private void signAndSave(X509v3CertificateBuilder certificate, KeyPair pair, Identity files)
-            throws IOException, GeneralSecurityException {
+    private X509CertificateHolder sign(X509v3CertificateBuilder certificate) throws GeneralSecurityException {
         try {
-            var signed = certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(privateKey));
-            writePem(files.privateKey(), new JcaPKCS8Generator(pair.getPrivate(), null), "rw-------");
-            writePem(files.certificate(), signed, "rw-r--r--");
+            return certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(privateKey));
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
         }
@@ -121,22 +125,5 @@ record Authority(X500Name name, PrivateKey privateKey) {
 
     private static X500Name nameOf(String commonName) {
         return new X500NameBuilder().addRDN(BCStyle.CN, commonName).build();
-    }
-
-    private static Object readPem(Path file) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            return parser.readObject();
-        }
-    }
-
-    private static void writePem(Path file, Object content, String permissions) throws IOException {
-        StringWriter text = new StringWriter();
-        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-            writer.writeObject(content);
-        }
-        Files.createDirectories(file.getParent());
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-        Files.writeString(file, text.toString());
     }
 }

@@ -3,33 +3,62 @@ package meridian.operator.keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import meridian.operator.OperatorException;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
+import meridian.platform.Keys.Identity;
 import meridian.platform.NodeConfig;
+import org.bouncycastle.cert.X509CertificateHolder;
 
+/** Makes, renews and revokes a cluster's keys, as docs/runbooks/keys.md describes. */
 public final class KeyMaker {
+    /** A key is renewed this long before its end, which is well before any alert. */
+    static final Duration RENEWAL = Duration.ofDays(90);
+
+    private static final String PEM = ".pem";
+
     private KeyMaker() {}
 
-    /** Gives a key to each node that has none for its hosts, and each named operator that has none, and returns how many that was. */
+    /**
+     * Gives a key to each node and operator that lacks one for its hosts from the newest authority, or whose key is near its
+     * end. Returns how many that was.
+     *
+     * @param operators besides those that have a certificate already
+     */
     public static int makeMissing(ClusterConfig cluster, List<String> operators) {
+        return makeMissing(cluster, operators, Instant.now());
+    }
+
+    static int makeMissing(ClusterConfig cluster, List<String> operators, Instant now) {
         Keys keys = keysOf(cluster);
         int made = 0;
         try {
-            Authority forNodes = Authority.loadOrCreate(keys.nodeAuthority(), cluster.name() + " nodes");
+            if (Files.notExists(keys.revocations())) {
+                KeyFiles.write(keys.revocations(), "# Serial numbers of revoked keys\n", KeyFiles.PUBLIC);
+            }
+            Authority forNodes = Authority.loadOrCreate(keys.nodeAuthority(), cluster.name() + " nodes", now);
+            Authority forOperators =
+                    Authority.loadOrCreate(keys.operatorAuthority(), cluster.name() + " operators", now);
+            new TicketSecrets(cluster, keys).useNewest();
             for (NodeConfig node : cluster.nodes()) {
                 String[] hosts = node.hosts().toArray(String[]::new);
-                if (!Authority.isIssuedFor(keys.node(node.name()), hosts)) {
+                if (!forNodes.stillVouchesFor(keys.node(node.name()), hosts)) {
                     forNodes.issue(keys.node(node.name()), node.name(), hosts);
                     made++;
                 }
             }
-            Authority forOperators = Authority.loadOrCreate(keys.operatorAuthority(), cluster.name() + " operators");
-            for (String operator : operators) {
-                if (!Files.exists(keys.operator(operator).certificate())) {
+            Set<String> allOperators = operatorsOf(keys);
+            allOperators.addAll(operators);
+            for (String operator : allOperators) {
+                if (!forOperators.stillVouchesFor(keys.operator(operator))) {
                     forOperators.issue(keys.operator(operator), operator);
                     made++;
                 }
@@ -40,19 +69,95 @@ public final class KeyMaker {
         return made;
     }
 
-    /** Lists the operator's certificate as revoked and deletes it, so that the name can be given a new key. Returns the list. */
-    public static Path revoke(ClusterConfig cluster, String operator) {
+    /** The first step in replacing the authorities: new ones are trusted too, and have signed nothing yet. */
+    public static void addAuthorities(ClusterConfig cluster) {
         Keys keys = keysOf(cluster);
-        Keys.Identity files = keys.operator(operator);
         try {
-            String line = Authority.serialNumber(files).toString(16) + " " + operator + "\n";
-            Files.writeString(keys.revocations(), line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            if (KeyFiles.certificates(keys.nodeAuthority().certificate()).size() != 1) {
+                throw new OperatorException(keys.nodeAuthority().certificate()
+                        + " must hold one authority; run 'meridian keys', and then 'meridian keys --retire-authority'");
+            }
+            new TicketSecrets(cluster, keys).add();
+            Authority.add(keys.operatorAuthority(), cluster.name() + " operators", Instant.now());
+            Authority.add(keys.nodeAuthority(), cluster.name() + " nodes", Instant.now());
+        } catch (IOException | GeneralSecurityException e) {
+            throw new OperatorException("cannot make authorities in " + keys.directory() + ": " + e, e);
+        }
+    }
+
+    /** The last step: only the newest authorities stay trusted. */
+    public static void retireOldAuthorities(ClusterConfig cluster) {
+        Keys keys = keysOf(cluster);
+        try {
+            X509CertificateHolder forNodes = newestSignerOf(
+                    cluster.nodes().stream().map(node -> keys.node(node.name())).toList(), keys.nodeAuthority());
+            X509CertificateHolder forOperators = newestSignerOf(
+                    operatorsOf(keys).stream().map(keys::operator).toList(), keys.operatorAuthority());
+            KeyFiles.writePem(keys.nodeAuthority().certificate(), List.of(forNodes), KeyFiles.PUBLIC);
+            KeyFiles.writePem(keys.operatorAuthority().certificate(), List.of(forOperators), KeyFiles.PUBLIC);
+            new TicketSecrets(cluster, keys).keepOnlyNewest();
+        } catch (IOException e) {
+            throw new OperatorException("cannot retire authorities in " + keys.directory() + ": " + e, e);
+        }
+    }
+
+    private static X509CertificateHolder newestSignerOf(List<Identity> holders, Identity authorities)
+            throws IOException {
+        X509CertificateHolder newest = KeyFiles.certificates(authorities.certificate()).stream()
+                .reduce((older, newer) -> newer)
+                .orElseThrow(() -> new IOException("there is no " + authorities.certificate()));
+        for (Identity holder : holders) {
+            if (KeyFiles.certificates(holder.certificate()).stream()
+                    .anyMatch(certificate -> !certificate.getIssuer().equals(newest.getSubject()))) {
+                throw new OperatorException(holder.certificate()
+                        + " is signed by the old authority; run 'meridian keys', and copy the keys to their machines");
+            }
+        }
+        return newest;
+    }
+
+    /**
+     * Lists every certificate that a node or an operator has had as revoked, and deletes its key, so that the name can be
+     * given a new one. Returns the list.
+     */
+    public static Path revoke(ClusterConfig cluster, String name) {
+        Keys keys = keysOf(cluster);
+        List<Identity> holders = Stream.of(keys.operator(name), keys.node(name))
+                .filter(files -> Files.exists(files.certificate()))
+                .toList();
+        if (holders.size() != 1) {
+            throw new OperatorException(
+                    holders.isEmpty()
+                            ? "no node or operator called " + name + " has a certificate in " + keys.directory()
+                            : name
+                                    + " is both a node and an operator; move the certificate that is to stay aside meanwhile");
+        }
+        Identity files = holders.get(0);
+        try {
+            KeyFiles.noteReplaced(files);
+            List<String> lines = new ArrayList<>(
+                    Files.exists(keys.revocations()) ? Files.readAllLines(keys.revocations()) : List.of());
+            Files.readAllLines(KeyFiles.replaced(files)).forEach(serial -> lines.add(serial + " " + name));
+            KeyFiles.write(keys.revocations(), String.join("\n", lines) + "\n", KeyFiles.PUBLIC);
             Files.deleteIfExists(files.privateKey());
             Files.delete(files.certificate());
+            Files.delete(KeyFiles.replaced(files));
         } catch (IOException e) {
             throw new OperatorException("cannot revoke " + files.certificate() + ": " + e, e);
         }
         return keys.revocations();
+    }
+
+    private static Set<String> operatorsOf(Keys keys) throws IOException {
+        Set<String> names = new TreeSet<>();
+        if (Files.isDirectory(keys.operators())) {
+            try (Stream<Path> files = Files.list(keys.operators())) {
+                files.map(file -> file.getFileName().toString())
+                        .filter(file -> file.endsWith(PEM))
+                        .forEach(file -> names.add(file.substring(0, file.length() - PEM.length())));
+            }
+        }
+        return names;
     }
 
     private static Keys keysOf(ClusterConfig cluster) {

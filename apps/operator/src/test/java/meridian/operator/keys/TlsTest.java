@@ -97,7 +97,8 @@ class TlsTest {
         NodeConfig was = server.config();
         NodeConfig apart = new NodeConfig(
                 was.id(), was.name(), was.roles(), was.host(), "127.0.0.2", "127.0.0.3", was.port(), was.directory());
-        cluster = new ClusterConfig("apart", "", List.of(apart), Map.of(), cluster.keys());
+        cluster = new ClusterConfig(
+                "apart", "", List.of(apart, cluster.node("relay-2").orElseThrow()), Map.of(), cluster.keys());
         assertThat(KeyMaker.makeMissing(cluster, List.of())).isOne();
         startServer();
 

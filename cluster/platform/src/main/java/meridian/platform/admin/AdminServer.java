@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetAddress;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -15,8 +16,8 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
 import meridian.platform.NodeConfig;
 import meridian.platform.admin.Routes.Lane;
-import meridian.platform.net.ClusterTls;
 import meridian.platform.net.Newcomers;
+import meridian.platform.net.NodeKeys;
 import meridian.platform.net.RequestPort;
 
 /** Serves an {@link AdminRegistry} over HTTP, on threads that no order ever waits for, and that wait for no caller. */
@@ -34,7 +35,11 @@ public final class AdminServer implements AutoCloseable {
     private final RequestPort port;
 
     public AdminServer(
-            ClusterConfig cluster, NodeConfig node, AdminRegistry registry, Predicate<InetAddress> inCluster) {
+            ClusterConfig cluster,
+            NodeConfig node,
+            AdminRegistry registry,
+            Optional<NodeKeys> keys,
+            Predicate<InetAddress> inCluster) {
         sites = new Sites(cluster, node);
         routes = new Routes(registry, cluster.keys(), sites);
         for (Lane lane : Lane.values()) {
@@ -42,7 +47,7 @@ public final class AdminServer implements AutoCloseable {
         }
         port = new RequestPort(
                 node.adminAddress(),
-                cluster.keys().map(keys -> ClusterTls.forAdminServer(keys, node.name())),
+                keys.map(own -> own::forAdminPort),
                 inCluster,
                 new Daemons("admin-port"),
                 this::speakHttp);

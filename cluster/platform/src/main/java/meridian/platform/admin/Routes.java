@@ -132,7 +132,7 @@ final class Routes {
     private Optional<String> certifiedOperator(Request request) {
         X509Certificate certificate = request.certificate();
         try {
-            return certificate == null || keys.orElseThrow().isRevoked(certificate.getSerialNumber())
+            return certificate == null || keys.orElseThrow().revoked().contains(certificate.getSerialNumber())
                     ? Optional.empty()
                     : Optional.of(certificate.getSubjectX500Principal().getName());
         } catch (IOException e) {

@@ -1,14 +1,14 @@
 package meridian.platform.net;
 
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
@@ -25,28 +25,11 @@ public final class ClusterTls {
                 .orElse(Tls.NONE);
     }
 
+    /** For a tool that borrows a node's key. It has that node's rights, and does not follow the files. */
     public static Tls forNode(ClusterConfig cluster, String name) {
-        try {
-            return cluster.keys()
-                    .map(keys -> forNode(keys.node(name), keys.nodeAuthority().certificate()))
-                    .orElse(Tls.NONE);
-        } catch (IllegalArgumentException unparsable) {
-            throw new ConfigException(unparsable.getMessage() + "; copy it to this machine again");
-        }
-    }
-
-    private static Tls forNode(Keys.Identity node, Path authority) {
-        return new Tls(
-                Tls.build(client(authority).keyManager(privateKey(node), certificate(node))),
-                Tls.build(server(node).trustManager(readable(authority)).clientAuth(ClientAuth.REQUIRE)),
-                Tls.build(server(node)));
-    }
-
-    /** For a node's admin port, which knows operators by their certificates. */
-    public static SslContext forAdminServer(Keys keys, String nodeName) {
-        return Tls.build(server(keys.node(nodeName))
-                .trustManager(readable(keys.operatorAuthority().certificate()))
-                .clientAuth(ClientAuth.OPTIONAL)); // Anybody may read the status.
+        return cluster.keys().isEmpty()
+                ? Tls.NONE
+                : new NodeKeys(cluster, cluster.node(name).orElseThrow(), (kind, detail) -> {}).tls();
     }
 
     /** An operator without a key on this machine can still read. */
@@ -59,12 +42,15 @@ public final class ClusterTls {
         return ((JdkSslContext) Tls.build(builder)).context();
     }
 
-    private static SslContextBuilder client(Path authority) {
-        return Tls.client(readable(authority));
+    /** Nothing if this machine lacks the certificate. */
+    public static Optional<Instant> expiryOf(Keys.Identity identity) {
+        return Files.exists(identity.certificate())
+                ? Optional.of(certificate(identity).getNotAfter().toInstant())
+                : Optional.empty();
     }
 
-    private static SslContextBuilder server(Keys.Identity identity) {
-        return SslContextBuilder.forServer(privateKey(identity), certificate(identity));
+    private static SslContextBuilder client(Path authority) {
+        return Tls.client(readable(authority));
     }
 
     private static PrivateKey privateKey(Keys.Identity identity) {
@@ -75,7 +61,7 @@ public final class ClusterTls {
         return Pem.certificate(readable(identity.certificate()));
     }
 
-    private static File readable(Path file) {
+    static File readable(Path file) {
         if (!Files.isReadable(file)) {
             throw new ConfigException(
                     "cannot read " + file + "; make it with 'meridian keys' and copy it to this machine");

@@ -71,7 +71,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
         }
         listeners.add(listener);
         PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop(), inCluster) : PortLimits.forClients(loop());
-        Acceptor.install(listener, (accepted, from) -> accept(accepted, from, limits, wire, handler));
+        Acceptor.install(listener, (accepted, from) -> accept(accepted, address, from, limits, wire, handler));
         EventLoopGroup group = loop();
         group.register(listener);
         return () -> {
@@ -81,8 +81,14 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
         };
     }
 
-    private void accept(Channel channel, InetSocketAddress from, PortLimits limits, Wire wire, LinkHandler handler) {
-        FramedLink link = newLink(wire, handler, from, true);
+    private void accept(
+            Channel channel,
+            InetSocketAddress port,
+            InetSocketAddress from,
+            PortLimits limits,
+            Wire wire,
+            LinkHandler handler) {
+        FramedLink link = newLink(wire, handler, port, from, true);
         if (wire == Wire.PEER || tls().isOn()) {
             link.arriveAs(new CountedArrival(limits, limits.arrive(from.getAddress(), link::close)));
         }

@@ -12,6 +12,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 
 /**
  * Reads the files that {@code meridian keys} makes. Netty could, but it would start Bouncy Castle to do so, which
@@ -31,8 +32,17 @@ final class Pem {
     }
 
     static X509Certificate certificate(File file) {
+        return certificates(file).get(0);
+    }
+
+    /** At least one, in the file's order. */
+    static List<X509Certificate> certificates(File file) {
         try (InputStream bytes = new FileInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(bytes);
+            var all = CertificateFactory.getInstance("X.509").generateCertificates(bytes);
+            if (all.isEmpty()) {
+                throw new IOException("it is empty");
+            }
+            return all.stream().map(X509Certificate.class::cast).toList();
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException(file + " does not hold a valid certificate", e);
         }

@@ -15,10 +15,11 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A port for short requests from anybody, on a thread of its own. Its connections are {@link Newcomers} until they close. */
 public final class RequestPort implements AutoCloseable {
-    private final Optional<SslContext> tls;
+    private final Optional<Supplier<SslContext>> tls;
     private final BiConsumer<Channel, Newcomers.Place> addProtocol;
     private final EventLoopGroup group;
     private final PortLimits limits;
@@ -26,7 +27,7 @@ public final class RequestPort implements AutoCloseable {
     /** @param addProtocol adds its handlers to the end of a new connection's pipeline */
     public RequestPort(
             InetSocketAddress address,
-            Optional<SslContext> tls,
+            Optional<Supplier<SslContext>> tls,
             Predicate<InetAddress> inCluster,
             ThreadFactory thread,
             BiConsumer<Channel, Newcomers.Place> addProtocol) {
@@ -50,7 +51,7 @@ public final class RequestPort implements AutoCloseable {
         Newcomers.Place place = limits.arrive(from.getAddress(), () -> Tls.drop(channel));
         channel.closeFuture().addListener(closed -> place.leave());
         channel.config().setAllocator(Buffers.ALLOCATOR);
-        tls.ifPresent(context -> channel.pipeline().addLast(TlsAcceptor.of(context, place, () -> false)));
+        tls.ifPresent(context -> channel.pipeline().addLast(TlsAcceptor.of(context.get(), place, () -> false)));
         addProtocol.accept(channel, place);
         group.register(channel);
     }

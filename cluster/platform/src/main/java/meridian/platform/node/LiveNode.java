@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +21,7 @@ import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
 import meridian.platform.Duty;
+import meridian.platform.LoginTickets;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -26,9 +30,9 @@ import meridian.platform.admin.AdminServer;
 import meridian.platform.disk.DiskRoom;
 import meridian.platform.memory.Heap;
 import meridian.platform.memory.SerialHeap;
-import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
+import meridian.platform.net.NodeKeys;
 import meridian.platform.net.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,11 +44,13 @@ public final class LiveNode implements Node, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(LiveNode.class);
     private static final long BACKGROUND_STOP_TIMEOUT_SECONDS = 10;
+    private static final long KEYS_PERIOD_MILLIS = 500;
 
     private final ClusterConfig cluster;
     private final NodeConfig config;
     private final boolean ownsProcess;
     private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
+    private final Optional<NodeKeys> keys;
     private final Tls tls;
     private final Forwarding forwarding;
     private final AdminRegistry admin;
@@ -87,7 +93,9 @@ public final class LiveNode implements Node, AutoCloseable {
         this.config = config;
         this.ownsProcess = ownsProcess;
         this.forwarding = new Forwarding(cluster);
-        this.tls = ClusterTls.forNode(cluster, config.name());
+        admin = new AdminRegistry(config, clock(), faultInjection);
+        keys = cluster.keys().map(any -> new NodeKeys(cluster, config, (kind, detail) -> admin.event(kind, 0, detail)));
+        tls = keys.map(NodeKeys::tls).orElse(Tls.NONE);
         try {
             Files.createDirectories(config.directory());
         } catch (IOException e) {
@@ -102,11 +110,23 @@ public final class LiveNode implements Node, AutoCloseable {
                 new SynchronousQueue<>(),
                 this::newBackgroundThread,
                 new ThreadPoolExecutor.DiscardPolicy());
-        admin = new AdminRegistry(config, clock(), faultInjection);
         diskRoom = new DiskRoom(config.directory(), admin);
         describeItself();
         // The admin port doubles as a lock: a second copy of this node fails here, before it touches any file.
-        adminServer = new AdminServer(cluster, config, admin, forwarding::isInCluster);
+        adminServer = new AdminServer(cluster, config, admin, keys, forwarding::isInCluster);
+        keys.ifPresent(this::watch);
+    }
+
+    private void watch(NodeKeys own) {
+        admin.gauge(
+                "keys_expire_in_seconds",
+                "Until this node's certificate, or an authority's, ends",
+                () -> Duration.between(Instant.now(), own.expiry()).toSeconds());
+        admin.gauge("keys_revoked", "Certificates that this node knows to be revoked", own::revokedKeys);
+        var watcher = Executors.newSingleThreadScheduledExecutor(new Daemons(config.name() + "/keys"));
+        watcher.scheduleWithFixedDelay(
+                this::readKeysAgain, KEYS_PERIOD_MILLIS, KEYS_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        onStop(watcher::shutdown);
     }
 
     private void describeItself() {
@@ -143,7 +163,13 @@ public final class LiveNode implements Node, AutoCloseable {
             throw new IllegalArgumentException("the file moves this node itself; stop it, and start it there");
         }
         forwarding.follow(newer);
+        keys.ifPresent(present -> present.follow(newer));
         adminServer.allowPagesOf(newer);
+    }
+
+    /** It also happens by itself, twice a second. */
+    public void readKeysAgain() {
+        keys.ifPresent(NodeKeys::refresh);
     }
 
     public void isolate(boolean cutOff) {
@@ -178,6 +204,16 @@ public final class LiveNode implements Node, AutoCloseable {
     @Override
     public int incarnation() {
         return incarnation;
+    }
+
+    @Override
+    public Optional<NodeConfig> member(int id) {
+        return keys.map(own -> own.member(id)).orElseGet(() -> cluster.node(id));
+    }
+
+    @Override
+    public LoginTickets tickets() {
+        return keys.map(NodeKeys::tickets).orElse(LoginTickets.WITHOUT_KEYS);
     }
 
     @Override

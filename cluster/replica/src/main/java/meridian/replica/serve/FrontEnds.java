@@ -8,6 +8,7 @@ import meridian.delivery.LoginVerdict.Access;
 import meridian.delivery.Outlets;
 import meridian.delivery.Question;
 import meridian.delivery.Replay;
+import meridian.platform.LoginTickets;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
 import meridian.protocol.Credential;
@@ -18,6 +19,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A role's port for front ends, with the answers that every role gives alike: replays, and checks of logins. */
 public final class FrontEnds {
+    /** No session's ID has more digits. The index of recent output would take a wild key for damage. */
+    private static final int HIGHEST_KEY = 999_999;
+
     private record Found(SessionView session, long lastResponse) {}
 
     private final ReplicaContext replica;
@@ -48,36 +52,40 @@ public final class FrontEnds {
     }
 
     /** The password is hashed on the role's thread, so a stranger's guess costs the core one lookup. */
-    public void check(LoginClaim claim, Consumer<LoginVerdict> then) {
+    public void check(Question question, LoginClaim claim, Consumer<LoginVerdict> then) {
         replica.ask(
                 core -> {
                     SessionView session = core.session(claim.sessionId());
                     return new Found(session, session == null ? 0 : core.lastNumber(Channel.RESPONSE, session.id()));
                 },
-                found -> then.accept(judge(claim, found)));
+                found -> then.accept(judge(question.frontEndId(), claim, found)));
     }
 
-    private LoginVerdict judge(LoginClaim claim, Found found) {
+    private LoginVerdict judge(int frontEndId, LoginClaim claim, Found found) {
         SessionView session = found.session();
         if (session == null) {
             return LoginVerdict.refusal(Access.WRONG_PASSWORD, replica.current());
         }
         boolean authentic = Credential.matches(session.credential(), claim.password());
+        Access access = !authentic ? Access.WRONG_PASSWORD : session.disabled() ? Access.DISABLED : Access.ADMITTED;
         return new LoginVerdict(
-                !authentic ? Access.WRONG_PASSWORD : session.disabled() ? Access.DISABLED : Access.ADMITTED,
+                access,
                 replica.current(),
                 session.kind(),
                 session.accountId(),
                 session.epoch(),
                 session.loggedIn() ? session.gatewayId() : 0,
-                found.lastResponse());
+                found.lastResponse(),
+                access == Access.ADMITTED
+                        ? replica.node().tickets().issue(frontEndId, session.id(), session.epoch())
+                        : LoginTickets.NONE);
     }
 
     private void onQuestion(Question question) {
         switch (question.topic()) {
             case Question.REPLAY -> replay(question);
             case Question.LOGIN ->
-                check(LoginClaim.decode(question.body()), verdict -> {
+                check(question, LoginClaim.decode(question.body()), verdict -> {
                     verdict.encode(verdictBytes, 0);
                     question.answer(verdictBytes, 0, LoginVerdict.BYTES);
                 });
@@ -87,6 +95,9 @@ public final class FrontEnds {
 
     private void replay(Question question) {
         Replay wanted = Replay.decode(question.body());
+        if (channel == null || wanted.key() < 0 || wanted.key() > HIGHEST_KEY) {
+            throw new IllegalArgumentException("this role has no stream " + wanted.key());
+        }
         Replay.Result result = spareResult == null ? new Replay.Result() : spareResult;
         spareResult = null;
         replica.history().read(channel, wanted.key(), wanted.from(), wanted.limit(), new History.Reader() {

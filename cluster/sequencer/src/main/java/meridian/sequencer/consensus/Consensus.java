@@ -13,6 +13,7 @@ import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Fingerprints;
+import meridian.sequencer.intake.InputRights;
 import meridian.sequencer.intake.Intake;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
@@ -81,7 +82,7 @@ public final class Consensus implements Duty {
         leadership = new Leadership(node, raft, guard, survey, links);
         venueClock = new VenueClock(ownClockOffsetNanos());
         intake = new Intake(leadership, venueClock::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
-        network.listen(node.config().serviceAddress(), Wire.PEER, intake);
+        network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
     }
 

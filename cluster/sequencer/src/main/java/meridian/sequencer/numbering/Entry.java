@@ -15,7 +15,7 @@ public final class Entry {
     public static final int HEADER_BYTES = 14;
     public static final int MAX_BYTES = Miniature.size(1 << 20, 4 << 10);
 
-    private static final byte FORMAT = 2;
+    private static final byte FORMAT = 3;
     private static final int TICK = 1;
     private static final int TIME = 2;
     private static final int ZERO_BITS = 10;

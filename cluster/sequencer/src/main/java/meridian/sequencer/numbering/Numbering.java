@@ -1,5 +1,6 @@
 package meridian.sequencer.numbering;
 
+import meridian.platform.LoginTickets;
 import meridian.protocol.RecordKind;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
@@ -15,8 +16,12 @@ public final class Numbering {
     static final int MAX_SUBMITTERS = 4096;
 
     private static final long LOGGED_IN = 1;
+    private static final int HOLDER_SHIFT = 40;
+    private static final long BELOW_HOLDER = (1L << HOLDER_SHIFT) - 1;
+    /** The holder of a login that came without a ticket, which only a cluster without keys takes. */
+    private static final int ANY_NODE = 0;
 
-    /** By session ID: its epoch shifted left over the logged-in bit, and its highest client order ID. */
+    /** By session ID: the node that holds its login, its epoch and the logged-in bit, and its highest client order ID. */
     private final Table sessions;
 
     /** By submitter: its highest batch number, and the sequence number at which it was last heard. */
@@ -97,50 +102,51 @@ public final class Numbering {
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             sessions.touch(Batch.writerId(entry, input));
         }
+        int nodeId = Batch.nodeId(entry, batch);
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             RecordKind kind = Batch.kind(entry, input);
             int writerId = Batch.writerId(entry, input);
-            if (admits(kind, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
+            if (admits(kind, nodeId, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
                 block.add(kind, writerId, entry, input + Batch.INPUT_HEADER_BYTES, Batch.payloadBytes(entry, input));
             }
         }
     }
 
-    private boolean admits(RecordKind kind, int writerId, int epoch, long clientOrderId) {
+    private boolean admits(RecordKind kind, int nodeId, int writerId, int epoch, long clientOrderId) {
         return switch (kind) {
-            case REQUEST -> admitsRequest(writerId, epoch, clientOrderId);
-            case LOGIN -> admitsLogin(writerId, epoch);
-            case LOGOUT -> admitsLogout(writerId, epoch);
+            case REQUEST -> admitsRequest(nodeId, writerId, epoch, clientOrderId);
+            case LOGIN -> admitsLogin(clientOrderId == LoginTickets.NONE ? ANY_NODE : nodeId, writerId, epoch);
+            case LOGOUT -> admitsLogout(nodeId, writerId, epoch, clientOrderId == Batch.ONLY_IF_HELD);
             case SERVICE -> true;
             case TICK -> false;
         };
     }
 
-    private boolean admitsRequest(int sessionId, int epoch, long clientOrderId) {
+    private boolean admitsRequest(int nodeId, int sessionId, int epoch, long clientOrderId) {
         int row = sessions.find(sessionId);
-        if (!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1) {
+        if (!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1 || !isHeldBy(row, nodeId)) {
             return false;
         }
         sessions.set(row, sessions.first(row), clientOrderId);
         return true;
     }
 
-    private boolean admitsLogin(int sessionId, int replacedEpoch) {
+    private boolean admitsLogin(long holder, int sessionId, int replacedEpoch) {
         int row = sessions.find(sessionId);
-        long epoch = row == Table.ABSENT ? 0 : sessions.first(row) >> 1;
+        long epoch = row == Table.ABSENT ? 0 : (sessions.first(row) & BELOW_HOLDER) >> 1;
         if (replacedEpoch != epoch) {
             return false;
         }
         if (row == Table.ABSENT) {
             row = sessions.add(sessionId);
         }
-        sessions.set(row, (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
+        sessions.set(row, holder << HOLDER_SHIFT | (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
         return true;
     }
 
-    private boolean admitsLogout(int sessionId, int epoch) {
+    private boolean admitsLogout(int nodeId, int sessionId, int epoch, boolean onlyIfHeld) {
         int row = sessions.find(sessionId);
-        if (!isLoggedIn(row, epoch)) {
+        if (!isLoggedIn(row, epoch) || (onlyIfHeld && !isHeldBy(row, nodeId))) {
             return false;
         }
         sessions.set(row, (long) epoch << 1, sessions.second(row));
@@ -148,7 +154,13 @@ public final class Numbering {
     }
 
     private boolean isLoggedIn(int row, int epoch) {
-        return row != Table.ABSENT && sessions.first(row) == ((long) epoch << 1 | LOGGED_IN);
+        return row != Table.ABSENT && (sessions.first(row) & BELOW_HOLDER) == ((long) epoch << 1 | LOGGED_IN);
+    }
+
+    /** Every desk hears of every login, so knowing an epoch proves nothing. */
+    private boolean isHeldBy(int row, int nodeId) {
+        long holder = sessions.first(row) >>> HOLDER_SHIFT;
+        return holder == nodeId || holder == ANY_NODE;
     }
 
     public long sequence() {

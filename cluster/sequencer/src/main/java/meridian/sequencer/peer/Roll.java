@@ -76,6 +76,9 @@ public final class Roll {
     }
 
     void onGreeting(Link link, PeerFrame greeting) {
+        if (!link.maySpeakFor((int) greeting.longAt(0))) {
+            throw new IllegalArgumentException("node " + link.peerId() + " greets under another's ID");
+        }
         link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), ownLife()));
         greeting.answer(lives.encode(ByteBuffer.allocate(lives.encodedBytes())).array())
                 .sendOn(link);

@@ -3,6 +3,7 @@ package meridian.stream.ingress;
 import meridian.platform.Miniature;
 import meridian.protocol.RecordKind;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -13,11 +14,19 @@ import org.agrona.concurrent.UnsafeBuffer;
  * batch: i32 length, i64 submitter, i64 number, i64 release history before, inputs
  * input: u16 payload length, u8 kind, i32 writer, i32 epoch, i64 client order ID, payload
  * </pre>
+ *
+ * In place of a client order ID, a login has its ticket, and a front end's logout has {@link #ONLY_IF_HELD}.
  */
 public final class Batch {
     public static final int HEADER_BYTES = 28;
     public static final int INPUT_HEADER_BYTES = 19;
     public static final int MAX_BYTES = Miniature.size(32 * 1024, 2 * 1024);
+
+    /** Marks a logout that counts only if the session's login came from the same node. */
+    public static final long ONLY_IF_HELD = 1;
+
+    /** A submitter's highest bits are its node's ID. */
+    static final int SUBMITTER_NODE_SHIFT = 54;
 
     private static final int SUBMITTER = 4;
     private static final int NUMBER = 12;
@@ -99,6 +108,15 @@ public final class Batch {
 
     public static long submitter(DirectBuffer buffer, int batch) {
         return buffer.getLong(batch + SUBMITTER);
+    }
+
+    public static int nodeId(DirectBuffer buffer, int batch) {
+        return (int) (submitter(buffer, batch) >>> SUBMITTER_NODE_SHIFT);
+    }
+
+    /** Gives a login an epoch that no session has, so that it is never numbered. */
+    public static void voidLogin(MutableDirectBuffer buffer, int input) {
+        buffer.putInt(input + INPUT_EPOCH, -1);
     }
 
     public static long number(DirectBuffer buffer, int batch) {

@@ -15,6 +15,11 @@ public interface Ingress extends AutoCloseable {
     /** Numbered only if {@code replacedEpoch} is the session's epoch, which starts at 0. It then rises by one. */
     void login(int sessionId, int replacedEpoch, DirectBuffer payload, int offset, int length);
 
+    /** The same with a replica's ticket, which a cluster with keys demands. Only this node can then use the epoch. */
+    default void login(int sessionId, int replacedEpoch, long ticket, DirectBuffer payload, int offset, int length) {
+        login(sessionId, replacedEpoch, payload, offset, length);
+    }
+
     /** Numbered only if the session is logged in at this epoch. The record has no payload. */
     void logout(int sessionId, int epoch);
 

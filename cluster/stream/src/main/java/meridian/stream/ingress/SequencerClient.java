@@ -3,6 +3,7 @@ package meridian.stream.ingress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
 import meridian.platform.Clock;
+import meridian.platform.LoginTickets;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
@@ -33,6 +34,7 @@ public final class SequencerClient implements Ingress {
     private final Network network;
     private final Clock clock;
     private final int nodeId;
+    private final boolean frontEnd;
     private final Outbox outbox;
     private final Connection[] connections;
     private final IngressFrames frames = new IngressFrames();
@@ -48,8 +50,11 @@ public final class SequencerClient implements Ingress {
         this.network = network;
         clock = node.clock();
         nodeId = node.config().id();
+        frontEnd = node.config().isFrontEnd();
         long instance = INSTANCES.incrementAndGet() & 0x3F_FFFF;
-        outbox = new Outbox((long) nodeId << 54 | instance << 32 | Integer.toUnsignedLong(node.incarnation()));
+        outbox = new Outbox((long) nodeId << Batch.SUBMITTER_NODE_SHIFT
+                | instance << 32
+                | Integer.toUnsignedLong(node.incarnation()));
         long nowNanos = clock.nanoTime();
         leaderHeardNanos = complainedNanos = nowNanos - PATIENCE_NANOS;
         connections = node.cluster().nodes(NodeRole.SEQUENCER).stream()
@@ -64,12 +69,17 @@ public final class SequencerClient implements Ingress {
 
     @Override
     public void login(int sessionId, int replacedEpoch, DirectBuffer payload, int offset, int length) {
-        offer(RecordKind.LOGIN, sessionId, replacedEpoch, 0, payload, offset, length);
+        login(sessionId, replacedEpoch, LoginTickets.NONE, payload, offset, length);
+    }
+
+    @Override
+    public void login(int sessionId, int replacedEpoch, long ticket, DirectBuffer payload, int offset, int length) {
+        offer(RecordKind.LOGIN, sessionId, replacedEpoch, ticket, payload, offset, length);
     }
 
     @Override
     public void logout(int sessionId, int epoch) {
-        offer(RecordKind.LOGOUT, sessionId, epoch, 0, NO_PAYLOAD, 0, 0);
+        offer(RecordKind.LOGOUT, sessionId, epoch, frontEnd ? Batch.ONLY_IF_HELD : 0, NO_PAYLOAD, 0, 0);
     }
 
     @Override

@@ -113,13 +113,19 @@ public final class StreamServer implements Duty {
         public void onFrame(Link link, DirectBuffer in, int offset, int length) {
             switch (Frames.typeOf(in, offset, length)) {
                 case Frames.SUBSCRIBE -> onSubscribe(link, in, offset);
-                case Frames.ATTEST ->
-                    attestations.onAttestation(
-                            in.getInt(offset + 1, LITTLE_ENDIAN),
-                            in.getLong(offset + 5, LITTLE_ENDIAN),
-                            in.getLong(offset + 13, LITTLE_ENDIAN));
+                case Frames.ATTEST -> onAttestation(link, in, offset);
                 case Frames.DAMAGE -> repair.suspect(in.getLong(offset + 1, LITTLE_ENDIAN));
                 default -> {}
+            }
+        }
+
+        private void onAttestation(Link link, DirectBuffer in, int offset) {
+            int witnessId = in.getInt(offset + 1, LITTLE_ENDIAN);
+            if (link.maySpeakFor(witnessId)) {
+                attestations.onAttestation(
+                        witnessId, in.getLong(offset + 5, LITTLE_ENDIAN), in.getLong(offset + 13, LITTLE_ENDIAN));
+            } else {
+                link.close();
             }
         }
 

@@ -139,12 +139,12 @@ final class Intake {
         inFlight--;
     }
 
-    void login(int sessionId, int replacedEpoch, int deskAddress, long token) {
+    void login(int sessionId, int replacedEpoch, long ticket, int deskAddress, long token) {
         login.wrapAndApplyHeader(scratch, 0, header)
                 .gatewayId((short) deskAddress)
                 .gatewayIncarnation(node.incarnation())
                 .token(token);
-        ingress.login(sessionId, replacedEpoch, scratch, 0, Envelope.HEADER_BYTES + login.encodedLength());
+        ingress.login(sessionId, replacedEpoch, ticket, scratch, 0, Envelope.HEADER_BYTES + login.encodedLength());
         unsent = true;
     }
 

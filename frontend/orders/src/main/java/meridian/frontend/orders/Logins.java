@@ -171,7 +171,7 @@ final class Logins {
             return;
         }
         attempt.connection().onAdmitted(verdict.kind());
-        if (!sequenced.offer(attempt, verdict.epoch())) {
+        if (!sequenced.offer(attempt, verdict.epoch(), verdict.ticket())) {
             retry(attempt, "another login to this session came first");
         }
     }

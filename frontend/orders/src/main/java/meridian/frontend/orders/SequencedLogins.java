@@ -37,13 +37,13 @@ final class SequencedLogins {
     }
 
     /** Returns false, and offers nothing, if the session has had a login since the verdict. */
-    boolean offer(LoginAttempt attempt, int replacedEpoch) {
+    boolean offer(LoginAttempt attempt, int replacedEpoch, long ticket) {
         int sessionId = attempt.sessionId();
         if (sessionId < newestEpochs.length && newestEpochs[sessionId] > replacedEpoch) {
             return false;
         }
         long token = DeskAddress.token(incarnation, deskAddress, ++count);
-        intake.login(sessionId, replacedEpoch, deskAddress, token);
+        intake.login(sessionId, replacedEpoch, ticket, deskAddress, token);
         offered.computeIfAbsent(sessionId, id -> new ArrayList<>(1)).add(new Offered(attempt, replacedEpoch, token));
         return true;
     }

@@ -11,8 +11,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /** A link on a Netty channel: for TLS, and for systems without epoll. */
 final class ChannelLink extends FramedLink {
@@ -25,17 +30,22 @@ final class ChannelLink extends FramedLink {
 
     private final Transport transport;
     private final Tls tls;
+    private final InetSocketAddress port;
     private Channel channel;
+    private X509Certificate peerCertificate;
+    private int peerId = UNPROVEN;
 
     ChannelLink(
             NettyClientNetwork network,
             Wire wire,
             LinkHandler handler,
+            InetSocketAddress port,
             InetSocketAddress remoteAddress,
             boolean accepted) {
         super(network, wire, handler, remoteAddress, accepted);
         transport = network.transport();
         tls = network.tls();
+        this.port = port;
     }
 
     @Override
@@ -119,6 +129,46 @@ final class ChannelLink extends FramedLink {
         }
     }
 
+    @Override
+    public int peerId() {
+        return peerId;
+    }
+
+    private void onSecured() {
+        if (wire == Wire.PEER) {
+            try {
+                SSLSession session =
+                        channel.pipeline().get(SslHandler.class).engine().getSession();
+                peerCertificate = (X509Certificate) session.getPeerCertificates()[0];
+                checkPeer();
+                if (hasRetiredKey()) {
+                    close(RetiredLinks.REASON);
+                }
+            } catch (SSLPeerUnverifiedException e) {
+                close("it has no key");
+            }
+        }
+        if (!hasEnded()) {
+            onConnected();
+        }
+    }
+
+    @Override
+    void checkPeer() {
+        try {
+            if (peerCertificate != null) {
+                peerId = tls.trust().identify(peerCertificate, port, accepted);
+            }
+        } catch (CertificateException refusal) {
+            close(refusal.getMessage());
+        }
+    }
+
+    @Override
+    boolean hasRetiredKey() {
+        return peerCertificate != null && !tls.trust().trustsSignerOf(peerCertificate);
+    }
+
     private final class Events extends ChannelInboundHandlerAdapter {
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
@@ -137,7 +187,7 @@ final class ChannelLink extends FramedLink {
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof SslHandshakeCompletionEvent handshake) {
                 if (handshake.isSuccess()) {
-                    onConnected();
+                    onSecured();
                 } else {
                     end("TLS failed: " + handshake.cause().getMessage());
                 }

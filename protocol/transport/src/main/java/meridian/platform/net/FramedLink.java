@@ -27,7 +27,7 @@ abstract class FramedLink implements Link {
 
     private final LinkHandler handler;
     private final InetSocketAddress remoteAddress;
-    private final boolean accepted;
+    final boolean accepted;
     private final long createdNanos = System.nanoTime();
 
     private ByteBuf unread;
@@ -81,6 +81,13 @@ abstract class FramedLink implements Link {
     abstract int receivedBytes();
 
     abstract void onPauseChanged();
+
+    /** Ends a link to a node whose key does not count, or does so no longer. */
+    void checkPeer() {}
+
+    boolean hasRetiredKey() {
+        return false;
+    }
 
     /** Drops whatever is still queued. It may be called twice, or before there is a socket. */
     abstract void closeSocket();
@@ -201,9 +208,13 @@ abstract class FramedLink implements Link {
 
     @Override
     public final void close() {
+        close("closed by this side");
+    }
+
+    final void close(String reason) {
         if (!closedLocally) {
             closedLocally = true;
-            end("closed by this side");
+            end(reason);
         }
     }
 

@@ -7,6 +7,9 @@ import org.agrona.DirectBuffer;
 
 /** One TCP connection. Only its network's thread may use it. */
 public interface Link {
+    /** The {@link #peerId} of a client, and of every node in a cluster without keys. */
+    int UNPROVEN = 0;
+
     /** Copies one frame into the outgoing queue, adding the wire's length prefix. Ignored unless the link is open. */
     void send(DirectBuffer frame, int offset, int length);
 
@@ -39,6 +42,16 @@ public interface Link {
     }
 
     InetSocketAddress remoteAddress();
+
+    /** The node whose key the other end of an open link holds. */
+    default int peerId() {
+        return UNPROVEN;
+    }
+
+    /** Whether the other end may speak under this node's ID. Without keys, anybody may. */
+    default boolean maySpeakFor(int nodeId) {
+        return peerId() == UNPROVEN || peerId() == nodeId;
+    }
 
     /** Writes what the socket takes at once, then closes. No further frame is delivered. */
     void close();

@@ -50,11 +50,13 @@ public class NettyClientNetwork implements ClientNetwork {
     private final Queue<FramedLink> toConnect = new ArrayDeque<>();
     private final Queue<FramedLink> toReport = new ArrayDeque<>();
     private final Set<FramedLink> heldBack = new LinkedHashSet<>();
+    private final RetiredLinks retired = new RetiredLinks();
     private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
     private final Runnable wakeUpTask = () -> wakeUpQueued.set(false);
 
     private volatile Thread owner;
     private volatile boolean parked;
+    private Trust checkedAgainst;
     private int emptyNaps;
     private long lookedNanos;
     private boolean insideLoop;
@@ -87,7 +89,7 @@ public class NettyClientNetwork implements ClientNetwork {
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        FramedLink link = newLink(wire, handler, forwarding.apply(address), false);
+        FramedLink link = newLink(wire, handler, address, forwarding.apply(address), false);
         toConnect.add(link);
         return link;
     }
@@ -98,11 +100,25 @@ public class NettyClientNetwork implements ClientNetwork {
         if (closed) {
             return 0;
         }
+        checkPeers();
         int work = isolated.getAsBoolean() ? pollInIsolation(maxWaitNanos) : pollSockets(maxWaitNanos);
         for (int due = toReport.size(); due > 0 && !toReport.isEmpty(); due--, work++) {
             toReport.remove().report();
         }
         return work;
+    }
+
+    private void checkPeers() {
+        if (tls.trust() != checkedAgainst) {
+            checkedAgainst = tls.trust();
+            for (FramedLink link : List.copyOf(links)) {
+                link.checkPeer();
+                if (link.hasRetiredKey()) {
+                    retired.add(link, System.nanoTime());
+                }
+            }
+        }
+        retired.poll();
     }
 
     private int pollSockets(long maxWaitNanos) {
@@ -242,10 +258,12 @@ public class NettyClientNetwork implements ClientNetwork {
         }
     }
 
-    FramedLink newLink(Wire wire, LinkHandler handler, InetSocketAddress remoteAddress, boolean accepted) {
+    /** @param port the address that was dialled, by either end, before any forwarding */
+    FramedLink newLink(
+            Wire wire, LinkHandler handler, InetSocketAddress port, InetSocketAddress remoteAddress, boolean accepted) {
         FramedLink link = usesPlainSockets
                 ? new SocketLink(this, wire, handler, remoteAddress, accepted)
-                : new ChannelLink(this, wire, handler, remoteAddress, accepted);
+                : new ChannelLink(this, wire, handler, port, remoteAddress, accepted);
         links.add(link);
         return link;
     }

@@ -11,28 +11,27 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /** Whom a network trusts, and who it claims to be. */
 public final class Tls {
     /** Plain TCP. */
-    public static final Tls NONE = new Tls(null, null, null);
+    public static final Tls NONE = new Tls(() -> null);
 
     private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 100;
 
-    private final SslContext connecting;
-    private final SslContext acceptingPeers;
-    private final SslContext acceptingClients;
+    private final Supplier<? extends Trust> trust;
 
-    Tls(SslContext connecting, SslContext acceptingPeers, SslContext acceptingClients) {
-        this.connecting = connecting;
-        this.acceptingPeers = acceptingPeers;
-        this.acceptingClients = acceptingClients;
+    Tls(Supplier<? extends Trust> trust) {
+        this.trust = trust;
     }
 
     /** For a client, which checks the venue's certificate and proves itself with a password. */
     public static Tls trusting(Path nodeAuthorityCertificate) {
-        return new Tls(build(client(nodeAuthorityCertificate.toFile())), null, null);
+        SslContext connecting = build(client(nodeAuthorityCertificate.toFile()));
+        Trust fixed = () -> connecting;
+        return new Tls(() -> fixed);
     }
 
     /** Closes a connection from below TLS, which would wait to say goodbye. */
@@ -43,17 +42,22 @@ public final class Tls {
     }
 
     boolean isOn() {
-        return connecting != null;
+        return this != NONE;
+    }
+
+    /** The same object until the keys change. Null without TLS. */
+    Trust trust() {
+        return trust.get();
     }
 
     /** Handshakes do their arithmetic on other threads, so that a wave of logins does not hold up orders. */
     SslHandler connectingTo(InetSocketAddress address, ByteBufAllocator allocator) {
-        return closingPromptly(connecting.newHandler(
-                allocator, address.getHostString(), address.getPort(), ForkJoinPool.commonPool()));
+        return closingPromptly(trust().connecting()
+                .newHandler(allocator, address.getHostString(), address.getPort(), ForkJoinPool.commonPool()));
     }
 
     SslContext accepting(Wire wire) {
-        return wire == Wire.PEER ? acceptingPeers : acceptingClients;
+        return trust().accepting(wire);
     }
 
     static SslHandler closingPromptly(SslHandler handler) {

@@ -56,18 +56,19 @@ public final class Queries {
         PacedLooks looks = ofAccount ? accounts : listings;
         looks.add(question, ofAccount ? ACCOUNT_MICROS : LISTING_MICROS, core -> look(core, query), found -> {
             SessionView session = found.session();
-            boolean holds = !session.disabled()
+            boolean holds = session != null
+                    && !session.disabled()
                     && Credential.matches(session.credential(), query.claim().password());
             return new UnsafeBuffer(
                     found.answer().bytes(), 0, holds ? found.answer().length() : 0);
         });
     }
 
-    /** A front end asks only for a session that it has seen admitted, and sessions are for life. */
     private static Found look(Core core, Query query) {
         SessionView session = core.session(query.claim().sessionId());
         Packets answer = new Packets(256);
-        RefusalReason refusal = report(core, session, query, new Reports(core, answer));
+        RefusalReason refusal =
+                session == null ? RefusalReason.NotPermitted : report(core, session, query, new Reports(core, answer));
         if (refusal == null) {
             answer.add(new QueryAnsweredEncoder())
                     .sequence(core.sequence())

@@ -10,6 +10,7 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.keys.KeyWarnings;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import picocli.CommandLine.Command;
@@ -28,6 +29,7 @@ public final class StatusCommand extends ClusterCommand {
             out().println(toJson(statuses).toPrettyString());
         } else {
             print(statuses, out());
+            KeyWarnings.of(cluster.config(), statuses).forEach(out()::println);
         }
         return statuses.stream().allMatch(NodeStatus::ready) ? 0 : 1;
     }

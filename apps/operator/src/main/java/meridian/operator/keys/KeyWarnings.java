@@ -1,0 +1,57 @@
+package meridian.operator.keys;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.ClusterConfig;
+import meridian.platform.admin.AdminClient;
+import meridian.platform.net.ClusterTls;
+
+/** What {@code status} has to say about keys. deploy/prometheus/alerts.yml has the same for the nodes. */
+public final class KeyWarnings {
+    private static final Duration NOTICE = Duration.ofDays(45);
+    private static final String EXPIRY = "keys_expire_in_seconds";
+    private static final String RUNBOOK = " See docs/runbooks/keys.md.";
+
+    private KeyWarnings() {}
+
+    public static List<String> of(ClusterConfig cluster, List<NodeStatus> statuses) {
+        List<String> warnings = new ArrayList<>();
+        List<NodeStatus> keyed = statuses.stream()
+                .filter(status -> status.answered() && status.json().has(EXPIRY))
+                .toList();
+        List<NodeStatus> ending = keyed.stream()
+                .filter(status -> status.number(EXPIRY) < NOTICE.toSeconds())
+                .toList();
+        if (!ending.isEmpty()) {
+            long seconds = ending.stream()
+                    .mapToLong(status -> status.number(EXPIRY))
+                    .min()
+                    .orElseThrow();
+            warnings.add("Warning: keys expire at " + names(ending) + ", the first in "
+                    + Duration.ofSeconds(seconds).toDays() + " days." + RUNBOOK);
+        }
+        long revoked = keyed.stream()
+                .mapToLong(status -> status.number("keys_revoked"))
+                .max()
+                .orElse(0);
+        List<NodeStatus> unaware = keyed.stream()
+                .filter(status -> status.number("keys_revoked") < revoked)
+                .toList();
+        if (!unaware.isEmpty()) {
+            warnings.add("Warning: the list of revoked keys is out of date at " + names(unaware) + "." + RUNBOOK);
+        }
+        cluster.keys()
+                .flatMap(keys -> ClusterTls.expiryOf(keys.operator(AdminClient.operatorName())))
+                .filter(expiry -> expiry.isBefore(Instant.now().plus(NOTICE)))
+                .ifPresent(expiry -> warnings.add("Warning: your own key expires at " + expiry + "." + RUNBOOK));
+        return warnings;
+    }
+
+    private static String names(List<NodeStatus> statuses) {
+        return statuses.stream().map(NodeStatus::name).collect(Collectors.joining(", "));
+    }
+}

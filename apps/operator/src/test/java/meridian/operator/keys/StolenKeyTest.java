@@ -1,0 +1,298 @@
+package meridian.operator.keys;
+
+import static meridian.operator.keys.KeyedVenue.STOLEN;
+import static meridian.operator.venue.ExampleVenue.ALICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import meridian.client.OperatorClient;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.history.Past;
+import meridian.operator.venue.Passwords;
+import meridian.operator.venue.Venue;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.FenceEncoder;
+import meridian.protocol.sbe.LiquidateEncoder;
+import meridian.protocol.sbe.LoginEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NodeActionEncoder;
+import meridian.stream.ingress.Batch;
+import meridian.stream.ingress.IngressFrames;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What somebody can do who has taken over a front end, and has been shown no password, or one trader's. */
+@Timeout(120)
+class StolenKeyTest {
+    private static final int OPERATOR = Passwords.FIRST_OPERATOR;
+    private static final int FRAME_BODY = 32;
+    private static final int HELLO = 0;
+    private static final int QUESTION = 2;
+    private static final int ANSWER = 6;
+
+    private static KeyedVenue venue;
+    private static long batches;
+
+    @BeforeAll
+    static void open(@TempDir Path directory) throws IOException {
+        venue = new KeyedVenue(directory);
+    }
+
+    @AfterEach
+    void theVenueIsUnharmed() {
+        venue.as(OPERATOR).request(operator -> operator.blockAccount(ALICE, false));
+        venue.assertNobodyHaltedOrWasFenced();
+    }
+
+    @AfterAll
+    static void close() {
+        venue.close();
+    }
+
+    @Test
+    void aFrontEndReachesNeitherTheStreamNorSnapshotsNorTheArchiveNorRaft() {
+        for (InetSocketAddress port : List.of(
+                venue.config("sequencer-1").peerAddress(),
+                venue.config("sequencer-1").extraAddress(),
+                venue.config("relay-1").peerAddress(),
+                venue.config("matching-1").peerAddress(),
+                venue.config("risk-1").peerAddress(),
+                venue.config("risk-1").extraAddress())) {
+            assertIsShut(STOLEN, port);
+        }
+    }
+
+    @Test
+    void otherNodesAreKeptToTheirOwnPortsToo() {
+        assertIsShut("matching-1", venue.config("sequencer-1").extraAddress());
+        assertIsShut("relay-1", venue.config("risk-1").peerAddress());
+        assertIsShut("relay-1", venue.config("matching-1").serviceAddress(NodeRole.GATEWAY));
+    }
+
+    @Test
+    void noNodeAttestsInAnothersName() {
+        UnsafeBuffer attestation = new UnsafeBuffer(new byte[21]);
+        attestation.putByte(0, (byte) 2);
+        attestation.putInt(1, venue.config("matching-1").id());
+        attestation.putLong(5, 1L << 40);
+        try (Thief thief =
+                new Thief(venue.config, "risk-1", venue.config("relay-1").peerAddress())) {
+            thief.send(attestation, attestation.capacity());
+            assertThat(thief.isHungUpOn()).isTrue();
+        }
+    }
+
+    @Test
+    void aFrontEndWritesOnlyWhatItsRolesNeedAndUnderItsOwnId() {
+        int own = venue.config(STOLEN).id();
+        int witness = venue.config("matching-1").id();
+        DirectBuffer note = message(new NodeActionEncoder(), any -> {});
+        assertThat(submit(STOLEN, own, batch -> service(batch, own, note))).isTrue();
+
+        assertThat(submit(STOLEN, witness, batch -> service(batch, own, note))).isFalse();
+        assertThat(submit(STOLEN, own, batch -> service(batch, witness, note))).isFalse();
+        assertThat(submit(STOLEN, own, batch -> service(batch, own, message(new FenceEncoder(), any -> {}))))
+                .isFalse();
+        assertThat(submit(STOLEN, own, batch -> service(batch, own, message(new LiquidateEncoder(), any -> {}))))
+                .isFalse();
+        assertThat(submit(STOLEN, own, batch -> batch.releaseHistoryBefore(2))).isFalse();
+        assertThat(submit(STOLEN, own, batch -> batch.add(RecordKind.LOGOUT, ALICE, 1, 0, note, 0, 0)))
+                .isFalse();
+        assertThat(submit("relay-1", venue.config("relay-1").id(), batch -> login(batch, OPERATOR, 0, 0)))
+                .isFalse();
+    }
+
+    @Test
+    void aLoginNeedsAReplicasTicketForThatSessionEpochAndFrontEnd() {
+        LoginVerdict wrong = verdict(STOLEN, OPERATOR, "guess");
+        LoginVerdict anothers = verdict("frontend-1", OPERATOR, venue.passwords.of(OPERATOR));
+        LoginVerdict alices = verdict(STOLEN, ALICE, venue.passwords.of(ALICE));
+
+        List<String> sequenced = sessionsRecordsAfter(batch -> {
+            for (long ticket : new long[] {0, 1, wrong.ticket(), anothers.ticket(), alices.ticket()}) {
+                login(batch, OPERATOR, anothers.epoch(), ticket);
+            }
+            login(batch, ALICE, alices.epoch(), alices.ticket());
+            login(batch, ALICE, alices.epoch() + 1, alices.ticket());
+        });
+
+        assertThat(sequenced).containsExactly("LOGIN " + ALICE);
+    }
+
+    @Test
+    void aSessionThatAnotherFrontEndHoldsCanBeNeitherUsedNorEnded() {
+        try (OperatorClient operator = venue.as(OPERATOR).operator()) {
+            int epoch = verdict("frontend-1", OPERATOR, venue.passwords.of(OPERATOR))
+                    .epoch();
+
+            List<String> sequenced = sessionsRecordsAfter(batch -> {
+                for (int id = 1; id < 200; id++) {
+                    long orderId = id;
+                    DirectBuffer deposit = message(
+                            new DepositEncoder(),
+                            request -> request.clientOrderId(orderId)
+                                    .accountId(ALICE)
+                                    .assetId((short) 1)
+                                    .amount(9_000_000)
+                                    .reference(orderId));
+                    batch.add(RecordKind.REQUEST, OPERATOR, epoch, id, deposit, 0, deposit.capacity());
+                }
+                batch.add(RecordKind.LOGOUT, OPERATOR, epoch, Batch.ONLY_IF_HELD, new UnsafeBuffer(new byte[0]), 0, 0);
+            });
+
+            assertThat(sequenced).isEmpty();
+            Venue.outcome(operator.blockAccount(ALICE, false));
+        }
+    }
+
+    @Test
+    void senselessQuestionsEndNoReplica() {
+        Random random = new Random(1);
+        int[] edges = {0, 0, 0, 1, 1, 2, 3, ALICE, -1, 1 << 16, Integer.MAX_VALUE, Integer.MIN_VALUE};
+        int[] topics = {Question.REPLAY, Question.LOGIN, Question.FIRST_OWN_TOPIC, Question.FIRST_OWN_TOPIC + 1};
+        for (NodeConfig replica : venue.config.replicas()) {
+            for (NodeRole role : replica.servedRoles()) {
+                for (int link = 0; link < 16; link++) {
+                    try (Thief thief = greet(STOLEN, replica.serviceAddress(role))) {
+                        for (int id = 1; id <= 50; id++) {
+                            // Too short a body ends the link, so only the last may be one.
+                            UnsafeBuffer body = new UnsafeBuffer(new byte[id == 50 ? random.nextInt(16) : 32]);
+                            for (int at = 0; at + Integer.BYTES <= body.capacity(); at += Integer.BYTES) {
+                                body.putInt(at, edges[random.nextInt(edges.length)]);
+                            }
+                            send(thief, QUESTION, id, topics[link % topics.length], body);
+                        }
+                        send(thief, QUESTION, 51, Question.LOGIN, new LoginClaim(ALICE, "guess").encode());
+                        awaitAnswer(thief, 51);
+                    }
+                }
+            }
+        }
+        assertThat(venue.as(ALICE).book(1).complete()).isTrue();
+    }
+
+    private static void assertIsShut(String keyOf, InetSocketAddress port) {
+        try (Thief thief = new Thief(venue.config, keyOf, port)) {
+            assertThat(thief.isHungUpOn()).as(keyOf + " at " + port).isTrue();
+            assertThat(thief.nextFrame()).isNull();
+        }
+    }
+
+    /** What a batch from the stolen front end adds to the sequence, up to a note that it ends with. */
+    private static List<String> sessionsRecordsAfter(Consumer<Batch> inputs) {
+        int own = venue.config(STOLEN).id();
+        DirectBuffer note = message(new NodeActionEncoder(), any -> {});
+        List<String> records = new ArrayList<>();
+        try (Past past = new Past(new Cluster(venue.config))) {
+            long from = (Long) venue.node("sequencer-1").admin().status().get("sequence") + 1;
+            assertThat(submit(STOLEN, own, batch -> {
+                        service(batch, own, note);
+                        inputs.accept(batch);
+                        service(batch, own, note);
+                    }))
+                    .isTrue();
+            int[] notes = {0};
+            past.readWhile(
+                    from,
+                    Long.MAX_VALUE,
+                    () -> notes[0] < 2,
+                    (sequence, time, kind, writer, payload, offset, length) -> {
+                        if (kind == RecordKind.SERVICE && writer == own) {
+                            notes[0]++;
+                        } else if (notes[0] == 1) {
+                            records.add(kind + " " + writer);
+                        }
+                    });
+        }
+        return records;
+    }
+
+    /** Returns whether the leader committed the batch, or else hung up. */
+    private static boolean submit(String keyOf, long claimedNodeId, Consumer<Batch> inputs) {
+        Batch batch = new Batch();
+        batch.begin(claimedNodeId << 54 | ++batches, 1);
+        inputs.accept(batch);
+        try (Thief thief =
+                new Thief(venue.config, keyOf, venue.config("sequencer-1").serviceAddress())) {
+            thief.send(thief.nextFrame(), Long.BYTES);
+            thief.send(batch.bytes(), batch.length());
+            for (DirectBuffer status; (status = thief.nextFrame()) != null; ) {
+                if (IngressFrames.committedBatch(status, 0) == 1) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private static void service(Batch batch, int writerId, DirectBuffer message) {
+        batch.add(RecordKind.SERVICE, writerId, 0, 0, message, 0, message.capacity());
+    }
+
+    private static void login(Batch batch, int sessionId, int replacedEpoch, long ticket) {
+        DirectBuffer login = message(new LoginEncoder(), any -> {});
+        batch.add(RecordKind.LOGIN, sessionId, replacedEpoch, ticket, login, 0, login.capacity());
+    }
+
+    private static <E extends MessageEncoderFlyweight> DirectBuffer message(E encoder, Consumer<E> fields) {
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + encoder.sbeBlockLength()]);
+        fields.accept(Envelope.begin(encoder, new MessageHeaderEncoder(), bytes, 0));
+        return bytes;
+    }
+
+    private static LoginVerdict verdict(String keyOf, int sessionId, String password) {
+        try (Thief thief = greet(keyOf, venue.config("matching-1").serviceAddress(NodeRole.GATEWAY))) {
+            send(thief, QUESTION, 1, Question.LOGIN, new LoginClaim(sessionId, password).encode());
+            return LoginVerdict.decode(awaitAnswer(thief, 1), FRAME_BODY);
+        }
+    }
+
+    private static Thief greet(String keyOf, InetSocketAddress port) {
+        Thief thief = new Thief(venue.config, keyOf, port);
+        send(thief, HELLO, venue.config(keyOf).id(), 0, new UnsafeBuffer(new byte[0]));
+        return thief;
+    }
+
+    /** Null if the replica hangs up first. */
+    private static DirectBuffer awaitAnswer(Thief thief, long id) {
+        DirectBuffer frame;
+        do {
+            frame = thief.nextFrame();
+        } while (frame != null && (frame.getInt(4) != ANSWER || frame.getLong(8) != id));
+        return frame;
+    }
+
+    /** As {@code meridian.delivery.Frame} lays it out. */
+    private static void send(Thief thief, int kind, long first, int topic, DirectBuffer body) {
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME_BODY + body.capacity()]);
+        frame.putInt(4, kind);
+        frame.putLong(8, first);
+        frame.putLong(24, topic);
+        frame.putBytes(FRAME_BODY, body, 0, body.capacity());
+        CRC32C crc = new CRC32C();
+        crc.update(frame.byteArray(), 4, frame.capacity() - 4);
+        frame.putInt(0, (int) crc.getValue());
+        thief.send(frame, frame.capacity());
+    }
+}

@@ -1,0 +1,120 @@
+package meridian.sequencer.intake;
+
+import java.util.Optional;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.LiquidateDecoder;
+import meridian.protocol.sbe.NodeActionDecoder;
+import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.stream.ingress.Batch;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Stands before the {@link Intake} of a cluster with keys, so that a node writes only what its roles need, and only under its
+ * own ID. That a request comes from the front end which holds its session is for numbering to check.
+ */
+public final class InputRights implements LinkHandler {
+    private static final long REPORT_INTERVAL_NANOS = 60_000_000_000L;
+
+    private final Node node;
+    private final LinkHandler intake;
+    private final UnsafeBuffer copy = new UnsafeBuffer(new byte[Batch.MAX_BYTES]);
+    private long nextReportNanos;
+
+    public InputRights(Node node, LinkHandler intake) {
+        this.node = node;
+        this.intake = intake;
+        nextReportNanos = node.clock().nanoTime();
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        intake.onOpen(link);
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        if (link.peerId() == Link.UNPROVEN || !Batch.isWellFormed(frame, offset, length)) {
+            intake.onFrame(link, frame, offset, length);
+            return;
+        }
+        copy.putBytes(0, frame, offset, length);
+        Optional<NodeConfig> writer = node.member(link.peerId());
+        if (writer.isPresent() && mayWrite(writer.get(), length)) {
+            intake.onFrame(link, copy, 0, length);
+        } else {
+            report("node " + link.peerId() + " sent input that it has no right to");
+            link.close();
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        intake.onClose(link, reason);
+    }
+
+    private boolean mayWrite(NodeConfig writer, int length) {
+        if (Batch.nodeId(copy, 0) != writer.id() || (Batch.releaseBefore(copy, 0) != 0 && !writer.isReplica())) {
+            return false;
+        }
+        boolean takesOrders = writer.has(NodeRole.ORDERS);
+        for (int input = Batch.HEADER_BYTES; input < length; input = Batch.nextInput(copy, input)) {
+            RecordKind kind = Batch.kind(copy, input);
+            boolean permitted = switch (kind) {
+                case REQUEST, LOGIN -> takesOrders;
+                case LOGOUT ->
+                    writer.has(NodeRole.GATEWAY)
+                            || (takesOrders && Batch.clientOrderId(copy, input) == Batch.ONLY_IF_HELD);
+                case SERVICE -> Batch.writerId(copy, input) == writer.id() && maySay(writer, input);
+                case TICK -> false;
+            };
+            if (!permitted) {
+                return false;
+            }
+            if (kind == RecordKind.LOGIN) {
+                checkTicket(writer, input);
+            }
+        }
+        return true;
+    }
+
+    private boolean maySay(NodeConfig writer, int input) {
+        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES) {
+            return false;
+        }
+        return switch (Envelope.templateId(copy, input + Batch.INPUT_HEADER_BYTES)) {
+            case NodeActionDecoder.TEMPLATE_ID -> true;
+            case NodeAliveDecoder.TEMPLATE_ID -> writer.isReplica() || writer.has(NodeRole.ORDERS);
+            case ReserveClearingNumberDecoder.TEMPLATE_ID -> writer.has(NodeRole.CLEARING);
+            case LiquidateDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
+            case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);
+            default -> writer.isReplica();
+        };
+    }
+
+    /** An honest front end may be given a ticket from the wrong secret. Refusing its batch would stop all its other sessions. */
+    private void checkTicket(NodeConfig writer, int login) {
+        int sessionId = Batch.writerId(copy, login);
+        if (!node.tickets()
+                .honours(Batch.clientOrderId(copy, login), writer.id(), sessionId, Batch.epoch(copy, login))) {
+            Batch.voidLogin(copy, login);
+            report(writer.name() + " logged session " + sessionId + " in without a good ticket");
+        }
+    }
+
+    private void report(String detail) {
+        long nowNanos = node.clock().nanoTime();
+        if (nowNanos - nextReportNanos >= 0) {
+            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            node.admin().event("key_refused", 0, detail);
+        }
+    }
+}
