@@ -106,6 +106,7 @@ tests:
       - {series: 'meridian_events_total{node="a",kind="cut_off"}', values: _x12 1x8}
       - {series: 'meridian_orders_shed_total{node="a"}', values: 7x17 900x2}
       - {series: 'meridian_copies_differed_total{node="a"}', values: 0x14 1x5}
+      - {series: 'meridian_reports_rejected_total{node="a"}', values: 0x14 1x5}
     promql_expr_test:
       - {eval_time: 11m, expr: *firing, exp_samples: []}
       - eval_time: 19m
@@ -113,6 +114,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="FrontEndOnOneReplica",node="a"}', value: 1}
           - {labels: '{alertname="FrontEndTrouble",node="a"}', value: 1}
+          - {labels: '{alertname="ClearingFirmInTrouble",node="a"}', value: 1}
           - {labels: '{alertname="OrdersShed",node="a"}', value: 1}
           - {labels: '{alertname="CopiesDiffer",node="a"}', value: 1}
 

@@ -106,6 +106,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} lacks a second replica for one of its roles, so its clients would notice the loss of the first"
           runbook: runbooks/a-front-end-in-trouble.md
+      - alert: ClearingFirmInTrouble
+        expr: increase(meridian_reports_rejected_total[10m]) > 0 or increase(meridian_firms_ahead_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A clearing firm at {{ $labels.node }} has rejected reports, or expects a number that has not been reached"
+          runbook: runbooks/a-front-end-in-trouble.md
       - alert: FrontEndTrouble
         expr: |
           meridian_events_total{kind=~"cut_off|slow_link|output_gap|damaged_frame"}

@@ -239,6 +239,8 @@ class ClearingFirm(Client):
         return time.monotonic() - self.link.heard > 3
 
     def on_packet(self, tags):
+        if fix.ends_connection(tags):
+            self.link.close()
         if fix.number(tags) <= self.expected < fix.next_number(tags):
             self.expected = fix.next_number(tags)
             self.reports += fix.is_report(tags)

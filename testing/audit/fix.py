@@ -12,6 +12,7 @@ ENCRYPTION, HEARTBEAT_SECONDS, USERNAME, PASSWORD = "98", "108", "553", "554"
 EXEC_ID, LAST_PRICE, TRANSACT_TIME = "17", "31", "60"
 
 HEARTBEAT, RESEND_REQUEST, SEQUENCE_RESET, EXECUTION_REPORT, LOGON = "0", "2", "4", "8", "A"
+REJECT = "3"
 
 # The tags of an ExecutionReport that hold a ClearingFill's integers, by that message's names for them.
 FILL_TAGS = {
@@ -53,6 +54,11 @@ def number(tags):
 def next_number(tags):
     """The number after this message, which for a gap fill is the one that it names."""
     return int(tags[NEW_NUMBER]) if tags[TYPE] == SEQUENCE_RESET else number(tags) + 1
+
+
+def ends_connection(tags):
+    """It has no number of the session."""
+    return tags[TYPE] == REJECT and number(tags) == 0
 
 
 def is_report(tags):

@@ -137,6 +137,8 @@ def drop_copy_matches_the_replay(evidence):
     for connection in evidence.at("clearing"):
         expected = 0
         for _, tags in connection.received:
+            if fix.ends_connection(tags):
+                break
             number = fix.number(tags)
             if expected and (number > expected or number < expected and tags.get(fix.POSSIBLE_DUPLICATE) != "Y"):
                 yield "drop copy out of order", f"{connection}: #{number} came when {expected} was next"

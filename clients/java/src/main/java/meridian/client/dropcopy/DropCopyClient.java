@@ -70,6 +70,7 @@ public final class DropCopyClient extends ReplicaConnection {
     protected void sendLogin() {
         reader = new FixReader(this::onMessage);
         send(begin(Fix.LOGON)
+                .text(Tag.TARGET_SUB_ID, Fix.LIFELONG)
                 .integer(Tag.ENCRYPT_METHOD, 0)
                 .integer(Tag.HEART_BT_INT, HEARTBEAT_SECONDS)
                 .integer(Tag.USERNAME, sessionId)
@@ -101,7 +102,7 @@ public final class DropCopyClient extends ReplicaConnection {
             case Fix.EXECUTION_REPORT -> onReport(message, number);
             case Fix.LOGON -> onLogon(number);
             case Fix.TEST_REQUEST -> send(begin(Fix.HEARTBEAT).text(Tag.TEST_REQ_ID, message.text(Tag.TEST_REQ_ID)));
-            case Fix.LOGOUT -> onLogout(number, message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "logged out");
+            case Fix.LOGOUT, Fix.REJECT -> onSentAway(message);
             default -> {}
         }
         if (expected && message.type() != Fix.EXECUTION_REPORT) {
@@ -120,8 +121,9 @@ public final class DropCopyClient extends ReplicaConnection {
         }
     }
 
-    private void onLogout(long number, String reason) {
-        if (number == Fix.NO_NUMBER) {
+    private void onSentAway(FixMessage message) {
+        String reason = message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "logged out";
+        if (message.has(Tag.REF_TAG_ID) && message.integer(Tag.REF_TAG_ID) == Tag.PASSWORD) {
             onNotAuthorized(reason);
             return;
         }

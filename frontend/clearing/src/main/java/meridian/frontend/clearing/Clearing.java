@@ -1,10 +1,18 @@
 package meridian.frontend.clearing;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.topics.Notations;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
+import meridian.platform.Admin;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
@@ -22,7 +30,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The front end for drop copy: a FIX 4.4 acceptor that reports each clearing firm's fills. See docs/drop-copy.md. */
 public final class Clearing extends FrontEnd {
     private static final int MAX_CLIENTS = 256;
-    private static final int MAX_PER_FIRM = 8;
+    private static final long EVENT_INTERVAL_NANOS = SECONDS.toNanos(10);
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
     private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
@@ -33,13 +41,22 @@ public final class Clearing extends FrontEnd {
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ReserveClearingNumberEncoder.BLOCK_LENGTH]);
     private final ReserveClearingNumberEncoder reserve =
             new ReserveClearingNumberEncoder().wrapAndApplyHeader(request, 0, new MessageHeaderEncoder());
+    private final List<Firm> allFirms = new ArrayList<>();
+    private final Admin admin;
+    private final AtomicLong reportsRejected = new AtomicLong();
+    private final AtomicLong firmsAhead = new AtomicLong();
+    private final Map<String, Long> eventAtNanos = new HashMap<>();
     private long lastToken;
     private boolean awaitsNotations;
 
     public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
-        super(new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, MAX_PER_FIRM), network);
+        super(new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Firm.MAX_CONNECTIONS), network);
         this.ingress = ingress;
-        lastToken = (long) node.incarnation() << Integer.SIZE;
+        lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
+        admin = node.admin();
+        admin.counter("reports_rejected", "Reports that a clearing firm's engine rejected", reportsRejected::get);
+        admin.counter(
+                "firms_ahead", "Logons of firms that expect a number which has not been reached", firmsAhead::get);
     }
 
     public static void start(Node node, DeliveryStatus delivery) {
@@ -62,11 +79,17 @@ public final class Clearing extends FrontEnd {
 
     @Override
     protected void onGap() {
-        firms.clear();
+        allFirms.forEach(Firm::forgetOutput);
     }
 
     @Override
     protected int poll(long nowNanos) {
+        for (int index = 0; index < allFirms.size(); index++) {
+            Firm firm = allFirms.get(index);
+            for (long number; hasRoomInSequence() && (number = firm.nextToRepeat(nowNanos)) != 0; ) {
+                reserve(firm, -number);
+            }
+        }
         return ingress.poll(nowNanos);
     }
 
@@ -76,19 +99,32 @@ public final class Clearing extends FrontEnd {
         ingress.close();
     }
 
-    Firm join(int sessionId, ReportStream connection) {
-        Firm firm = firms.computeIfAbsent(sessionId, id -> new Firm(id, clock().nanoTime()));
-        firm.connections.add(connection);
+    Firm firm(int sessionId) {
+        Firm firm = firms.get(sessionId);
+        if (firm == null) {
+            firm = new Firm(sessionId, clock().nanoTime());
+            firms.put(sessionId, firm);
+            allFirms.add(firm);
+        }
         return firm;
+    }
+
+    void onRejected(Firm firm, long msgSeqNum, boolean forGood) {
+        reportsRejected.incrementAndGet();
+        tell(forGood ? "report_refused" : "report_rejected", firm, "rejected message " + msgSeqNum);
+    }
+
+    void onFirmAhead(Firm firm, long expectedMsgSeqNum) {
+        firmsAhead.incrementAndGet();
+        tell("firm_ahead", firm, "expects message " + expectedMsgSeqNum + ", which its stream has not reached");
     }
 
     /** Asks the sequence for a number in the firm's stream. Returns the token that it will come with, or 0 if it is too soon to ask. */
     long reserveNumber(Firm firm, long nowNanos) {
-        if (ingress.pendingBytes() > MAX_UNCOMMITTED_BYTES || !firm.mayReserve(nowNanos)) {
+        if (!hasRoomInSequence() || !firm.mayReserve(nowNanos)) {
             return ReportStream.NO_TOKEN;
         }
-        reserve.sessionId(firm.sessionId).token(++lastToken);
-        ingress.service(request, 0, request.capacity());
+        reserve(firm, ++lastToken);
         return lastToken;
     }
 
@@ -103,5 +139,24 @@ public final class Clearing extends FrontEnd {
             });
         }
         return notation;
+    }
+
+    private boolean hasRoomInSequence() {
+        return ingress.pendingBytes() <= MAX_UNCOMMITTED_BYTES;
+    }
+
+    private void reserve(Firm firm, long token) {
+        reserve.sessionId(firm.sessionId).token(token);
+        ingress.service(request, 0, request.capacity());
+    }
+
+    /** A firm decides how often these happen, so only some go on the timeline. */
+    private void tell(String kind, Firm firm, String what) {
+        long nowNanos = clock().nanoTime();
+        String topic = kind + firm.sessionId;
+        if (nowNanos - eventAtNanos.getOrDefault(topic, nowNanos - EVENT_INTERVAL_NANOS) >= EVENT_INTERVAL_NANOS) {
+            eventAtNanos.put(topic, nowNanos);
+            admin.event(kind, replicas().position(), "clearing session " + firm.sessionId + " " + what);
+        }
     }
 }

@@ -1,9 +1,14 @@
 package meridian.frontend.clearing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import meridian.frontend.common.SharedStream;
 import meridian.platform.Allowance;
 import org.agrona.DirectBuffer;
@@ -11,20 +16,44 @@ import org.agrona.MutableDirectBuffer;
 
 /** A clearing session that has logged on here, and the newest messages of its stream. It outlives its connections. */
 final class Firm {
+    static final int MAX_CONNECTIONS = 8;
+
     /** Reservations enter the sequence, so a firm must not be able to cause them at will, however often it logs on. */
     private static final long RESERVATION_COST_NANOS = MILLISECONDS.toNanos(5);
 
+    /** 60,000 repeats, which is more than sockets and an engine hold. One that waits here would be lost with this process. */
+    private static final long REPEAT_BURST_NANOS = MINUTES.toNanos(5);
+
+    private static final int MAX_WAITING_REPEATS = 4_096;
+    private static final int MAX_ENGINES = 64;
+
     final int sessionId;
-    final SharedStream stream;
     final List<ReportStream> connections = new ArrayList<>();
 
     private final Allowance reservations;
+    private final Allowance repeats;
+    private final Queue<Long> toRepeat = new ArrayDeque<>();
+    private final Queue<FixSession> leaving = new ArrayDeque<>();
+
+    /** By SenderCompID: the MsgSeqNum that an engine expected, when this front end's was too low for it. Negative if it was beyond the stream. */
+    private final Map<String, Long> expectations = new HashMap<>();
+
+    private SharedStream stream;
 
     Firm(int sessionId, long nowNanos) {
         this.sessionId = sessionId;
+        reservations = new Allowance(0, nowNanos);
+        repeats = new Allowance(REPEAT_BURST_NANOS, nowNanos);
+        forgetOutput();
+    }
+
+    SharedStream stream() {
+        return stream;
+    }
+
+    void forgetOutput() {
         // Each connection has a FIX header of its own, so fills are kept as the core wrote them.
         stream = new SharedStream(sessionId, Firm::copy);
-        reservations = new Allowance(0, nowNanos);
     }
 
     void onOutput(long number, DirectBuffer message, int offset, int length) {
@@ -35,9 +64,48 @@ final class Firm {
     }
 
     boolean mayReserve(long nowNanos) {
-        boolean may = reservations.isLeft(nowNanos);
+        return spend(reservations, nowNanos);
+    }
+
+    void repeat(long number) {
+        toRepeat.add(number);
+    }
+
+    boolean hasManyToRepeat() {
+        return toRepeat.size() >= MAX_WAITING_REPEATS;
+    }
+
+    /** The number of a report for which another may be reserved now, or 0. */
+    long nextToRepeat(long nowNanos) {
+        return !toRepeat.isEmpty() && spend(repeats, nowNanos) ? toRepeat.remove() : 0;
+    }
+
+    /** A machine that has died never closes its connection, so only the newest few are waited for. */
+    void awaitClose(FixSession connection) {
+        leaving.removeIf(earlier -> !earlier.isOpen());
+        if (leaving.size() == MAX_CONNECTIONS) {
+            leaving.remove().close();
+        }
+        leaving.add(connection);
+    }
+
+    void noteExpected(String compId, long msgSeqNum) {
+        if (expectations.size() == MAX_ENGINES) {
+            expectations.clear();
+        }
+        expectations.put(compId, msgSeqNum);
+    }
+
+    /** 0 if none is known. It is told once, since the engine may move on elsewhere. */
+    long takeExpected(String compId) {
+        Long expected = expectations.remove(compId);
+        return expected == null ? 0 : expected;
+    }
+
+    private static boolean spend(Allowance allowance, long nowNanos) {
+        boolean may = allowance.isLeft(nowNanos);
         if (may) {
-            reservations.spend(RESERVATION_COST_NANOS, nowNanos);
+            allowance.spend(RESERVATION_COST_NANOS, nowNanos);
         }
         return may;
     }

@@ -1,6 +1,9 @@
 package meridian.frontend.clearing;
 
-import java.util.concurrent.TimeUnit;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import meridian.delivery.LoginVerdict;
 import meridian.frontend.common.ClientConnection;
 import meridian.platform.net.Link;
@@ -11,27 +14,38 @@ import meridian.protocol.fix.FixReader;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
 
 /**
- * The FIX session layer of one connection. A client sends nothing that could be lost to any harm, so its own numbering
- * may start anywhere and need only rise.
+ * The FIX session layer of one connection. Engines resend no session message, and a client sends no other, so its own numbering
+ * may start anywhere and need only rise. For the same reason a Reject must be heard the first time: a connection that has carried
+ * reports is read until the firm closes it.
  */
 final class FixSession extends ClientConnection {
-    private static final int MAX_HEARTBEAT_SECONDS = 3600;
-    private static final int MAX_IDENTIFIER_LENGTH = 64;
     private static final int MAX_WAITING_MESSAGES = 16;
-    private static final long LOGOUT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LOGOUT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    /** An engine that has asked to log out waits only seconds for the answer, however much it has yet to read. */
+    private static final long LAST_WORD_NANOS = SECONDS.toNanos(10);
+
+    private static final String NOT_REACHED = "the session has not reached NextExpectedMsgSeqNum";
+
+    /** The wording that the FIX standard suggests, and engines use. */
+    private static final Pattern TOO_LOW = Pattern.compile("too low, expecting ([0-9]{1,10})\\b");
 
     private final Clearing clearing;
     private final FixReader reader = new FixReader(this::onMessage);
-    private String clientCompId;
-    private long heartbeatSeconds;
-    private boolean resetRequested;
+    private Logon logon;
+    private Firm firm;
+    private ReportStream reports;
     private long lastReceived;
     private boolean tested;
-    private ReportStream reports;
-    private boolean loggingOut;
+    private boolean heardSinceLogon;
+    private boolean hasRejected;
+    private boolean mayStartAgain;
+    private boolean askedToLogOut;
+    private String logoutReason;
     private long logoutAtNanos;
 
     FixSession(Clearing clearing, Link link) {
@@ -42,27 +56,54 @@ final class FixSession extends ClientConnection {
     @Override
     protected void onFrame(DirectBuffer frame, int offset, int length) {
         try {
-            if (!loggingOut) {
-                reader.read(frame, offset, length);
-            }
+            reader.read(frame, offset, length);
         } catch (FixFormatException e) {
-            logOut(e.getMessage());
+            if (reports != null) {
+                refuse(e.getMessage());
+            }
+            close();
         }
     }
 
     @Override
     protected int serve(long nowNanos) {
-        if (loggingOut && nowNanos - logoutAtNanos > LOGOUT_TIMEOUT_NANOS) {
-            close();
-        } else if (!loggingOut && loggedIn()) {
+        if (logoutReason != null && nowNanos - logoutAtNanos > LOGOUT_TIMEOUT_NANOS) {
+            refuse(logoutReason);
+            return 0;
+        }
+        if (logoutReason == null && loggedIn()) {
             keepAlive(nowNanos);
         }
         return reports.poll(nowNanos);
     }
 
     @Override
+    protected boolean hasSaidAll(long nowNanos) {
+        return askedToLogOut && nanosSinceHeard(nowNanos) > LAST_WORD_NANOS;
+    }
+
+    @Override
     protected boolean loggedIn() {
         return reports != null && reports.started();
+    }
+
+    @Override
+    protected boolean isBacklogged() {
+        return hasRejected && firm.hasManyToRepeat();
+    }
+
+    @Override
+    protected boolean mustBeHeardOut() {
+        return loggedIn() && !logon.lifelong() && reports.hasSentReports();
+    }
+
+    @Override
+    protected void drop(Notice.Code code, String reason) {
+        if (mustBeHeardOut() && (code == Notice.Code.SLOW_READER || code == Notice.Code.CUT_OFF)) {
+            refuse(reason);
+        } else {
+            close();
+        }
     }
 
     @Override
@@ -76,75 +117,151 @@ final class FixSession extends ClientConnection {
         sendFrame(message.finish(), message.offset(), message.length());
     }
 
-    /** Every message needs a number, and a stranger gets none: before a good Logon the connection just closes. */
-    void logOut(String reason) {
-        if (reports == null) {
+    /** Ends the session at once, with a message that no engine counts. */
+    void refuse(String reason) {
+        if (!isRetired()) {
+            send(refusalOf(reason));
+            leave();
+        }
+    }
+
+    /** Nothing more is sent. */
+    void leave() {
+        if (mustBeHeardOut()) {
+            reports.close();
+            retire();
+            firm.awaitClose(this);
+        } else {
             close();
-        } else if (!loggingOut) {
+        }
+    }
+
+    /** The firm expects a number that the stream has not reached. Each further attempt must not bring that number nearer. */
+    void onFirmAhead(long expected) {
+        firm.noteExpected(logon.compId(), -expected);
+        clearing.onFirmAhead(firm, expected);
+        refuse(NOT_REACHED);
+    }
+
+    void onNumbersReset() {
+        mayStartAgain = true;
+    }
+
+    private FixWriter refusalOf(String reason) {
+        return new FixWriter(Fix.VENUE, logon.compId())
+                .begin(Fix.REJECT, Fix.NO_NUMBER, clearing.replicas().venueNanos())
+                .integer(Tag.REF_SEQ_NUM, lastReceived)
+                .text(Tag.TEXT, reason);
+    }
+
+    /**
+     * A Logout must have the very number that the engine expects next, since some count it whatever it has. An engine's first
+     * message after the Logon asks for anything that it lacks.
+     */
+    private void logOut(String reason) {
+        if (!heardSinceLogon || hasRejected) {
+            refuse(reason);
+        } else if (logoutReason == null) {
             reports.enqueue(SessionMessage.logout(reason));
+            logoutReason = reason;
             logoutAtNanos = clearing.clock().nanoTime();
         }
-        loggingOut = true;
     }
 
     private void onMessage(FixMessage message) {
-        if (loggingOut) {
+        if (!isOpen()) {
             return;
         }
         tested = false;
         long number = message.integer(Tag.MSG_SEQ_NUM);
-        if (claim() == null) {
-            onLogon(message);
+        if (mayStartAgain && number <= lastReceived) {
+            mayStartAgain = false;
+            lastReceived = 0;
+        }
+        boolean isNew = number > lastReceived;
+        long expected = lastReceived + 1;
+        lastReceived = Math.max(lastReceived, number);
+        if (logon == null) {
+            logon = Logon.read(message);
+            logIn(message.text(Tag.USERNAME), message.text(Tag.PASSWORD));
         } else if (!loggedIn()) {
-            logOut("wait for the Logon to be answered");
-        } else if (number > lastReceived) {
+            close();
+        } else if (message.type() == Fix.REJECT || message.type() == Fix.BUSINESS_REJECT) {
+            onReject(message);
+        } else if (isRetired()) {
+            return;
+        } else if (isNew) {
             onSessionMessage(message);
         } else if (!message.flag(Tag.POSS_DUP_FLAG)) {
-            logOut("MsgSeqNum too low, expecting " + (lastReceived + 1) + " but received " + number);
+            logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
         }
-        lastReceived = Math.max(lastReceived, number);
-    }
-
-    private void onLogon(FixMessage logon) {
-        if (logon.type() != Fix.LOGON || !Fix.VENUE.equals(logon.text(Tag.TARGET_COMP_ID))) {
-            throw new FixFormatException("the first message must be a Logon to " + Fix.VENUE);
-        }
-        clientCompId = identifier(logon, Tag.SENDER_COMP_ID);
-        heartbeatSeconds = logon.integer(Tag.HEART_BT_INT);
-        resetRequested = logon.flag(Tag.RESET_SEQ_NUM_FLAG);
-        logIn(logon.text(Tag.USERNAME), logon.text(Tag.PASSWORD));
     }
 
     @Override
     protected void onVerdict(LoginVerdict verdict) {
         if (!verdict.admits() || verdict.kind() != SessionKind.Clearing) {
-            send(new FixWriter(Fix.VENUE, clientCompId)
-                    .begin(Fix.LOGOUT, Fix.NO_NUMBER, clearing.clock().epochNanos())
-                    .text(Tag.TEXT, refusal(verdict)));
+            send(refusalOf(refusal(verdict)).integer(Tag.REF_TAG_ID, Tag.PASSWORD));
             close();
             return;
         }
-        reports = new ReportStream(this, clearing, claim().sessionId(), clientCompId);
-        String whyNoPlace = takePlace();
-        if (whyNoPlace != null) {
-            logOut(whyNoPlace);
-        } else if (resetRequested) {
-            logOut("message numbers are for life: log on without ResetSeqNumFlag");
-        } else if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
-            logOut("HeartBtInt must be from 1 to " + MAX_HEARTBEAT_SECONDS);
+        firm = clearing.firm(claim().sessionId());
+        String whyNot = logon.fault() != null ? logon.fault() : takePlace();
+        if (whyNot != null) {
+            refuse(whyNot);
+            return;
+        }
+        long noted = firm.takeExpected(logon.compId());
+        if (noted < 0 && logon.nextExpected() == -noted) {
+            firm.noteExpected(logon.compId(), noted);
+            refuse(NOT_REACHED);
         } else {
-            reports.enqueue(SessionMessage.logon(heartbeatSeconds));
+            reports = new ReportStream(this, clearing, firm, logon, Math.max(0, noted));
         }
     }
 
     private void onSessionMessage(FixMessage message) {
+        boolean first = !heardSinceLogon;
+        heardSinceLogon = true;
         switch (message.type()) {
-            case Fix.HEARTBEAT, Fix.REJECT, Fix.SEQUENCE_RESET -> {}
-            case Fix.TEST_REQUEST -> onTestRequest(identifier(message, Tag.TEST_REQ_ID));
+            case Fix.SEQUENCE_RESET -> {}
+            case Fix.HEARTBEAT ->
+                reports.onHeartbeat(message.has(Tag.TEST_REQ_ID) ? message.text(Tag.TEST_REQ_ID) : "");
+            case Fix.TEST_REQUEST -> onTestRequest(Logon.identifier(message, Tag.TEST_REQ_ID));
             case Fix.RESEND_REQUEST ->
                 onResendRequest(message.integer(Tag.BEGIN_SEQ_NO), message.integer(Tag.END_SEQ_NO));
-            case Fix.LOGOUT -> logOut("as requested");
-            default -> logOut("drop copy takes only session messages, and one Logon");
+            case Fix.LOGOUT -> onLogout(first && message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "");
+            default -> {
+                boolean confirmsReset = message.type() == Fix.LOGON
+                        && message.flag(Tag.RESET_SEQ_NUM_FLAG)
+                        && reports.hasResetNumbers();
+                if (!confirmsReset) {
+                    logOut("drop copy takes only session messages, and one Logon");
+                }
+            }
+        }
+    }
+
+    private void onLogout(String answerToLogon) {
+        Matcher tooLow = TOO_LOW.matcher(answerToLogon);
+        if (tooLow.find()) {
+            reports.onLogonTooLow(Long.parseLong(tooLow.group(1)));
+            close();
+        } else {
+            askedToLogOut = true;
+            logOut("as requested");
+        }
+    }
+
+    private void onReject(FixMessage reject) {
+        boolean ofReport = !reject.has(Tag.REF_MSG_TYPE)
+                || reject.text(Tag.REF_MSG_TYPE).equals(String.valueOf(Fix.EXECUTION_REPORT));
+        boolean forItsTime = reject.has(Tag.SESSION_REJECT_REASON)
+                && reject.integer(Tag.SESSION_REJECT_REASON) == Fix.BAD_SENDING_TIME;
+        hasRejected = true;
+        if (ofReport
+                && reject.has(Tag.REF_SEQ_NUM)
+                && reports.onRejected(reject.integer(Tag.REF_SEQ_NUM), forItsTime)) {
+            waiveCostOfFrame(); // The engine is about to close, and what is unread then may be lost.
         }
     }
 
@@ -158,14 +275,14 @@ final class FixSession extends ClientConnection {
 
     private void onResendRequest(long from, long through) {
         if (from == 0 || (through != 0 && through < from)) {
-            logOut("BeginSeqNo must be from 1 to EndSeqNo");
+            refuse("BeginSeqNo must be from 1 to EndSeqNo");
         } else {
             reports.resend(from, through);
         }
     }
 
     private void keepAlive(long nowNanos) {
-        long intervalNanos = TimeUnit.SECONDS.toNanos(heartbeatSeconds);
+        long intervalNanos = SECONDS.toNanos(logon.heartbeatSeconds());
         long silentNanos = nanosSinceHeard(nowNanos);
         if (silentNanos > 3 * intervalNanos) {
             logOut("no heartbeat");
@@ -175,13 +292,5 @@ final class FixSession extends ClientConnection {
         } else if (nanosSinceSent(nowNanos) >= intervalNanos && reports.waitingMessages() == 0) {
             reports.enqueue(SessionMessage.heartbeat());
         }
-    }
-
-    private static String identifier(FixMessage message, int tag) {
-        String text = message.text(tag);
-        if (text.length() > MAX_IDENTIFIER_LENGTH) {
-            throw new FixFormatException("tag " + tag + " is longer than " + MAX_IDENTIFIER_LENGTH);
-        }
-        return text;
     }
 }

@@ -16,9 +16,10 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 
 /**
- * What one FIX connection is sent. Every MsgSeqNum is a number of the clearing stream: a fill becomes an
- * ExecutionReport, a number that this connection reserved becomes its next session message, and any other reserved
- * number becomes a gap fill. Nothing is stored, so any front end can continue.
+ * What one FIX connection is sent. Every MsgSeqNum stands for a number of the clearing stream: a fill becomes an
+ * ExecutionReport, and a number that this connection reserved becomes its next session message. A number that was reserved with
+ * a negative token {@linkplain Rejections repeats} the report which that names, and any other becomes a gap fill. Nothing is stored,
+ * so any front end can continue.
  */
 final class ReportStream {
     static final long NO_TOKEN = 0;
@@ -27,35 +28,72 @@ final class ReportStream {
     private static final long RESERVATION_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int MESSAGES_PER_CYCLE = 256;
+    private static final String BEFORE_RESET = "RESET";
 
     private final FixSession session;
     private final Clearing clearing;
     private final Clock clock;
     private final Firm firm;
+    private final Logon logon;
     private final FixWriter writer;
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
+    private final Rejections rejections = new Rejections();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ClearingFillDecoder fill = new ClearingFillDecoder();
     private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
 
+    /** The MsgSeqNum that the firm is said to expect first, or 0. */
+    private final long expected;
+
     /** Null until the number of the first message has come. */
     private Cursor cursor;
 
+    /** Finds the reports that are repeated. */
+    private Cursor originals;
+
+    private Era era;
     private long token = NO_TOKEN;
     private long reservedAtNanos;
+
+    /** An engine rejects what is far from its own time, so SendingTime starts from the venue's and then cannot jump. */
+    private long venueMinusLocalNanos;
 
     /** 0 until the first message has gone out. */
     private long highestSent;
 
-    private long resendThrough;
+    /** The first number that the firm lacked when it logged on. */
+    private long sentFrom;
 
-    ReportStream(FixSession session, Clearing clearing, int sessionId, String clientCompId) {
+    private long resendThrough;
+    private boolean hasResent;
+    private boolean hasSentReports;
+    private boolean loggedOnInEarlierEra;
+
+    /** The next MsgSeqNum for a message that leads up to a reset. */
+    private long spare = Era.LAST_MSG_SEQ_NUM + 1;
+
+    private Reset reset = Reset.NOT_DUE;
+
+    /** The firm must have read all of an era before its numbers are reset, since it cannot ask for them afterwards. */
+    private enum Reset {
+        NOT_DUE,
+        FIRM_TESTED,
+        FIRM_READY,
+        DONE
+    }
+
+    /** @param expected the MsgSeqNum that this engine expected at its last attempt, or 0 */
+    ReportStream(FixSession session, Clearing clearing, Firm firm, Logon logon, long expected) {
         this.session = session;
         this.clearing = clearing;
         this.clock = clearing.clock();
-        this.writer = new FixWriter(Fix.VENUE, clientCompId);
+        this.firm = firm;
+        this.logon = logon;
+        this.expected = logon.nextExpected() != 0 ? logon.nextExpected() : expected;
+        this.writer = new FixWriter(Fix.VENUE, logon.compId());
         this.reservedAtNanos = clock.nanoTime() - RESERVATION_SPACING_NANOS;
-        firm = clearing.join(sessionId, this);
+        waiting.add(SessionMessage.logon(logon.heartbeatSeconds()));
+        firm.connections.add(this);
     }
 
     void enqueue(SessionMessage message) {
@@ -71,25 +109,78 @@ final class ReportStream {
         return highestSent > 0;
     }
 
+    boolean hasSentReports() {
+        return hasSentReports;
+    }
+
+    boolean hasResetNumbers() {
+        return reset == Reset.DONE;
+    }
+
     /** New reports wait until the range has been sent again, so the client need not buffer them. 0 means no end. */
-    void resend(long from, long through) {
-        if (from <= highestSent) {
-            long end = through == 0 ? highestSent : Math.min(through, highestSent);
+    void resend(long firstMsgSeqNum, long lastMsgSeqNum) {
+        long highestMsgSeqNum = highestSent - era.base();
+        if (loggedOnInEarlierEra && !hasResent && firstMsgSeqNum < expected) {
+            session.refuse("your numbers have been reset since your last Logon here: log on again");
+        } else if (firstMsgSeqNum <= highestMsgSeqNum) {
+            long from = era.base() + firstMsgSeqNum;
+            long end = lastMsgSeqNum == 0 ? highestSent : era.base() + Math.min(lastMsgSeqNum, highestMsgSeqNum);
             // A range still being resent is merged with the new one: too much is harmless, too little is not.
             cursor.seek(resendThrough > 0 ? Math.min(from, cursor.next()) : from);
             resendThrough = Math.max(resendThrough, end);
+            sentFrom = hasResent ? sentFrom : Math.min(sentFrom, from);
+            hasResent = true;
+            session.serveSoon();
+        } else if (highestSent == era.last() && firstMsgSeqNum < spare) {
+            begin(Fix.SEQUENCE_RESET, firstMsgSeqNum, true, sendingNanos());
+            session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, spare));
+            reset = Reset.NOT_DUE;
+        }
+    }
+
+    void onHeartbeat(String testRequestId) {
+        if (reset == Reset.FIRM_TESTED && testRequestId.equals(BEFORE_RESET)) {
+            reset = Reset.FIRM_READY;
             session.serveSoon();
         }
     }
 
+    void onLogonTooLow(long expectedMsgSeqNum) {
+        if (loggedOnInEarlierEra || era.isMissedBy(expectedMsgSeqNum, sentFrom)) {
+            firm.noteExpected(logon.compId(), expectedMsgSeqNum);
+        } else {
+            clearing.onFirmAhead(firm, expectedMsgSeqNum);
+        }
+    }
+
+    /** Returns whether a report is to be repeated for it. One that an engine cannot take at any time is repeated only once. */
+    boolean onRejected(long msgSeqNum, boolean forItsTime) {
+        if (msgSeqNum < 1 || msgSeqNum > highestSent - era.base() || logon.lifelong()) {
+            return false;
+        }
+        long number = era.base() + msgSeqNum;
+        boolean hopeless = !forItsTime && rejections.isRepeat(number);
+        clearing.onRejected(firm, msgSeqNum, hopeless);
+        long original = hopeless ? 0 : rejections.onRejected(number);
+        if (original != 0) {
+            firm.repeat(original);
+        }
+        return original != 0;
+    }
+
     void onLive(long number, DirectBuffer message, int offset) {
         if (cursor == null && isOurReservation(message, offset)) {
-            cursor = new Cursor(session, firm.stream, number);
+            venueMinusLocalNanos = reserved.time() - clock.nanoTime();
+            cursor = new Cursor(session, firm.stream(), number);
+            originals = new Cursor(session, firm.stream(), number);
         }
         session.serveSoon();
     }
 
     int poll(long nowNanos) {
+        if (!session.isServed()) {
+            return 0;
+        }
         if (token == NO_TOKEN && !waiting.isEmpty() && nowNanos - reservedAtNanos >= RESERVATION_SPACING_NANOS) {
             token = clearing.reserveNumber(firm, nowNanos);
             if (token != NO_TOKEN) {
@@ -98,8 +189,11 @@ final class ReportStream {
                 return 1;
             }
         }
-        int sent = cursor == null ? 0 : sendSome(nowNanos);
-        if ((cursor != null && cursor.isBehind()) || (token == NO_TOKEN && !waiting.isEmpty())) {
+        if (cursor != null && !started()) {
+            answerLogon(cursor.next());
+        }
+        int sent = started() ? sendSome(nowNanos) : 0;
+        if ((started() && cursor.isBehind()) || (token == NO_TOKEN && !waiting.isEmpty())) {
             session.serveSoon();
         }
         return sent;
@@ -108,74 +202,156 @@ final class ReportStream {
     void close() {
         if (cursor != null) {
             cursor.stop();
+            originals.stop();
         }
         firm.connections.remove(this);
     }
 
+    private void answerLogon(long number) {
+        era = logon.lifelong() ? Era.LIFELONG : Era.of(number);
+        loggedOnInEarlierEra = era.isMissedBy(expected, number);
+        if (loggedOnInEarlierEra) {
+            era = era.previous();
+            spare = Math.max(spare, expected);
+            sendSessionMessage(spare++);
+            highestSent = era.last();
+        } else if (logon.nextExpected() > number - era.base()) {
+            session.onFirmAhead(logon.nextExpected());
+            return;
+        } else {
+            sendSessionMessage(number - era.base());
+            highestSent = number;
+        }
+        sentFrom = highestSent;
+        cursor.seek(highestSent + 1);
+        long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
+        if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {
+            resend(logon.nextExpected(), 0);
+        }
+    }
+
     private int sendSome(long nowNanos) {
         int sent = 0;
-        while (sent < MESSAGES_PER_CYCLE && session.hasRoom()) {
+        while (sent < MESSAGES_PER_CYCLE && session.isServed() && session.hasRoom() && mayGoOnInEra()) {
             MessageRun run = cursor.fetch(nowNanos);
-            if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()))) {
+            if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()), nowNanos)) {
                 break;
             }
             sent++;
         }
-        if (cursor.oldestRetained() != 0) {
-            onGone(cursor.oldestRetained());
+        long oldestRetained = Math.max(cursor.oldestRetained(), originals.oldestRetained());
+        if (oldestRetained != 0) {
+            // A gap fill here would tell the firm that it had missed nothing.
+            session.refuse("messages before " + (oldestRetained - era.base()) + " are " + Fix.NOT_RETAINED);
+        } else if (rejections.isFull()) {
+            session.refuse("many reports have been repeated: log on again");
+        } else if (!cursor.isBehind()) {
+            originals.stop();
         }
         return sent;
     }
 
+    private boolean mayGoOnInEra() {
+        if (cursor.next() <= era.last()) {
+            return true;
+        }
+        if (reset == Reset.FIRM_READY) {
+            reset = Reset.DONE;
+            era = era.next();
+            spare = Era.LAST_MSG_SEQ_NUM + 1;
+            loggedOnInEarlierEra = false;
+            SessionMessage.logon(logon.heartbeatSeconds()).body().accept(writer.begin(Fix.LOGON, 1, sendingNanos()));
+            session.send(writer.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'));
+            session.onNumbersReset();
+            return true;
+        }
+        if (reset != Reset.FIRM_TESTED) {
+            reset = Reset.FIRM_TESTED;
+            session.send(writer.begin(Fix.TEST_REQUEST, spare++, sendingNanos()).text(Tag.TEST_REQ_ID, BEFORE_RESET));
+        }
+        return false;
+    }
+
     /** Returns false if the message has to wait. */
-    private boolean send(long number, DirectBuffer message, int offset) {
-        boolean again = number <= highestSent;
-        if (header.wrap(message, offset).templateId() == ClearingFillDecoder.TEMPLATE_ID) {
-            ExecutionReport.Notation notation = clearing.notation(
-                    fill.wrapAndApplyHeader(message, offset, header).instrumentId());
-            if (notation == null) {
+    private boolean send(long number, DirectBuffer message, int offset, long nowNanos) {
+        if (isFill(message, offset)) {
+            if (!sendReport(number, number)) {
                 return false;
             }
-            begin(Fix.EXECUTION_REPORT, number, again, fill.time());
-            ExecutionReport.write(fill, notation, writer);
-            session.send(writer);
         } else if (isOurReservation(message, offset)) {
-            sendSessionMessage(number);
+            sendSessionMessage(number - era.base());
+        } else if (reserved.token() < 0 && !logon.lifelong() && rejections.needs(number, -reserved.token(), sentFrom)) {
+            if (!sendRepeat(number, -reserved.token(), nowNanos)) {
+                return false;
+            }
         } else {
-            begin(Fix.SEQUENCE_RESET, number, again, reserved.time());
-            session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, number + 1));
+            sendGapFill(number);
         }
         highestSent = Math.max(highestSent, number);
-        cursor.seek(number + 1);
         if (number == resendThrough) {
-            endResend();
+            resendThrough = 0;
+            cursor.seek(highestSent + 1);
+        } else {
+            cursor.seek(number + 1);
         }
         return true;
     }
 
-    /** A gap fill here would tell the firm that it had missed nothing. */
-    private void onGone(long oldestRetained) {
-        if (resendThrough > 0) {
-            endResend();
-            session.logOut("messages before " + oldestRetained + " are " + Fix.NOT_RETAINED);
-        } else {
-            session.close();
+    private boolean sendRepeat(long number, long original, long nowNanos) {
+        if (originals.next() != original) {
+            originals.seek(original);
         }
+        MessageRun run = original < number ? originals.fetch(nowNanos) : null;
+        if (run != null && isFill(run.bytes(), run.offset(original))) {
+            return sendReport(number, original);
+        }
+        if (run == null && original < number) {
+            return false;
+        }
+        rejections.onSent(original, original);
+        sendGapFill(number); // What the firm rejected was no report.
+        return true;
     }
 
-    private void endResend() {
-        resendThrough = 0;
-        cursor.seek(highestSent + 1);
+    /** Sends the fill that was last looked at. */
+    private boolean sendReport(long number, long original) {
+        ExecutionReport.Notation notation = clearing.notation(fill.instrumentId());
+        if (notation == null) {
+            return false;
+        }
+        begin(Fix.EXECUTION_REPORT, number - era.base(), number <= highestSent, fill.time());
+        if (number != original) {
+            writer.character(Tag.POSS_RESEND, 'Y');
+        }
+        ExecutionReport.write(fill, notation, writer);
+        session.send(writer);
+        rejections.onSent(number, original);
+        hasSentReports = true;
+        return true;
     }
 
-    private void sendSessionMessage(long number) {
+    private void sendGapFill(long number) {
+        long msgSeqNum = number - era.base();
+        begin(Fix.SEQUENCE_RESET, msgSeqNum, number <= highestSent, reserved.time());
+        session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, msgSeqNum + 1));
+    }
+
+    private void sendSessionMessage(long msgSeqNum) {
         SessionMessage message = waiting.remove();
         token = NO_TOKEN;
-        message.body().accept(writer.begin(message.type(), number, clock.epochNanos()));
+        message.body().accept(writer.begin(message.type(), msgSeqNum, sendingNanos()));
         session.send(writer);
         if (message.type() == Fix.LOGOUT) {
-            session.close();
+            session.leave();
         }
+    }
+
+    private boolean isFill(DirectBuffer message, int offset) {
+        boolean isFill = header.wrap(message, offset).templateId() == ClearingFillDecoder.TEMPLATE_ID;
+        if (isFill) {
+            fill.wrapAndApplyHeader(message, offset, header);
+        }
+        return isFill;
     }
 
     private boolean isOurReservation(DirectBuffer message, int offset) {
@@ -184,11 +360,15 @@ final class ReportStream {
                 && token != NO_TOKEN;
     }
 
-    private void begin(char type, long number, boolean again, long venueTimeNanos) {
-        long nowNanos = clock.epochNanos();
-        writer.begin(type, number, nowNanos);
+    private long sendingNanos() {
+        return clock.nanoTime() + venueMinusLocalNanos;
+    }
+
+    private void begin(char type, long msgSeqNum, boolean again, long venueTimeNanos) {
+        long nowNanos = sendingNanos();
+        writer.begin(type, msgSeqNum, nowNanos);
         if (again) {
-            // Engines log out if the original time is the later one, and venue time is another machine's clock.
+            // Engines log out if the original time is the later one.
             writer.character(Tag.POSS_DUP_FLAG, 'Y').time(Tag.ORIG_SENDING_TIME, Math.min(venueTimeNanos, nowNanos));
         }
     }

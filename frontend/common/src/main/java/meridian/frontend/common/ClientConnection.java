@@ -48,6 +48,8 @@ public abstract class ClientConnection {
     private long hadRoomAtNanos;
     private boolean unflushed;
     private boolean placed;
+    private boolean retired;
+    private boolean costWaived;
     private Login login;
 
     protected ClientConnection(FrontEnd frontEnd, Link link) {
@@ -83,6 +85,16 @@ public abstract class ClientConnection {
         return false;
     }
 
+    /** Whether what the client has sent matters even once it has gone. */
+    protected boolean mustBeHeardOut() {
+        return false;
+    }
+
+    /** Whether a connection that is {@linkplain #retire retired} can be closed though the client has not done so. */
+    protected boolean hasSaidAll(long nowNanos) {
+        return false;
+    }
+
     /** The time to forget the client. */
     protected void onClosed() {}
 
@@ -93,6 +105,25 @@ public abstract class ClientConnection {
 
     public final boolean isOpen() {
         return link.isOpen();
+    }
+
+    public final boolean isServed() {
+        return link.isOpen() && !retired;
+    }
+
+    /** From now on it is only read, and has no place. */
+    protected final void retire() {
+        leavePlace();
+        retired = true;
+    }
+
+    protected final boolean isRetired() {
+        return retired;
+    }
+
+    /** For {@link #onFrame}, if the frame is something that the protocol limits by other means. */
+    protected final void waiveCostOfFrame() {
+        costWaived = true;
     }
 
     public final void serveSoon() {
@@ -167,29 +198,30 @@ public abstract class ClientConnection {
     final void receive(DirectBuffer frame, int offset, int length) {
         heardAtNanos = frontEnd.clock().nanoTime();
         long costNanos = FRAME_COST_NANOS + length * BYTE_COST_NANOS;
-        if (!placed && (spentAsStrangerNanos += costNanos) > STRANGERS_ALLOWANCE_NANOS) {
+        if (!placed && !retired && (spentAsStrangerNanos += costNanos) > STRANGERS_ALLOWANCE_NANOS) {
             drop(Notice.Code.PROTOCOL_ERROR, "too much was sent before the login was accepted");
             return;
         }
-        input.spend(costNanos, heardAtNanos);
+        costWaived = false;
         onFrame(frame, offset, length);
+        input.spend(costWaived ? 0 : costNanos, heardAtNanos);
         paceReading(heardAtNanos);
     }
 
     final int poll(long nowNanos) {
-        if (link.isEnding()) {
+        if ((link.isEnding() && !mustBeHeardOut()) || (retired && hasSaidAll(nowNanos))) {
             close(); // Nobody is left to hear the answers to what it still asks.
         }
         if (!link.isOpen()) {
             return 0;
         }
-        if (hasRoom()) {
+        if (hasRoom() || retired) {
             hadRoomAtNanos = nowNanos;
         }
         int work = 0;
         if (login != null) {
             login.poll();
-            work = login.holds() ? serve(nowNanos) : 0;
+            work = login.holds() && !retired ? serve(nowNanos) : 0;
         }
         if (unflushed) {
             link.flush();
@@ -207,10 +239,15 @@ public abstract class ClientConnection {
     }
 
     final void end() {
+        leavePlace();
+        onClosed();
+    }
+
+    private void leavePlace() {
         if (placed) {
+            placed = false;
             frontEnd.port.leavePlace(login.claim.sessionId(), login.verdict());
         }
-        onClosed();
     }
 
     private void paceReading(long nowNanos) {

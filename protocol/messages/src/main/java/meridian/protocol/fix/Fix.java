@@ -7,7 +7,7 @@ public final class Fix {
     /** The CompID of every drop copy replica. */
     public static final String VENUE = "MERIDIAN";
 
-    /** How the Text of a Logout ends when it answers a ResendRequest that can never be met. */
+    /** How the Text of a refusal ends when it answers a ResendRequest that can never be met. */
     public static final String NOT_RETAINED = "no longer retained";
 
     public static final char HEARTBEAT = '0';
@@ -18,8 +18,15 @@ public final class Fix {
     public static final char LOGOUT = '5';
     public static final char EXECUTION_REPORT = '8';
     public static final char LOGON = 'A';
+    public static final char BUSINESS_REJECT = 'j';
 
-    /** On the Logout that refuses a Logon. It is no number of the session, so an engine that counts it skips no report. */
+    /** A SessionRejectReason. */
+    public static final int BAD_SENDING_TIME = 10;
+
+    /** The TargetSubID of a Logon whose sender counts in 64 bits and rejects no report. Its numbers are never reset. */
+    public static final String LIFELONG = "LIFELONG";
+
+    /** On the Reject that ends a connection out of turn. Some engines count a Logout whatever its number, and skip a report. */
     public static final long NO_NUMBER = 0;
 
     static final byte SEPARATOR = 1;

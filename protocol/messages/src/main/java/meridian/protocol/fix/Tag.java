@@ -21,14 +21,17 @@ public final class Tag {
     public static final int ORDER_ID = 37;
     public static final int ORD_STATUS = 39;
     public static final int POSS_DUP_FLAG = 43;
+    public static final int REF_SEQ_NUM = 45;
     public static final int SECURITY_ID = 48;
     public static final int SENDER_COMP_ID = 49;
     public static final int SENDING_TIME = 52;
     public static final int SIDE = 54;
     public static final int SYMBOL = 55;
     public static final int TARGET_COMP_ID = 56;
+    public static final int TARGET_SUB_ID = 57;
     public static final int TEXT = 58;
     public static final int TRANSACT_TIME = 60;
+    public static final int POSS_RESEND = 97;
     public static final int ENCRYPT_METHOD = 98;
     public static final int HEART_BT_INT = 108;
     public static final int TEST_REQ_ID = 112;
@@ -37,11 +40,15 @@ public final class Tag {
     public static final int RESET_SEQ_NUM_FLAG = 141;
     public static final int EXEC_TYPE = 150;
     public static final int LEAVES_QTY = 151;
+    public static final int REF_TAG_ID = 371;
+    public static final int REF_MSG_TYPE = 372;
+    public static final int SESSION_REJECT_REASON = 373;
     public static final int GROSS_TRADE_AMT = 381;
     public static final int SECONDARY_CL_ORD_ID = 526;
     public static final int SECONDARY_EXEC_ID = 527;
     public static final int USERNAME = 553;
     public static final int PASSWORD = 554;
+    public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int LAST_LIQUIDITY_IND = 851;
 
     private Tag() {}

@@ -1,5 +1,7 @@
 package meridian.harness.feeds;
 
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
 import meridian.dropcopy.DropCopy;
@@ -131,7 +134,90 @@ class DropCopyTest {
 
     @Test
     void aSilentFirmIsSentHeartbeatsThenTestedThenLoggedOut() {
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A", "4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat", "closed");
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.send(Fix.HEARTBEAT, body -> {});
+        firm.expect("4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat", "closed");
+    }
+
+    @Test
+    void aFirmThatMayYetAskForAResendIsSentNoLogoutToCount() {
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A", "4 0", "5 1 ALIVE", "6 0", "0 3 no heartbeat", "closed");
+    }
+
+    @Test
+    void aWrongWallClockDoesNotShowInSendingTime() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        long logonNanos = firm.sendingNanos;
+        venue.frontEnds.get(0).wallClockErrorNanos = HOURS.toNanos(1);
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("4 8 3-1");
+
+        assertThat(firm.sendingNanos - logonNanos).isBetween(0L, MINUTES.toNanos(1));
+    }
+
+    @Test
+    void aRejectedReportComesAgainUnderANewNumberButNotForEver() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        Firm standby = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A", "4 4 5");
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("5 8 3-1");
+
+        firm.reject(5, Fix.BAD_SENDING_TIME);
+        firm.expect("6 8 repeat 3-1");
+        firm.reject(6, Fix.BAD_SENDING_TIME);
+        firm.expect("7 8 repeat 3-1");
+        firm.reject(7, 99);
+        venue.run(100);
+        firm.expect();
+        standby.expect("4 A", "5 8 3-1", "6 4 7", "7 4 8");
+        assertThat(venue.frontEnds.get(0).admin.status()).containsEntry("reports_rejected", 3L);
+    }
+
+    @Test
+    void aRejectCountsThoughItComesLongAfterTheVenueHasGivenTheFirmUp() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.resend(1, 1);
+        firm.expect("1 8 again 1-1", "4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat");
+        venue.run(30_000);
+        firm.reject(1, Fix.BAD_SENDING_TIME);
+        firm.link.close();
+        venue.run(100);
+
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 8))
+                .expect("9 A", "8 8 again repeat 1-1", "9 4 again 10");
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
+                .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2");
+    }
+
+    @Test
+    void aLogonThatExpectsMoreThanThereIsNeverClimbsThere() {
+        for (int attempt = 0; attempt < 5; attempt++) {
+            new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 5))
+                    .expect("0 3 the session has not reached NextExpectedMsgSeqNum", "closed");
+        }
+    }
+
+    @Test
+    void theLibrarysNumbersNeverRunOut() {
+        venue.openSession(4, SessionKind.Clearing);
+        venue.openTrader(12, 4, 1_000_000_000_000L);
+        venue.earlierClearingMessages = Integer.MAX_VALUE - 200;
+        venue.restartFrontEnds();
+        List<Long> numbers = new ArrayList<>();
+        for (int count = 0; count < 400; count++) {
+            venue.trade(12, 11, 1, MID, 1);
+        }
+        long first = venue.earlierClearingMessages + 1;
+        venue.clients.add(new DropCopyClient(
+                venue, venue, frontEnds, 4, PASSWORD, first, (number, fill, offset, length) -> numbers.add(number)));
+        venue.runUntil("every fill", () -> numbers.size() == 400);
+
+        assertThat(numbers)
+                .isEqualTo(LongStream.range(first, first + 400).boxed().toList());
     }
 
     @Test
@@ -140,15 +226,15 @@ class DropCopyTest {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.resend(1, 0);
-        firm.expect("4 5 messages before 2 are no longer retained", "closed");
+        firm.expect("0 3 messages before 2 are no longer retained", "closed");
     }
 
     @Test
     void onlyAClearingSessionWithItsPasswordGetsAnything() {
-        new Firm(OTHER_FIRM, "guess", logon -> {}).expect("0 5 wrong session or password", "closed");
-        new Firm(10, PASSWORD, logon -> {}).expect("0 5 wrong session or password", "closed");
+        new Firm(OTHER_FIRM, "guess", logon -> {}).expect("0 3 wrong session or password", "closed");
+        new Firm(10, PASSWORD, logon -> {}).expect("0 3 wrong session or password", "closed");
         new Firm(FIRM, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'))
-                .expect("3 5 message numbers are for life: log on without ResetSeqNumFlag", "closed");
+                .expect("0 3 message numbers are for life: log on without ResetSeqNumFlag", "closed");
     }
 
     @Test
@@ -174,7 +260,7 @@ class DropCopyTest {
         venue.trade(10, 11, 1, MID, 1);
 
         firm.expect("closed");
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("0 5 the session is disabled", "closed");
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("0 3 the session is disabled", "closed");
     }
 
     @Test
@@ -183,7 +269,7 @@ class DropCopyTest {
             new Firm(FIRM, PASSWORD, logon -> {}).expect(number + " A");
         }
 
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("11 5 this session has 8 connections here already", "closed");
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("0 3 this session has 8 connections here already", "closed");
         new Firm(OTHER_FIRM, PASSWORD, logon -> {}).expect("3 A");
     }
 
@@ -288,6 +374,7 @@ class DropCopyTest {
         private final FixWriter writer = new FixWriter("FIRM", Fix.VENUE);
         private final Link link = venue.connect(frontEnds.get(0), Wire.RAW, this);
         private long number = 40;
+        private long sendingNanos;
 
         Firm(int sessionId, String password, Consumer<FixWriter> extra) {
             venue.runUntil("the connection", link::isOpen);
@@ -305,6 +392,17 @@ class DropCopyTest {
                     body -> body.integer(Tag.BEGIN_SEQ_NO, from).integer(Tag.END_SEQ_NO, through));
         }
 
+        void reject(long rejected, int reason) {
+            send(
+                    Fix.REJECT,
+                    body -> body.integer(Tag.REF_SEQ_NUM, rejected).integer(Tag.SESSION_REJECT_REASON, reason));
+        }
+
+        void expectOnlyReports(String... reports) {
+            venue.run(500);
+            assertThat(heard).filteredOn(line -> line.split(" ")[1].equals("8")).containsExactly(reports);
+        }
+
         void send(char type, Consumer<FixWriter> body) {
             body.accept(writer.begin(type, ++number, venue.epochNanos()));
             link.send(writer.finish(), writer.offset(), writer.length());
@@ -320,6 +418,8 @@ class DropCopyTest {
         private void note(FixMessage message) {
             String line = message.integer(Tag.MSG_SEQ_NUM) + " " + message.type();
             line += message.flag(Tag.POSS_DUP_FLAG) ? " again" : "";
+            line += message.flag(Tag.POSS_RESEND) ? " repeat" : "";
+            sendingNanos = message.time(Tag.SENDING_TIME);
             for (int tag : new int[] {Tag.EXEC_ID, Tag.NEW_SEQ_NO, Tag.TEST_REQ_ID, Tag.TEXT}) {
                 line += message.has(tag) ? " " + message.text(tag) : "";
             }

@@ -6,6 +6,7 @@ import meridian.frontend.clearing.Clearing;
 import meridian.frontend.common.FrontEnd;
 import meridian.frontend.feeds.Feeds;
 import meridian.frontend.queries.QueryFrontEnd;
+import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -13,10 +14,11 @@ import meridian.platform.admin.AdminRegistry;
 import meridian.protocol.RecordKind;
 
 /** A real front end of one thread, which the venue steps. */
-final class ScriptedFrontEnd {
+final class ScriptedFrontEnd implements Clock {
     final AdminRegistry admin;
     final NarrowNetwork network;
     boolean frozen;
+    long wallClockErrorNanos;
 
     private final ScriptedVenue venue;
     private final ClusterConfig cluster;
@@ -39,7 +41,7 @@ final class ScriptedFrontEnd {
     }
 
     void start() {
-        Node node = Stubs.node(cluster, config, venue, admin, ++incarnation);
+        Node node = Stubs.node(cluster, config, this, admin, ++incarnation);
         DeliveryStatus delivery = new DeliveryStatus(admin);
         duty = switch (config.role()) {
             case FEEDS -> new Feeds(Feeds.port(node, delivery), network);
@@ -68,5 +70,15 @@ final class ScriptedFrontEnd {
             network.step();
             duty.doWork(nowNanos);
         }
+    }
+
+    @Override
+    public long nanoTime() {
+        return venue.nanoTime();
+    }
+
+    @Override
+    public long epochNanos() {
+        return venue.epochNanos() + wallClockErrorNanos;
     }
 }

@@ -120,8 +120,9 @@ final class ScriptedReplica implements ReplicaContext, History {
                 return;
             }
             List<Output> stream = isAtHand.test(key) ? venue.stream(channel, key) : List.of();
-            for (long number = from; number < from + limit && number <= stream.size(); number++) {
-                Output output = stream.get((int) number - 1);
+            long earlier = venue.earlierMessages(channel);
+            for (long number = from; number < from + limit && number <= earlier + stream.size(); number++) {
+                Output output = stream.get((int) (number - earlier) - 1);
                 if (output.sequence() <= certified) {
                     reader.onOutput(
                             channel,

@@ -77,6 +77,9 @@ final class ScriptedVenue implements Clock, Network {
     final List<Duty> clients = new ArrayList<>();
     final Map<InetSocketAddress, LinkHandler> listeners = new HashMap<>();
 
+    /** As if each clearing session had had so many messages before its first. */
+    long earlierClearingMessages;
+
     private final Network sockets = new NettyNetwork();
     private final Map<List<Object>, List<Output>> streams = new HashMap<>();
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[512]);
@@ -247,6 +250,10 @@ final class ScriptedVenue implements Clock, Network {
         }
     }
 
+    long earlierMessages(Channel channel) {
+        return channel == Channel.CLEARING ? earlierClearingMessages : 0;
+    }
+
     List<Output> stream(Channel channel, int key) {
         return streams.computeIfAbsent(List.of(channel, key), absent -> new ArrayList<>());
     }
@@ -341,7 +348,7 @@ final class ScriptedVenue implements Clock, Network {
     }
 
     private void record(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
-        Output output = new Output(channel, key, number, copy(message, offset, length));
+        Output output = new Output(channel, key, earlierMessages(channel) + number, copy(message, offset, length));
         outputs.add(output);
         stream(channel, key).add(output);
     }

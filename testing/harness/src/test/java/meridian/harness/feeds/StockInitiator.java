@@ -1,15 +1,19 @@
 package meridian.harness.feeds;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
 import quickfix.FieldNotFound;
 import quickfix.Initiator;
-import quickfix.MemoryStoreFactory;
+import quickfix.MemoryStore;
 import quickfix.Message;
 import quickfix.Session;
 import quickfix.SessionID;
@@ -22,15 +26,23 @@ import quickfix.fix44.Logon;
 import quickfix.fix44.Reject;
 
 /** QuickFIX/J as a clearing firm would set it up, with every check against the FIX 4.4 dictionary on. */
-final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
+final class StockInitiator extends ApplicationAdapter implements StockEngine {
     final Queue<String> execIds = new ConcurrentLinkedQueue<>();
     final Queue<String> rejects = new ConcurrentLinkedQueue<>();
 
     private final SessionID id = new SessionID("FIX.4.4", "CLEARCO", "MERIDIAN");
     private final int sessionId;
     private final Initiator initiator;
+    private final AtomicInteger logons = new AtomicInteger();
+    private final AtomicInteger stallMillis = new AtomicInteger();
+    private volatile String password = Listings.PASSWORD;
 
-    StockInitiator(List<InetSocketAddress> replicas, int sessionId) throws ConfigError {
+    StockInitiator(List<InetSocketAddress> replicas, int sessionId) throws ConfigError, IOException {
+        this(replicas, sessionId, 1, Map.of());
+    }
+
+    StockInitiator(List<InetSocketAddress> replicas, int sessionId, int expected, Map<String, String> more)
+            throws ConfigError, IOException {
         this.sessionId = sessionId;
         SessionSettings settings = new SessionSettings();
         settings.setString(id, "ConnectionType", "initiator");
@@ -46,8 +58,10 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
             settings.setLong(
                     id, "SocketConnectPort" + suffix, replicas.get(index).getPort());
         }
-        initiator = new ThreadedSocketInitiator(
-                this, new MemoryStoreFactory(), settings, null, new DefaultMessageFactory());
+        more.forEach((key, value) -> settings.setString(id, key, value));
+        MemoryStore store = new MemoryStore(id);
+        store.setNextTargetMsgSeqNum(expected);
+        initiator = new ThreadedSocketInitiator(this, session -> store, settings, null, new DefaultMessageFactory());
         initiator.start();
     }
 
@@ -59,7 +73,7 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
     public void toAdmin(Message message, SessionID session) {
         if (message instanceof Logon logon) {
             logon.set(new Username(Integer.toString(sessionId)));
-            logon.set(new Password(Listings.PASSWORD));
+            logon.set(new Password(password));
         } else if (message instanceof Reject) {
             rejects.add(message.toString());
         }
@@ -68,6 +82,36 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
     @Override
     public void fromApp(Message report, SessionID session) throws FieldNotFound {
         execIds.add(report.getString(ExecID.FIELD));
+        try {
+            Thread.sleep(stallMillis.getAndSet(0));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @Override
+    public void onLogon(SessionID session) {
+        logons.incrementAndGet();
+    }
+
+    @Override
+    public Collection<String> execIds() {
+        return execIds;
+    }
+
+    @Override
+    public int logons() {
+        return logons.get();
+    }
+
+    @Override
+    public void usePassword(String newPassword) {
+        password = newPassword;
+    }
+
+    @Override
+    public void stall(int millis) {
+        stallMillis.set(millis);
     }
 
     @Override

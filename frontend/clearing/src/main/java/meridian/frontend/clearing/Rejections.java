@@ -1,0 +1,52 @@
+package meridian.frontend.clearing;
+
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Which reports one connection's firm still lacks because it rejected them. In FIX a rejected message uses up its number, so the
+ * report is given another in the stream, as a <em>repeat</em>. All of the session's connections come to that number, and it is a
+ * gap fill for those that have sent the report and heard nothing against it.
+ */
+final class Rejections {
+    private static final int MOST_REMEMBERED = 1 << 17;
+
+    private static final long NONE = 0;
+
+    private final LongHashSet owed = new LongHashSet();
+    private final Long2LongHashMap repeatOf = new Long2LongHashMap(NONE);
+    private final Long2LongHashMap originalOf = new Long2LongHashMap(NONE);
+
+    /** The connection should then end, since another starts with nothing to remember. */
+    boolean isFull() {
+        return originalOf.size() >= MOST_REMEMBERED;
+    }
+
+    /** Whether this connection has sent a repeat under this number. */
+    boolean isRepeat(long number) {
+        return originalOf.containsKey(number);
+    }
+
+    /** Returns the number of the report that is to be repeated, or 0 if that has been asked for already. */
+    long onRejected(long number) {
+        long original = isRepeat(number) ? originalOf.get(number) : number;
+        return owed.add(original) ? original : NONE;
+    }
+
+    /** @param sentFrom this connection has sent every number from this one on */
+    boolean needs(long repeat, long original, long sentFrom) {
+        long earlierRepeat = repeatOf.get(original);
+        return owed.contains(original) || earlierRepeat == repeat || (earlierRepeat == NONE && original < sentFrom);
+    }
+
+    /** @param original the same as the number, unless that is a repeat's */
+    void onSent(long number, long original) {
+        if (!owed.isEmpty()) {
+            owed.remove(original);
+        }
+        if (number != original) {
+            originalOf.put(number, original);
+            repeatOf.put(original, number);
+        }
+    }
+}

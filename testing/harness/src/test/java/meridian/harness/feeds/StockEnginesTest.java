@@ -1,0 +1,167 @@
+package meridian.harness.feeds;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static meridian.harness.feeds.Listings.MID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import meridian.dropcopy.DropCopy;
+import meridian.platform.NodeRole;
+import meridian.protocol.sbe.SessionKind;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Unchanged FIX engines get every report once. They keep real time, so here the venue is stepped in real time too. */
+class StockEnginesTest {
+    private static final int FIRM = 2;
+    private static final int NEARLY_OUT_OF_NUMBERS = Integer.MAX_VALUE - 200;
+    private static final long PATIENCE_NANOS = SECONDS.toNanos(40);
+
+    enum Engine {
+        JAVA,
+        CPP
+    }
+
+    @TempDir
+    private static Path directory;
+
+    private final ScriptedVenue venue = new ScriptedVenue(1);
+    private final Map<String, String> settings = new HashMap<>(Map.of("HeartBtInt", "1"));
+    private final List<String> execIds = new ArrayList<>();
+    private List<InetSocketAddress> frontEnds;
+    private StockEngine firm;
+    private long realMinusSteppedNanos;
+
+    @BeforeEach
+    void open() {
+        venue.openSession(FIRM, SessionKind.Clearing);
+        venue.openTrader(10, FIRM, 1_000_000_000_000L);
+        venue.openTrader(11, 0, 1_000_000_000_000L);
+        frontEnds = venue.start(NodeRole.DROPCOPY, DropCopy::new);
+    }
+
+    @AfterEach
+    void close() {
+        venue.close();
+        if (firm != null) {
+            firm.close();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void afterRefusedLogons(Engine engine) throws Exception {
+        start(engine);
+        trade(5);
+        awaitEveryReportOnce();
+
+        venue.changePassword(FIRM, "another");
+        trade(20);
+        runFor(3_000);
+        firm.usePassword("another");
+        awaitEveryReportOnce();
+    }
+
+    @Test
+    void whenTheLogonSaysWhatIsExpected() throws Exception {
+        trade(20);
+        settings.put("EnableNextExpectedMsgSeqNum", "Y");
+        start(Engine.JAVA);
+        awaitEveryReportOnce();
+
+        assertThat(firm.logons()).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem(Engine engine) throws Exception {
+        settings.put("MaxLatency", "2");
+        settings.put("HeartBtInt", "30"); // Or the engine would hang up before it had rejected anything.
+        start(engine);
+        trade(1);
+        awaitEveryReportOnce();
+
+        firm.stall(4_500);
+        runFor(200);
+        trade(1_000);
+        awaitEveryReportOnce();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whenItsNumbersRunOut(Engine engine) throws Exception {
+        venue.earlierClearingMessages = NEARLY_OUT_OF_NUMBERS;
+        start(engine);
+        trade(5);
+        awaitEveryReportOnce();
+
+        trade(500);
+        awaitEveryReportOnce();
+        venue.restartFrontEnds();
+        keepRealTime();
+        trade(5);
+        awaitEveryReportOnce();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whenItsNumbersHaveRunOutWhileItWasAway(Engine engine) throws Exception {
+        venue.earlierClearingMessages = NEARLY_OUT_OF_NUMBERS;
+        trade(500);
+        start(engine);
+        awaitEveryReportOnce();
+    }
+
+    private void start(Engine engine) throws Exception {
+        int expected = (int) venue.earlierClearingMessages + 1;
+        firm = engine == Engine.JAVA
+                ? new StockInitiator(frontEnds, FIRM, expected, settings)
+                : new CppInitiator(directory, frontEnds, expected, settings);
+        keepRealTime();
+    }
+
+    private void keepRealTime() {
+        realMinusSteppedNanos = System.nanoTime() - venue.nanoTime();
+    }
+
+    private void trade(int times) {
+        for (int count = 0; count < times; count++) {
+            venue.trade(10, 11, 1, MID, 1);
+            execIds.add(execIds.size() + 1 + "-1");
+        }
+    }
+
+    /** A report that came twice would come before that of one more trade. */
+    private void awaitEveryReportOnce() {
+        runUntil(() -> firm.execIds().size() >= execIds.size());
+        assertThat(firm.execIds()).hasSameSizeAs(execIds);
+        trade(1);
+        runUntil(() -> firm.execIds().contains(execIds.get(execIds.size() - 1)));
+        assertThat(firm.execIds()).containsExactlyInAnyOrderElementsOf(execIds);
+    }
+
+    private void runFor(int millis) {
+        long endNanos = venue.nanoTime() + MILLISECONDS.toNanos(millis);
+        runUntil(() -> venue.nanoTime() >= endNanos);
+    }
+
+    private void runUntil(BooleanSupplier done) {
+        long endNanos = venue.nanoTime() + PATIENCE_NANOS;
+        while (!done.getAsBoolean() && venue.nanoTime() < endNanos) {
+            LockSupport.parkNanos(venue.nanoTime() + realMinusSteppedNanos - System.nanoTime());
+            venue.run(1);
+        }
+    }
+}
