@@ -91,7 +91,7 @@ class CompactFaults(Faults):
         with self.outage():
             with dead(self.named("matching-1 matching-2")):
                 time.sleep(1)
-            self.cluster.await_ready()
+            self.recover()
 
     def rush_without_sequencers(self):
         """More requests than the front ends have credits for wait for over a second, so some must be shed."""

@@ -108,7 +108,12 @@ class Faults:
                 self.stale_sequencer.restore_old_disk()
                 self.cluster.nodes["relay-2"].scribble("stream/*")
                 self.cluster.nodes[snapshotter].scribble("snapshots/*")
-            self.cluster.await_ready()
+            self.recover()
+
+    def recover(self):
+        since = time.time_ns()
+        self.cluster.await_ready()
+        self.note("recovery", since=since)
 
     @contextlib.contextmanager
     def outage(self):

@@ -77,12 +77,17 @@ def delay_in_a_replicas_fault(evidence):
     since = evidence.noted("unnoticed")[0]["since"]
     held = next(evidence.outcomes[key] for key, intent in evidence.intents.items() if intent.nanos > since + 10**9)
     calm, faults = front_ends.worst_waits(evidence)
-    delay = max(calm, *faults.values()) + front_ends.ADDED_WAIT_NANOS  # So that it shows beside a real delay too.
+    delay = max(calm + front_ends.ADDED_WAIT_NANOS, faults[evidence.noted("unnoticed")[0]["fault"]] + 10**6)  # The least that must show.
     return doctor(evidence, "orders", lambda timed: timed is held, lambda _: [held._replace(nanos=held.nanos + delay)])
 
 
 def close_in_a_replicas_fault(evidence):
     return replace(evidence, notes=evidence.notes + [{"what": "closed_by_venue", "nanos": evidence.noted("unnoticed")[0]["nanos"]}])
+
+
+def recovery_began_earlier(evidence):
+    recovery = evidence.noted("recovery")[0]
+    return replace(evidence, notes=evidence.notes + [recovery | {"since": recovery["since"] - promises.RECOVERY_NANOS}])
 
 
 def restart_earlier(evidence):
@@ -97,6 +102,7 @@ FORGERIES = (
     (promises.sequenced_exactly_once, "lost", lambda real: replace(real, requests=real.requests[:-1])),
     (promises.sequenced_exactly_once, "sequenced twice", lambda real: replace(real, requests=real.requests[:1] + real.requests)),
     (promises.sequenced_exactly_once, "wrongly shed", shed_a(wire.CancelOrder)),
+    (promises.recoveries_are_short, "slow recovery", recovery_began_earlier),
     (promises.the_rejected_never_execute, "shedding ignored", shed_a(wire.NewOrder)),
     (promises.one_outcome_each, "login not final",
      lambda real: doctor(real, "orders", a(wire.LoggedIn), with_fields(nextClientOrderId=2))),

@@ -1,26 +1,30 @@
 """The checks of what docs/front-ends.md promises: a replica's fault is not noticed, and a restart is quick."""
 
+import statistics
+
 ADDED_WAIT_NANOS = 50 * 10**6
 FIRST_LOGIN_NANOS = 2 * 10**9
 
 
 def round_trips(evidence):
-    """Yields (sent, answered) for each request that had its outcome on the connection where it was first sent."""
+    """Yields (sent, answered) for each request that was sent, on whichever connection its outcome came."""
+    first_sent = {}
     for connection in evidence.at("orders"):
-        for nanos, response in connection.received:
-            sent = connection.first_sent.get(response.clientOrderId)
-            if sent and sent < nanos and evidence.outcomes[connection.session, response.clientOrderId].nanos == nanos:
-                yield sent, nanos
+        for request, nanos in connection.first_sent.items():
+            first_sent[connection.session, request] = min(nanos, first_sent.get((connection.session, request), nanos))
+    for key, sent in first_sent.items():
+        if key in evidence.outcomes:
+            yield sent, evidence.outcomes[key].nanos
 
 
 def worst_waits(evidence):
-    """Returns the worst wait without a fault, and that for each fault of a replica."""
+    """Returns the worst wait of a typical stretch without a fault, so that one bad stretch excuses nothing, and that for each fault of a replica."""
     trips = list(round_trips(evidence))
 
     def worst(note):
         return max((answered - sent for sent, answered in trips if note["since"] <= sent <= note["nanos"]), default=0)
 
-    return (max(map(worst, evidence.noted("calm")), default=0),
+    return (statistics.median_low([worst(note) for note in evidence.noted("calm")] or [0]),
             {note["fault"]: worst(note) for note in evidence.noted("unnoticed")})
 
 

@@ -8,6 +8,7 @@ import wire
 from clients import INSTRUMENTS
 from layouts import SEQUENCERS, replicas_in
 
+RECOVERY_NANOS = 15 * 10**9
 PROMISED_WAIT_NANOS = 2 * 10**9
 CLOCK_SLACK_NANOS = 10**9
 FENCE_WITHIN_NANOS = 30 * 10**9
@@ -192,6 +193,13 @@ def answered_in_time(evidence):
         yield "unanswered", f"request {key}"
 
 
+def recoveries_are_short(evidence):
+    """An outage with restarts is excused until the nodes are ready, so that may not take long."""
+    for note in evidence.noted("recovery"):
+        if note["nanos"] - note["since"] > RECOVERY_NANOS:
+            yield "slow recovery", f"the nodes were ready {(note['nanos'] - note['since']) / 1e9:.1f} s after they were started"
+
+
 def the_rejected_never_execute(evidence):
     for (session, _), (_, response) in evidence.responses.items():
         if type(response) is wire.OrderFilled:
@@ -281,7 +289,7 @@ PROMISES = {
     "3 One state, or fenced": (hashes_agree, the_wrong_are_fenced),
     "4 In order, no gap, no retraction": (responses_match_the_replay, feeds_match_the_replay,
                                           drop_copy_matches_the_replay, all_tell_of_the_same_trades),
-    "5 Two seconds, or rejected for good": (answered_in_time, the_rejected_never_execute),
+    "5 Two seconds, or rejected for good": (answered_in_time, recoveries_are_short, the_rejected_never_execute),
     "6 Rules switch at one number": (rules_switch_at_one_number,),
     "7 Faults cost only time": (recovers_by_itself, venue_time_is_sane, the_run_had_substance),
 }

@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from acts import act, machine_of
+from acts import a_server, act, machine_of
 
 # Lost disks
 
@@ -145,6 +145,15 @@ def snapshots_damaged_and_then_needed(trial, cluster, network):
     for node in cluster.nodes["matching-b"], cluster.nodes["risk-a"]:
         cluster.kill([node])
         cluster.await_ready(cluster.mend())
+
+
+@act("damage")
+def retained_output_damaged(trial, cluster, network):
+    """One serving replica's memory of some sessions' responses, which they keep asking for again. The other replica serves on."""
+    trial.damaged.add(replica := a_server(trial))
+    for session in range(113, 100 + trial.options.sessions, 100):
+        replica.post(f"fault/corrupt?what=output&session={session}")
+    trial.hold(10)
 
 
 @act("damage")

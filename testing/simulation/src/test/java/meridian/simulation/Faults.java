@@ -53,7 +53,7 @@ final class Faults {
 
     /** Even one of these may leave no majority, or is the client's own trouble, and so excuses a long wait. */
     private static final Set<Kind> SEVERE =
-            EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS, Kind.FLOOD);
+            EnumSet.of(Kind.KILL_ROLE, Kind.PARTITION, Kind.SLOW_LINKS, Kind.HIT_CLIENTS);
 
     /** These touch nothing but their victim. */
     private static final Set<Kind> LOCAL = EnumSet.of(

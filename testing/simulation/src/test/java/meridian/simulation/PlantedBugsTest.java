@@ -1,8 +1,10 @@
 package meridian.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.File;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -17,7 +19,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The simulation must be able to fail. Each case compiles one real class with a bug in it, and waits for the alarm. */
+/**
+ * The simulation must be able to fail. Each case compiles one real class with a bug in it, and waits for the alarm.
+ * A seed counts only if it passes without the bug.
+ */
 class PlantedBugsTest {
     private static final long SEEDS = 1_000;
 
@@ -37,19 +42,19 @@ class PlantedBugsTest {
                 "row == Table.ABSENT",
                 "next request"),
         NO_RESEND_TO_A_NEW_LEADER("cluster/stream", "stream/ingress/SequencerClient", "outbox.rewind();", "", "stuck"),
-        ONE_SEQUENCER_IS_ENOUGH("cluster/stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", ""),
-        SECOND_COPY_PASSED_ON("cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", ""),
-        GAP_NOT_NOTICED("cluster/delivery", "delivery/ReplicaPair", "frame.first() <= position", "true", ""),
+        ONE_SEQUENCER_IS_ENOUGH("cluster/stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", "the sequencers' history"),
+        SECOND_COPY_PASSED_ON("cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", "is not"),
+        GAP_NOT_NOTICED("cluster/delivery", "delivery/ReplicaPair", "frame.first() <= position", "true", "two copies"),
         CLIENTS_KEPT_ACROSS_A_GAP(
                 "frontend/orders",
                 "frontend/orders/FrontDesk",
                 "sendEverybodyAway(\"this front end has missed some output; log in again\");",
                 "",
-                ""),
-        READERS_KEPT_ACROSS_A_GAP("frontend/common", "frontend/common/FrontEnd", "if (started) {", "if (false) {", ""),
+                "stuck"),
+        READERS_KEPT_ACROSS_A_GAP("frontend/common", "frontend/common/FrontEnd", "if (started) {", "if (false) {", "came in place of"),
         CHECKSUM_IGNORED("cluster/delivery", "delivery/Frame", "bytes.getInt(0) == checksum()", "true", "is not"),
         DESKS_FORGOTTEN_BY_A_NEW_REPLICA(
-                "roles/gateway", "gateway/ResponseRouter", "session == null ? 0 : session.gatewayId()", "0", ""),
+                "roles/gateway", "gateway/ResponseRouter", "session == null ? 0 : session.gatewayId()", "0", "two copies"),
         DEAD_FRONT_ENDS_SESSIONS_KEPT(
                 "roles/gateway",
                 "gateway/AbandonedSessions",
@@ -67,7 +72,7 @@ class PlantedBugsTest {
                 "frontend/orders/RequestFlow",
                 "waiting == 0 && mayGoAtOnce",
                 "intake.turns().credits(false).areLeft()",
-                ""),
+                "awaits"),
         CONFLATION_KEEPS_EMPTY_LEVELS(
                 "frontend/feeds", "frontend/feeds/PriceLevels", "remove(index);", "", "Conflated view"),
         SNAPSHOT_MISSES_WHAT_CAME_MEANWHILE(
@@ -89,7 +94,7 @@ class PlantedBugsTest {
                 "",
                 "two witnesses"),
         IN_FLIGHT_LEAKS(
-                "frontend/orders", "frontend/orders/RequestFlow", "while (inFlight > 0)", "while (inFlight < 0)", "");
+                "frontend/orders", "frontend/orders/RequestFlow", "while (inFlight > 0)", "while (inFlight < 0)", "requests_in_flight");
 
         private final Path source;
         private final String right;
@@ -131,11 +136,19 @@ class PlantedBugsTest {
         }
         try (URLClassLoader loader =
                 new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-            Optional<?> violation = (Optional<?>) loader.loadClass(Simulation.class.getName())
-                    .getMethod("firstViolation", long.class, String.class)
-                    .invoke(null, SEEDS, bug.alarm);
-            System.out.println(bug + ": " + violation.orElse(null));
-            assertThat(violation).isPresent();
+            Method withTheBug = loader.loadClass(Simulation.class.getName()).getMethod("violation", long.class);
+            for (long seed = 1; seed <= SEEDS; seed++) {
+                if (((Optional<?>) withTheBug.invoke(null, seed)).orElse(null) instanceof String violation) {
+                    System.out.println(bug + ": seed " + seed + ": " + violation);
+                    assertThat(Simulation.violation(seed))
+                            .as("seed %d without the bug", seed)
+                            .isEmpty();
+                    if (violation.contains(bug.alarm)) {
+                        return;
+                    }
+                }
+            }
+            fail("no seed raised the alarm '" + bug.alarm + "'");
         }
     }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.simulator.Fabric;
 import meridian.simulator.Scheduler;
@@ -49,14 +48,9 @@ public final class Simulation {
         }
     }
 
-    /** The first violation that says this, for a caller in another class loader. */
-    public static Optional<String> firstViolation(long seeds, String alarm) {
-        return LongStream.rangeClosed(1, seeds)
-                .mapToObj(Simulation::run)
-                .filter(outcome -> outcome.violation() != null)
-                .map(Outcome::toString)
-                .filter(violation -> violation.contains(alarm))
-                .findFirst();
+    /** What a seed violates, for a caller in another class loader. */
+    public static Optional<String> violation(long seed) {
+        return Optional.ofNullable(run(seed).violation()).map(Violation::getMessage);
     }
 
     private void run() {
@@ -97,6 +91,7 @@ public final class Simulation {
             while (!faults.areOver()) {
                 advance();
             }
+            awaitEveryNode(); // A replica's return must go as unnoticed as its loss.
             Violation.unless(
                     !hitOnlyAReplica || interruptions() == before, () -> "one replica's fault disconnected clients");
         }

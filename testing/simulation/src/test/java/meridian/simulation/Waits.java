@@ -37,7 +37,7 @@ final class Waits {
         this.clock = clock;
     }
 
-    /** From now on, a trader's outcome that is no rejection must come within two seconds. */
+    /** From now on, a trader's outcome, be it a rejection, must come within two seconds. */
     void demandPromptOutcomes() {
         prompt = true;
     }
@@ -58,9 +58,8 @@ final class Waits {
         Made made = unanswered.remove(request);
         long waitMillis = millisSince(made);
         Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + response;
-        if (!(response instanceof Response.Rejected rejected)) {
-            oracle.demand(waitMillis <= LONGEST_MILLIS || !made.mustBePrompt(), story);
-        } else if (rejected.reason() == RejectReason.Overloaded) {
+        oracle.demand(waitMillis <= LONGEST_MILLIS || !made.mustBePrompt(), story);
+        if (response instanceof Response.Rejected rejected && rejected.reason() == RejectReason.Overloaded) {
             trace.saw("shed");
             oracle.demand(waitMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS && overloaded, story);
         }

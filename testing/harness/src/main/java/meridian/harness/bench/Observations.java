@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import meridian.harness.fault.FaultOutcome;
 import meridian.harness.fault.Faults;
 import meridian.harness.fault.LagJudge;
+import meridian.harness.fault.TimeLimits;
 import meridian.harness.load.Measurements;
 import meridian.harness.report.Figures;
 import meridian.harness.report.Report;
@@ -37,6 +38,11 @@ record Observations(
         List<Report.Fenced> fenced = fenced(testbed);
         lagJudge.judge(measurements.delays(), findings);
         lagJudge.judge(monitor.riskDelays(), findings);
+        TimeLimits limits = new TimeLimits(startNanos, findings);
+        limits.judgeRecoveries(faults.outages(), outcomes, workload.restingOrders());
+        if (verdict.violationCounts().isEmpty()) {
+            limits.judgeLoad(measurements.worstWaitsMicros(), evidence.outages());
+        }
         Map<String, Long> violationCounts = findings.counts();
         violationCounts.putAll(verdict.violationCounts());
         List<String> violations = new ArrayList<>(findings.inWords());

@@ -11,7 +11,10 @@ import meridian.harness.workload.Mix;
 import meridian.harness.workload.Phase;
 import meridian.harness.workload.Workload;
 
-/** Draws a small, awkward workload with overlapping faults. The same seed draws the same one. */
+/**
+ * Draws a small, awkward workload with overlapping faults. The same seed draws the same one, in every build, so that one which
+ * failed can be run again. Any change to a list or a draw here would alter them all: give new faults draws of their own.
+ */
 final class ChaosPlan {
     private static final Mix MIX = new Mix(0.42, 0.33, 0.15, 0.06, 0.01, 0.02, 0.01);
     private static final List<Action> DISABLING = List.of(

@@ -23,6 +23,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.platform.NodeConfig;
+import meridian.reference.check.Evidence.Outage;
 
 /** What operators do on purpose: hand over the lead, replace the binaries, switch the rules. */
 final class Changes {
@@ -39,6 +40,8 @@ final class Changes {
     private final Lock oneVersionChangeAtATime = new ReentrantLock(true);
 
     private final List<RuleSwitch> switches = new CopyOnWriteArrayList<>();
+    private final List<Absence> absences = new CopyOnWriteArrayList<>();
+    private long turnBeganNanos;
 
     Changes(Testbed testbed, Monitor monitor, OperatorClient operator, Consumer<String> progress) {
         this.testbed = testbed;
@@ -49,6 +52,10 @@ final class Changes {
 
     List<RuleSwitch> switches() {
         return switches;
+    }
+
+    List<Absence> absences() {
+        return absences;
     }
 
     FaultOutcome transfer(Fault fault) {
@@ -100,7 +107,8 @@ final class Changes {
             long beganNanos = RunClock.now();
             List<NodeConfig> nodes = testbed.enabled();
             nodes.forEach(testbed::doom);
-            new RollingUpgrade(testbed.processes(), Distribution.current(), progress).run();
+            turnBeganNanos = beganNanos;
+            new RollingUpgrade(testbed.processes(), Distribution.current(), progress.andThen(this::noteTurn)).run();
             String build = Distribution.current().buildId();
             for (NodeStatus status : testbed.cluster().statuses(testbed.enabled())) {
                 if (status.answered() && !status.text("build").equals(build)) {
@@ -111,6 +119,15 @@ final class Changes {
         } finally {
             oneVersionChangeAtATime.unlock();
         }
+    }
+
+    /** A roll names each node once it has caught up. Only in its own turn may a node be behind. */
+    private void noteTurn(String progressLine) {
+        Outage turn = new Outage(turnBeganNanos, RunClock.now());
+        turnBeganNanos = turn.toNanos();
+        testbed.cluster().config().nodes().stream()
+                .filter(node -> progressLine.contains(" " + node.name() + " "))
+                .forEach(node -> absences.add(new Absence(node.name(), turn)));
     }
 
     FaultOutcome switchRules(Fault fault) throws InterruptedException, ExecutionException, TimeoutException {

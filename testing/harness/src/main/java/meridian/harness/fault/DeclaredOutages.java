@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.operator.OperatorException;
 import meridian.reference.check.Evidence.Outage;
 
@@ -16,21 +17,35 @@ import meridian.reference.check.Evidence.Outage;
  */
 public record DeclaredOutages(Path file) {
     public List<Outage> read() throws IOException {
-        if (file == null) {
-            return List.of();
-        }
-        return Files.readAllLines(file).stream()
-                .filter(line -> !line.isBlank())
-                .map(this::parse)
+        return lines().filter(words -> words.length == 2)
+                .map(DeclaredOutages::time)
                 .toList();
     }
 
-    private Outage parse(String line) {
-        if (!line.matches("\\s*[0-9]+(\\.[0-9]+)?\\s+[0-9]+(\\.[0-9]+)?\\s*")) {
-            throw new OperatorException(file + ": '" + line + "' is not two times in seconds");
+    /** A line that also names a node is no outage. It excuses only that node's own lag. */
+    List<Absence> absences() throws IOException {
+        return lines().filter(words -> words.length == 3)
+                .map(words -> new Absence(words[2], time(words)))
+                .toList();
+    }
+
+    private Stream<String[]> lines() throws IOException {
+        return file == null
+                ? Stream.empty()
+                : Files.readAllLines(file).stream()
+                        .filter(line -> !line.isBlank())
+                        .map(this::words);
+    }
+
+    private String[] words(String line) {
+        if (!line.matches("\\s*[0-9]+(\\.[0-9]+)?\\s+[0-9]+(\\.[0-9]+)?(\\s+\\S+)?\\s*")) {
+            throw new OperatorException(file + ": '" + line + "' is not two times in seconds, and perhaps a node");
         }
-        String[] times = line.strip().split("\\s+");
-        return new Outage(nanos(times[0]), nanos(times[1]));
+        return line.strip().split("\\s+");
+    }
+
+    private static Outage time(String[] words) {
+        return new Outage(nanos(words[0]), nanos(words[1]));
     }
 
     private static long nanos(String seconds) {

@@ -132,18 +132,12 @@ public final class Faults implements AutoCloseable {
         return health.outages();
     }
 
-    /** Waits until every fault is over. */
-    public LagJudge lagJudge(long startNanos, DeclaredOutages declared)
-            throws InterruptedException, ExecutionException, IOException {
-        List<Outage> unknownVictims = declared.file() != null
-                ? List.of(new Outage(0, Long.MAX_VALUE))
-                : outcomes().stream()
-                        .filter(outcome -> outcome.fault().action() == Action.ROLL)
-                        .map(roll -> new Outage(roll.beganNanos(), roll.overNanos()))
-                        .sorted(Comparator.comparingLong(Outage::fromNanos))
-                        .toList();
+    /** For when every fault is over. */
+    public LagJudge lagJudge(long startNanos, DeclaredOutages declared) throws IOException {
+        List<Absence> absences = new ArrayList<>(changes.absences());
+        absences.addAll(declared.absences());
         Timeline timeline = new Timeline(workload.phases());
-        return new LagJudge(testbed.cluster().config(), health, timeline, startNanos, declared.read(), unknownVictims);
+        return new LagJudge(testbed.cluster().config(), health, timeline, startNanos, declared.read(), absences);
     }
 
     public List<RuleSwitch> switches() {

@@ -20,22 +20,22 @@ public final class LagJudge {
     private final Timeline timeline;
     private final long startNanos;
     private final List<Outage> declaredOutages;
-    private final List<Outage> unknownVictims;
+    private final List<Absence> absences;
 
-    /** @param unknownVictims when replicas were being stopped, but not by name: in a roll, or from outside */
+    /** @param absences of nodes that were stopped by something other than a fault: a roll, or somebody outside */
     LagJudge(
             ClusterConfig cluster,
             Health health,
             Timeline timeline,
             long startNanos,
             List<Outage> declaredOutages,
-            List<Outage> unknownVictims) {
+            List<Absence> absences) {
         this.cluster = cluster;
         this.health = health;
         this.timeline = timeline;
         this.startNanos = startNanos;
         this.declaredOutages = declaredOutages;
-        this.unknownVictims = unknownVictims;
+        this.absences = absences;
     }
 
     public void judge(List<Delay> delays, Findings findings) {
@@ -44,16 +44,14 @@ public final class LagJudge {
                 .sorted(Comparator.comparingLong(Delay::nanos).reversed())
                 .toList();
         for (Delay delay : late) {
-            if (!mayBeAVictim(delay, delays)) {
-                findings.addOneOfMany(
-                        Findings.Kind.valueOf(delay.role() + "_BEHIND"),
-                        String.format(
-                                Locale.ROOT,
-                                "%s was %d ms behind at %.1f s",
-                                delay.node() == null ? "a subscriber" : delay.node(),
-                                delay.nanos() / 1_000_000,
-                                (delay.lackedAtNanos() - startNanos) / 1e9));
-            }
+            findings.addOneOfMany(
+                    Findings.Kind.valueOf(delay.role() + "_BEHIND"),
+                    String.format(
+                            Locale.ROOT,
+                            "%s was %d ms behind at %.1f s",
+                            delay.node() == null ? "a subscriber" : delay.node(),
+                            delay.nanos() / 1_000_000,
+                            (delay.lackedAtNanos() - startNanos) / 1e9));
         }
     }
 
@@ -66,6 +64,9 @@ public final class LagJudge {
                 delay.node() == null ? cluster.nodes(delay.role().inFront().orElseThrow()) : List.of();
         List<Outage> excuses = new ArrayList<>(health.excusesFor(replicas, frontEnds, delay.role() != NodeRole.RISK));
         excuses.addAll(declaredOutages);
+        absences.stream()
+                .filter(absence -> absence.node().equals(delay.node()))
+                .forEach(absence -> excuses.add(absence.time()));
         excuses.sort(Comparator.comparingLong(Outage::fromNanos));
         long dueNanos = dueNanos(delay, excuses);
         return delay.lackedAtNanos() > dueNanos
@@ -85,20 +86,5 @@ public final class LagJudge {
             }
         }
         return TwoSeconds.end(sinceNanos, excuses);
-    }
-
-    /** When nobody can say which replica is under a fault, one may be behind, so long as another is not. */
-    private boolean mayBeAVictim(Delay delay, List<Delay> all) {
-        if (delay.node() == null || dueNanos(delay, unknownVictims) < delay.lackedAtNanos()) {
-            return false;
-        }
-        long behindAtOnce = all.stream()
-                .filter(other -> other.role() == delay.role())
-                .filter(other -> other.stampNanos() + TwoSeconds.NANOS <= delay.lackedAtNanos()
-                        && delay.lackedAtNanos() <= other.lackedAtNanos())
-                .map(Delay::node)
-                .distinct()
-                .count();
-        return behindAtOnce < cluster.nodes(delay.role()).size();
     }
 }

@@ -3,7 +3,9 @@ package meridian.harness.report;
 import java.util.Formatter;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import meridian.harness.watch.Findings;
 
 /** A report for people. The figures that matter most come last, where a terminal leaves them in view. */
 public final class Summary {
@@ -104,7 +106,7 @@ public final class Summary {
         return String.format(
                 Locale.ROOT,
                 "%s %s: %d violations, %d unanswered, p99 %d us, worst wait %d ms",
-                report.passed() ? "PASSED" : "FAILED",
+                report.passed() ? "PASSED" : onlyTheLoadWasLate(report) ? "NOT SHOWN" : "FAILED",
                 report.name(),
                 report.violationCounts().values().stream()
                         .mapToLong(Long::longValue)
@@ -112,6 +114,11 @@ public final class Summary {
                 report.unanswered(),
                 report.latencyUs().p99(),
                 report.latencyUs().max() / 1_000);
+    }
+
+    private static boolean onlyTheLoadWasLate(Report report) {
+        return report.unanswered() == 0
+                && report.violationCounts().keySet().equals(Set.of(Findings.Kind.LOAD_LATE.name()));
     }
 
     private static String latency(Report.Latency micros) {

@@ -13,6 +13,8 @@ public final class Findings {
         PROCESS_ENDED,
         FAULT_DID_NOT_LAND,
         NOT_RECOVERED,
+        SLOW_RECOVERY,
+        LOAD_LATE,
         NOT_FENCED,
         FENCED_WITHOUT_CAUSE,
         NO_FINAL_HASH,

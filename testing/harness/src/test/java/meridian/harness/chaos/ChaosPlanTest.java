@@ -2,8 +2,11 @@ package meridian.harness.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
 import org.junit.jupiter.api.Test;
@@ -16,6 +19,27 @@ class ChaosPlanTest {
     void aSeedAlwaysDrawsTheSameSchedule() {
         assertThat(plan(7)).isEqualTo(plans.get(7));
         assertThat(plan(7).faults()).isNotEqualTo(plans.get(8).faults());
+    }
+
+    /** If this fails, a seed that once showed a bug no longer does. Undo the change, and leave the number alone. */
+    @Test
+    void aSeedKeepsItsScheduleFromBuildToBuild() {
+        CRC32 schedules = new CRC32();
+        for (Workload plan : plans) {
+            plan.phases()
+                    .forEach(phase -> note(
+                            schedules,
+                            phase.arrivals(),
+                            Math.round(phase.priceMovePct() * 1e6),
+                            phase.slowReaderShare()));
+            plan.faults().forEach(fault -> note(schedules, fault.atS(), fault.action(), fault.target(), fault.forS()));
+        }
+
+        assertThat(schedules.getValue()).isEqualTo(3_861_261_632L);
+    }
+
+    private static void note(CRC32 schedules, Object... facts) {
+        schedules.update(Arrays.toString(facts).getBytes(StandardCharsets.US_ASCII));
     }
 
     @Test

@@ -29,7 +29,7 @@ class LagJudgeTest {
             Layout.SPREAD.in(Path.of("unused")).basePort(1_000).build();
     private final Health health = new Health(cluster, cluster.nodes(NodeRole.MATCHING));
     private final long startNanos = RunClock.now() - 20 * SECOND;
-    private final List<Outage> unknownVictims = new ArrayList<>();
+    private final List<Absence> absences = new ArrayList<>();
 
     @ParameterizedTest
     @EnumSource(names = {"MARKETDATA", "DROPCOPY"})
@@ -90,18 +90,17 @@ class LagJudgeTest {
     }
 
     @Test
-    void inARollOneRiskReplicaMayBeBehindButNotAll() {
-        unknownVictims.add(new Outage(startNanos + 12 * SECOND, startNanos + 25 * SECOND));
-        Delay first = delay(NodeRole.RISK, "risk-1", -5, 17);
+    void inARollARiskReplicaMayBeBehindOnlyInItsOwnTurn() {
+        absences.add(new Absence("risk-1", new Outage(startNanos + 12 * SECOND, startNanos + 25 * SECOND)));
 
-        assertThat(judge(first, delay(NodeRole.RISK, "risk-2", 18, 22))).isEmpty();
-        assertThat(judge(first, delay(NodeRole.RISK, "risk-2", 14, 18))).isNotEmpty();
+        assertThat(judge(delay(NodeRole.RISK, "risk-1", -5, 17))).isEmpty();
+        assertThat(judge(delay(NodeRole.RISK, "risk-2", 18, 22))).isNotEmpty();
         assertThat(judge(delay(NodeRole.RISK, "risk-1", 13, 28))).isNotEmpty();
     }
 
     private Map<String, Long> judge(Delay... delays) {
         Findings findings = new Findings();
-        new LagJudge(cluster, health, TIMELINE, startNanos, List.of(), unknownVictims).judge(List.of(delays), findings);
+        new LagJudge(cluster, health, TIMELINE, startNanos, List.of(), absences).judge(List.of(delays), findings);
         return findings.counts();
     }
 
