@@ -43,7 +43,7 @@ class PlantedBugsTest {
                 "next request"),
         NO_RESEND_TO_A_NEW_LEADER("cluster/stream", "stream/ingress/SequencerClient", "outbox.rewind();", "", "stuck"),
         ONE_SEQUENCER_IS_ENOUGH("cluster/stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", "the sequencers' history"),
-        SECOND_COPY_PASSED_ON("cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", "is not"),
+        SECOND_COPY_PASSED_ON("cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", "came in place of"),
         GAP_NOT_NOTICED("cluster/delivery", "delivery/ReplicaPair", "frame.first() <= position", "true", "two copies"),
         CLIENTS_KEPT_ACROSS_A_GAP(
                 "frontend/orders",
