@@ -42,8 +42,14 @@ class PlantedBugsTest {
                 "row == Table.ABSENT",
                 "next request"),
         NO_RESEND_TO_A_NEW_LEADER("cluster/stream", "stream/ingress/SequencerClient", "outbox.rewind();", "", "stuck"),
-        ONE_SEQUENCER_IS_ENOUGH("cluster/stream", "stream/relay/Quorum", "digest()) >= majority", "digest()) >= 1", "the sequencers' history"),
-        SECOND_COPY_PASSED_ON("cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", "came in place of"),
+        ONE_SEQUENCER_IS_ENOUGH(
+                "cluster/stream",
+                "stream/relay/Quorum",
+                "digest()) >= majority",
+                "digest()) >= 1",
+                "the sequencers' history"),
+        SECOND_COPY_PASSED_ON(
+                "cluster/delivery", "delivery/ReplicaPair", "if (sequence > before)", "if (true)", "came in place of"),
         GAP_NOT_NOTICED("cluster/delivery", "delivery/ReplicaPair", "frame.first() <= position", "true", "two copies"),
         CLIENTS_KEPT_ACROSS_A_GAP(
                 "frontend/orders",
@@ -51,10 +57,15 @@ class PlantedBugsTest {
                 "sendEverybodyAway(\"this front end has missed some output; log in again\");",
                 "",
                 "stuck"),
-        READERS_KEPT_ACROSS_A_GAP("frontend/common", "frontend/common/FrontEnd", "if (started) {", "if (false) {", "came in place of"),
+        READERS_KEPT_ACROSS_A_GAP(
+                "frontend/common", "frontend/common/FrontEnd", "if (started) {", "if (false) {", "came in place of"),
         CHECKSUM_IGNORED("cluster/delivery", "delivery/Frame", "bytes.getInt(0) == checksum()", "true", "is not"),
         DESKS_FORGOTTEN_BY_A_NEW_REPLICA(
-                "roles/gateway", "gateway/ResponseRouter", "session == null ? 0 : session.gatewayId()", "0", "two copies"),
+                "roles/gateway",
+                "gateway/ResponseRouter",
+                "session == null ? 0 : session.gatewayId()",
+                "0",
+                "two copies"),
         DEAD_FRONT_ENDS_SESSIONS_KEPT(
                 "roles/gateway",
                 "gateway/AbandonedSessions",
@@ -94,7 +105,11 @@ class PlantedBugsTest {
                 "",
                 "two witnesses"),
         IN_FLIGHT_LEAKS(
-                "frontend/orders", "frontend/orders/RequestFlow", "while (inFlight > 0)", "while (inFlight < 0)", "requests_in_flight");
+                "frontend/orders",
+                "frontend/orders/RequestFlow",
+                "while (inFlight > 0)",
+                "while (inFlight < 0)",
+                "requests_in_flight");
 
         private final Path source;
         private final String right;
