@@ -209,6 +209,7 @@
     <field name="tierQuantity" id="25" type="int64"/>
     <field name="maxOpenInterest" id="26" type="int64"/>
     <field name="impactNotional" id="27" type="int64"/>
+    <field name="observedAt" id="28" type="int64" sinceVersion="2"/>
   </sbe:message>
   <sbe:message name="OpenAccount" id="22">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -285,6 +286,7 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int16"/>
     <field name="price" id="3" type="int64"/>
+    <field name="observedAt" id="4" type="int64" sinceVersion="2"/>
   </sbe:message>
 
   <!-- Records that the venue's own nodes put into the sequence. -->
@@ -302,6 +304,7 @@
     <field name="incarnation" id="1" type="int32"/>
     <field name="oldestRules" id="2" type="uint8"/>
     <field name="newestRules" id="3" type="uint8"/>
+    <field name="heapMegabytes" id="4" type="int32" sinceVersion="2"/>
   </sbe:message>
   <sbe:message name="Fence" id="63">
     <field name="firstDivergentSequence" id="1" type="int64"/>

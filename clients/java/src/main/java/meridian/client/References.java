@@ -11,8 +11,8 @@ public final class References {
 
     /**
      * A positive number of up to 18 digits, without leading zeros, stands for itself. Any other text stands for the first eight bytes of its
-     * SHA-256, big-endian, without their top bit. The chance that it meets one of the ten million references that the venue
-     * remembers is 10^-12.
+     * SHA-256, big-endian, without their top bit. The chance that it meets one of ten million earlier references
+     * is 10^-12.
      */
     public static long of(String text) {
         if (text.isBlank()) {

@@ -23,6 +23,7 @@ final class Announcer {
     private static final long ALIVE_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long GENESIS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int FIRST_WITNESSES = 3;
+    private static final int HEAP_MEGABYTES = (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() >> 20);
 
     private final Node node;
     private final Ingress ingress;
@@ -49,6 +50,7 @@ final class Announcer {
                 .incarnation(node.incarnation())
                 .oldestRules((short) 1)
                 .newestRules((short) Core.newestRules())
+                .heapMegabytes(HEAP_MEGABYTES)
                 .encodedLength());
     }
 

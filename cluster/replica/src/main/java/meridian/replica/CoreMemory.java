@@ -10,28 +10,28 @@ import meridian.platform.memory.HeapKeeper;
  * a full venue would fit.
  */
 final class CoreMemory {
-    /** At the worst prices, and with a second copy for a fence or a market data snapshot. See docs/deploying.md. */
-    static final long HEAP_BYTES_PER_ORDER = 1_500;
-    /** Everything but orders: accounts, positions, recent output, and garbage that has not been collected. */
-    private static final long OTHER_HEAP_BYTES = 1L << 30;
-
     private final HeapKeeper keeper;
     private volatile WeakReference<Core> givenUp = new WeakReference<>(null);
     private volatile long stateBytes;
     private volatile int openOrders;
     private volatile int capacity;
+    private volatile long footprintBytes;
+    private volatile long roomBytes;
+    private volatile long heapNeededBytes;
 
     CoreMemory(Node node) {
         keeper = new HeapKeeper(node.heap(), node.config().id(), node.admin());
         node.admin().gauge("state_bytes", "Memory that the core's state lies in", () -> stateBytes);
         node.admin().gauge("open_orders", "Orders open on the whole venue", () -> openOrders);
         node.admin().gauge("capacity", "The most orders that may be open", () -> capacity);
+        node.admin().gauge("footprint_bytes", "The most memory that the state can have taken", () -> footprintBytes);
+        node.admin().gauge("room_bytes", "The footprint beyond which the venue refuses to grow", () -> roomBytes);
         node.admin().gauge("heap_max_bytes", "The most that the heap can grow to", Runtime.getRuntime()::maxMemory);
         node.admin()
                 .gauge(
                         "heap_needed_bytes",
                         "The heap that a venue filled to its capacity could take",
-                        () -> OTHER_HEAP_BYTES + capacity * HEAP_BYTES_PER_ORDER);
+                        () -> heapNeededBytes);
         node.admin()
                 .gauge(
                         "old_core_held",
@@ -49,6 +49,9 @@ final class CoreMemory {
         stateBytes = core.stateBytes();
         openOrders = core.openOrders();
         capacity = core.capacity();
+        footprintBytes = core.footprintBytes();
+        roomBytes = core.roomBytes();
+        heapNeededBytes = core.heapNeededBytes();
         keeper.poll(nowNanos, stateBytes);
     }
 }

@@ -23,7 +23,10 @@ record CoreSummary(
         NodeView announced,
         long stateBytes,
         int openOrders,
-        int capacity) {
+        int capacity,
+        long footprintBytes,
+        long roomBytes,
+        long heapNeededBytes) {
 
     static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer) {
         ControlView control = core.control();
@@ -40,6 +43,9 @@ record CoreSummary(
                 control.node(nodeId),
                 core.stateBytes(),
                 core.openOrders(),
-                core.capacity());
+                core.capacity(),
+core.footprintBytes(),
+core.roomBytes(),
+core.heapNeededBytes());
     }
 }

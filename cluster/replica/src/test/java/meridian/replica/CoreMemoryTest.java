@@ -38,6 +38,7 @@ class CoreMemoryTest {
     void twoCoresFullOfTheCostliestOrdersFitTheHeapThatIsAskedFor() {
         openVenue();
         long bytesBefore = core.stateBytes();
+        long footprintBefore = core.footprintBytes();
 
         for (int trader = 0; trader < TRADERS; trader++) {
             for (int book = 1; book <= BOOKS; book++) {
@@ -55,7 +56,8 @@ class CoreMemoryTest {
 
         assertThat(core.openOrders()).isEqualTo(TRADERS * BOOKS);
         long bytesPerOrder = (core.stateBytes() - bytesBefore) / core.openOrders();
-        assertThat(2 * bytesPerOrder).isLessThanOrEqualTo(CoreMemory.HEAP_BYTES_PER_ORDER);
+        assertThat(bytesPerOrder).isLessThanOrEqualTo((core.footprintBytes() - footprintBefore) / core.openOrders());
+        assertThat(2 * core.stateBytes()).isLessThanOrEqualTo(core.heapNeededBytes());
     }
 
     private void openVenue() {

@@ -135,6 +135,26 @@ public final class Core extends ExchangeView implements RecordHandler {
         return state.store.spares.takenBytes();
     }
 
+    /** The most memory that the state can have taken, by the rules' reckoning. It is the same in every copy. */
+    public long footprintBytes() {
+        return state.footprint.bytes();
+    }
+
+    /** The most that the footprint may come to, given the smallest heap that a replica has announced. */
+    public long roomBytes() {
+        return state.footprint.room();
+    }
+
+    /** The heap with which the venue, as it is now, could be filled to its capacity for orders. */
+    public long heapNeededBytes() {
+        return state.footprint.heapNeededBytes();
+    }
+
+    /** How many accounts and positions this copy has looked at to work out margins and the cover. */
+    public long visits() {
+        return state.visits;
+    }
+
     /** Checks every record and recomputes the state hash. It takes as long as a snapshot. */
     public void verify() {
         state.store.verify();
@@ -152,7 +172,9 @@ public final class Core extends ExchangeView implements RecordHandler {
      */
     public static Core readSnapshot(InputStream in, OutputHandler handler) throws IOException {
         State state = new State();
-        return new Core(state, Snapshot.read(state.store, in), handler);
+        Core core = new Core(state, Snapshot.read(state.store, in), handler);
+        core.trading.margin().refreshAll();
+        return core;
     }
 
     /** One line for each record, as {@code table key: field=value ...}, in an order that depends only on content. */

@@ -54,8 +54,10 @@ final class NodeRecords {
         if (!Nodes.inRange(node)) {
             return;
         }
-        if (input.isWhole(NodeAliveDecoder.TEMPLATE_ID, NodeAliveDecoder.BLOCK_LENGTH)) {
+        if (input.isWhole(NodeAliveDecoder.TEMPLATE_ID, NodeAliveDecoder.heapMegabytesEncodingOffset())) {
+            input.zeroIfAbsent(NodeAliveDecoder.heapMegabytesEncodingOffset(), NodeAliveDecoder.BLOCK_LENGTH);
             state.nodes.announce(node, alive, state.venue.nowNanos());
+            state.footprint.onAnnouncement();
         } else if (input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.BLOCK_LENGTH)) {
             liquidations.onLiquidate(liquidate);
         } else if (input.isWhole(SnapshotMarkerDecoder.TEMPLATE_ID, SnapshotMarkerDecoder.BLOCK_LENGTH)) {

@@ -45,9 +45,6 @@ import meridian.protocol.sbe.WithdrawDecoder;
 
 /** Checks a session's request in the ways common to all, hands it on, and sees that it gets its one outcome. */
 final class Requests {
-    /** Version 1 of the schema ended here. */
-    private static final int DISPLAY_OFFSET = NewOrderDecoder.displayQuantityEncodingOffset();
-
     private static final int BYTES_PER_UNIT = 64;
 
     /** @param shortestBlock the length of its version-1 fields */
@@ -86,11 +83,14 @@ final class Requests {
         routeMembers(admin.members());
         routeTreasury(admin.treasury());
         routeControl(admin.control());
-        route(
+        routeExtended(
                 IndexPriceDecoder.TEMPLATE_ID,
+                IndexPriceDecoder.observedAtEncodingOffset(),
                 IndexPriceDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Operator) | bit(SessionKind.PriceFeed),
-                withDone(input.bind(new IndexPriceDecoder()::wrap), trading.indexPrices()::onIndexPrice));
+                withDone(
+                        input.bind(new IndexPriceDecoder()::wrap),
+                        price -> trading.indexPrices().onIndexPrice(price, session.kind())));
     }
 
     void onRequest(int sessionId) {
@@ -165,11 +165,12 @@ final class Requests {
         ReplaceRequest replace = input.bindRequest(ReplaceRequest::new);
         MassCancelDecoder massCancel = input.bind(new MassCancelDecoder()::wrap);
 
-        templates[NewOrderDecoder.TEMPLATE_ID] =
-                new Template(DISPLAY_OFFSET, NewOrderDecoder.BLOCK_LENGTH, traders, id -> {
-                    input.zeroIfAbsent(DISPLAY_OFFSET);
-                    return entry.onNewOrder(ticket, id, newOrder);
-                });
+        routeExtended(
+                NewOrderDecoder.TEMPLATE_ID,
+                NewOrderDecoder.displayQuantityEncodingOffset(),
+                NewOrderDecoder.BLOCK_LENGTH,
+                traders,
+                id -> entry.onNewOrder(ticket, id, newOrder));
         route(
                 CancelOrderDecoder.TEMPLATE_ID,
                 CancelOrderDecoder.BLOCK_LENGTH,
@@ -193,11 +194,12 @@ final class Requests {
                 ListAssetDecoder.BLOCK_LENGTH,
                 new ListAssetDecoder()::wrap,
                 markets::onListAsset);
-        operator(
+        routeExtended(
                 ListInstrumentDecoder.TEMPLATE_ID,
+                ListInstrumentDecoder.observedAtEncodingOffset(),
                 ListInstrumentDecoder.BLOCK_LENGTH,
-                new ListInstrumentDecoder()::wrap,
-                markets::onListInstrument);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new ListInstrumentDecoder()::wrap), markets::onListInstrument));
         operator(
                 SetInstrumentStatusDecoder.TEMPLATE_ID,
                 SetInstrumentStatusDecoder.BLOCK_LENGTH,
@@ -278,6 +280,14 @@ final class Requests {
 
     private void route(int templateId, int blockLength, int senders, Handler handler) {
         templates[templateId] = new Template(blockLength, blockLength, senders, handler);
+    }
+
+    /** For a message whose last field came after version 1 of the schema. */
+    private void routeExtended(int templateId, int lastField, int blockLength, int senders, Handler handler) {
+        templates[templateId] = new Template(lastField, blockLength, senders, clientOrderId -> {
+            input.zeroIfAbsent(lastField, blockLength);
+            return handler.on(clientOrderId);
+        });
     }
 
     private <D> Handler withDone(D decoder, Function<D, RejectReason> handler) {

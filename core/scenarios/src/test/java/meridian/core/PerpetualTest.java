@@ -77,7 +77,7 @@ class PerpetualTest {
         bob.hears("cancelled #3: 1 MarkMoved");
 
         // One that the index price does not reach goes when it is met.
-        carol.buys(1).at(100);
+        carol.buys(10).at(100);
         send.index(PERPETUAL, 96);
         send.index(PERPETUAL, 94);
         bob.hears();

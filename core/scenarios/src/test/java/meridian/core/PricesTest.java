@@ -1,5 +1,7 @@
 package meridian.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static meridian.core.fixture.Exchange.COIN;
 import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.PERPETUAL;
@@ -16,6 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PricesTest {
     private static final long SECOND_NANOS = 1_000_000_000;
+    /** In the funding index's millionths of a price unit. */
+    private static final long AN_HOURS_INTEREST = MARK * 100 / 8;
 
     private final Exchange exchange = Exchange.bitcoin(terms -> {});
     private final Trader maker = exchange.trader(PERPETUAL, 100_000_000 * USD);
@@ -69,17 +73,43 @@ class PricesTest {
     }
 
     @Test
-    void soIsTheSameFallInStepsTooLargeToBelieveAlone() {
+    void theSameFallInStepsTooLargeToBelieveAloneIsFollowedAMessageBehind() {
         for (int step = 1; step <= 12; step++) {
-            long index = MARK - MARK * step / 36;
             exchange.send.advance(5 * SECOND_NANOS);
-            exchange.send.index(PERPETUAL, index);
-            assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(step == 1 ? MARK : index);
-            assertThat(exchange.core.instrument(PERPETUAL).staleIndex()).isEqualTo(step == 1);
-        }
+            exchange.send.index(PERPETUAL, MARK - MARK * step / 36);
 
+            assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK - MARK * (step - 1) / 36);
+            assertThat(exchange.core.instrument(PERPETUAL).staleIndex()).isTrue();
+        }
         exchange.send.index(PERPETUAL, 1);
-        exchange.expectOperator("rejected: SuspectIndex 0");
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK - MARK * 12 / 36);
+    }
+
+    @Test
+    void oneWildPriceStraightAfterATrueJumpMovesNothing() {
+        exchange.jump(PERPETUAL, MARK * 95 / 100);
+
+        exchange.send.index(PERPETUAL, MARK * 86 / 100);
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK * 95 / 100);
+    }
+
+    @Test
+    void norDoesOneThatConfirmsAJumpGoBeyondIt() {
+        exchange.send.index(PERPETUAL, MARK * 95 / 100);
+
+        exchange.send.index(PERPETUAL, MARK * 86 / 100);
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK * 95 / 100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K12: one feed's two wrong prices look like a true jump", withExceptions = AssertionError.class)
+    void twoWildPricesFromOneFeedMoveNothing() {
+        exchange.send.index(PERPETUAL, MARK / 2);
+        exchange.send.index(PERPETUAL, MARK / 2);
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
     }
 
     @Test
@@ -99,10 +129,8 @@ class PricesTest {
     }
 
     @Test
-    void oneLotCannotMoveTheMark() {
-        maker.buys(100 * COIN).at(MARK - 12_000);
-        maker.sells(100 * COIN).at(MARK + 12_000);
-        exchange.trader(PERPETUAL, 10 * USD).buys(1).at(MARK + 11_999);
+    void noOrderMovesTheMark() {
+        maker.buys(100 * COIN).at(MARK + 30_000);
 
         feed(exchange, MARK, 60);
 
@@ -110,32 +138,42 @@ class PricesTest {
     }
 
     @Test
+    void oneLotCannotMoveTheFunding() {
+        maker.buys(100 * COIN).at(MARK - 12_000);
+        maker.sells(100 * COIN).at(MARK + 12_000);
+        exchange.trader(PERPETUAL, 10 * USD).buys(1).at(MARK + 11_999);
+
+        feed(exchange, MARK, 360);
+
+        assertThat(exchange.core.instrument(PERPETUAL).fundingIndex()).isEqualTo(AN_HOURS_INTEREST);
+    }
+
+    @Test
+    void norCanAnOrderThatIsSmallBesideTheOpenInterest() {
+        maker.sells(80 * COIN).at(MARK);
+        exchange.trader(PERPETUAL, 1_000_000 * USD).buys(80 * COIN).at(MARK);
+        maker.buys(COIN / 5).at(MARK + 30_000);
+
+        feed(exchange, MARK, 360);
+
+        assertThat(exchange.core.instrument(PERPETUAL).fundingIndex()).isEqualTo(AN_HOURS_INTEREST);
+    }
+
+    @Test
     void norCanALargeOrderThatIsShownOnlyAsEachPriceArrives() {
-        for (int round = 0; round < 20; round++) {
+        for (int round = 0; round < 360; round++) {
             long bid = maker.buys(100 * COIN).at(MARK + 30_000);
             feed(exchange, MARK, 1);
             maker.cancels(bid);
         }
-        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
+        assertThat(exchange.core.instrument(PERPETUAL).fundingIndex()).isEqualTo(AN_HOURS_INTEREST);
 
         maker.buys(100 * COIN).at(MARK + 30_000);
-        feed(exchange, MARK, 3);
-        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK + 7_500);
-    }
+        feed(exchange, MARK, 360);
 
-    @Test
-    void aCheapCoinsPremiumDiesAway() {
-        Exchange cheap = Exchange.bitcoin(terms -> terms.referencePrice(2_000).impactNotional(1));
-        Trader quoter = cheap.trader(PERPETUAL, 1_000 * USD);
-        quoter.buys(COIN).at(2_009);
-        quoter.sells(COIN).at(2_011);
-        feed(cheap, 2_000, 30);
-        assertThat(cheap.core.markPrice(PERPETUAL)).isGreaterThan(2_005);
-
-        cheap.send.massCancel(quoter.session(), 0);
-        feed(cheap, 2_000, 30);
-
-        assertThat(cheap.core.markPrice(PERPETUAL)).isEqualTo(2_000);
+        // A premium of 0.5% is fifty times the interest, and counts from the second price.
+        assertThat(exchange.core.instrument(PERPETUAL).fundingIndex())
+                .isEqualTo(2 * AN_HOURS_INTEREST + 50 * AN_HOURS_INTEREST * 359 / 360);
     }
 
     @ParameterizedTest(name = "every {0} s at a price of {1}")

@@ -53,9 +53,9 @@ class WorkedExamplesTest {
             send.index(PERPETUAL, 50_000);
         }
 
-        exchange.expectFeed(PERPETUAL, "Open on rules 2: index 50000, mark 50100, funding 13125000");
-        assertThat(alice.margin().equity()).isEqualTo(60_868);
-        assertThat(bob.margin().equity()).isEqualTo(999_131);
+        exchange.expectFeed(PERPETUAL, "Open on rules 2: index 50000, mark 50000, funding 13125000");
+        assertThat(alice.margin().equity()).isEqualTo(59_868);
+        assertThat(bob.margin().equity()).isEqualTo(1_000_131);
         alice.has(DOLLARS, 60_000, 0);
 
         alice.sells(1).at(50_100);

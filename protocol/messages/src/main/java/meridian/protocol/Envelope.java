@@ -1,5 +1,9 @@
 package meridian.protocol;
 
+import meridian.protocol.sbe.ListInstrumentDecoder;
+
+import meridian.protocol.sbe.IndexPriceDecoder;
+
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import meridian.protocol.sbe.DoneDecoder;
@@ -84,6 +88,18 @@ public final class Envelope {
 
     public static void setDeadline(MutableDirectBuffer request, int offset, long venueNanos) {
         request.putLong(offset + DEADLINE_OFFSET, venueNanos, LITTLE_ENDIAN);
+    }
+
+    /** Gives an index price or a listing the time at which its price was observed, unless it has one. */
+    public static void stampObservation(MutableDirectBuffer request, int offset, int length, long venueNanos) {
+        int field = HEADER_BYTES + switch (templateId(request, offset)) {
+                    case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
+                    case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.observedAtEncodingOffset();
+                    default -> length;
+                };
+        if (length >= field + Long.BYTES && request.getLong(offset + field) == 0) {
+            request.putLong(offset + field, venueNanos, LITTLE_ENDIAN);
+        }
     }
 
     public static long sequence(DirectBuffer response, int offset) {

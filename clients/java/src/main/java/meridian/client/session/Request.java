@@ -26,11 +26,12 @@ final class Request {
         packetBytes = Soup.data(packet, Soup.UNSEQUENCED_DATA, message, offset, length);
     }
 
-    /** Fills in the client order ID, and a deadline of 0. */
+    /** Fills in the client order ID, and a deadline or a time of observation of 0. */
     void stamp(long id, long nowNanos, long venueNanos) {
         clientOrderId = id;
         madeNanos = nowNanos;
         packet.putLong(1 + Envelope.REQUEST_ID_OFFSET, id, LITTLE_ENDIAN);
+        Envelope.stampObservation(packet, 1, packetBytes - 1, venueNanos);
         if (Envelope.lacksDeadline(packet, 1, packetBytes - 1)) {
             Envelope.setDeadline(packet, 1, venueNanos + OrderEntry.ORDER_LIFETIME_NANOS);
         }

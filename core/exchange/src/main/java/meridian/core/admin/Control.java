@@ -1,5 +1,7 @@
 package meridian.core.admin;
 
+import meridian.core.state.Footprint;
+
 import meridian.core.rules.RuleVersions;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
@@ -22,11 +24,13 @@ public final class Control {
 
     private final Venue venue;
     private final Nodes nodes;
+    private final Footprint footprint;
     private final Members members;
 
     public Control(State state, Members members) {
         this.venue = state.venue;
         this.nodes = state.nodes;
+        this.footprint = state.footprint;
         this.members = members;
     }
 
@@ -65,6 +69,9 @@ public final class Control {
     public RejectReason onSetCapacity(SetCapacityDecoder request) {
         if (!Markets.within(request.maxOpenOrders(), 1, MAX_CAPACITY)) {
             return RejectReason.InvalidField;
+        }
+        if (request.maxOpenOrders() > venue.capacity() && !footprint.fitsCapacity(request.maxOpenOrders())) {
+            return RejectReason.VenueFull;
         }
         venue.setCapacity(request.maxOpenOrders());
         return null;

@@ -1,5 +1,9 @@
 package meridian.core.admin;
 
+import meridian.core.state.DistrustedBooks;
+
+import meridian.core.state.Footprint;
+
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -32,12 +36,16 @@ public final class Markets {
     private final Venue venue;
     private final Assets assets;
     private final Instruments instruments;
+    private final Footprint footprint;
+    private final DistrustedBooks distrusted;
     private final Feed feed;
 
     public Markets(State state, Feed feed) {
         this.venue = state.venue;
         this.assets = state.assets;
         this.instruments = state.instruments;
+        this.footprint = state.footprint;
+        this.distrusted = state.distrusted;
         this.feed = feed;
     }
 
@@ -55,6 +63,9 @@ public final class Markets {
         if (ids(assets).anyMatch(asset -> Arrays.equals(assets.symbol(asset), symbol))) {
             return RejectReason.DuplicateSymbol;
         }
+        if (!footprint.addAsset()) {
+            return RejectReason.VenueFull;
+        }
         assets.list(request);
         return null;
     }
@@ -68,10 +79,13 @@ public final class Markets {
         if (!limits.areMet()) {
             return RejectReason.InvalidField;
         }
-        if (listing.kind() == InstrumentKind.Perpetual && !fitsBudget(limits.atMaxPrice(listing.maxOpenInterest()))) {
+        boolean perpetual = listing.kind() == InstrumentKind.Perpetual;
+        if (perpetual && !fitsBudget(limits.atMaxPrice(listing.maxOpenInterest())) || !footprint.addInstrument(perpetual)) {
             return RejectReason.VenueFull;
         }
-        feed.updated(instruments.list(listing, limits.multiplier(), limits.divisor(), limits.baseAtoms(), venue));
+        Instrument listed = instruments.list(listing, limits.multiplier(), limits.divisor(), limits.baseAtoms(), venue);
+        distrusted.onChange(listed);
+        feed.updated(listed);
         return null;
     }
 
@@ -86,7 +100,12 @@ public final class Markets {
         if (instrument.status() == InstrumentStatus.Delisted) {
             return RejectReason.InstrumentNotOpen;
         }
+        boolean settlesPositions = request.status() == InstrumentStatus.Delisted && instrument.openInterest() > 0;
+        if (settlesPositions && !instrument.trustsIndex(venue.nowNanos())) {
+            return RejectReason.StaleIndex;
+        }
         instrument.setStatus(request.status());
+        distrusted.onChange(instrument);
         feed.updated(instrument);
         return null;
     }

@@ -1,5 +1,7 @@
 package meridian.core.admin;
 
+import meridian.core.state.Footprint;
+
 import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
@@ -34,6 +36,7 @@ public final class Members {
     private final Accounts accounts;
     private final Sessions sessions;
     private final Logins logins;
+    private final Footprint footprint;
     private final Account account;
     private final Session session;
     private final MassCancels cancels;
@@ -44,6 +47,7 @@ public final class Members {
         this.accounts = state.accounts;
         this.sessions = state.sessions;
         this.logins = state.logins;
+        this.footprint = state.footprint;
         this.account = new Account(accounts);
         this.session = new Session(sessions);
         this.cancels = cancels;
@@ -61,6 +65,9 @@ public final class Members {
         }
         if (request.clearingSessionId() != 0 && !sessions.isClearing(request.clearingSessionId())) {
             return RejectReason.UnknownSession;
+        }
+        if (!footprint.fitsAccount(request.accountId())) {
+            return RejectReason.VenueFull;
         }
         account.open(request.accountId(), request.clearingSessionId(), request.maxOpenOrders(), request.maxIcebergs());
         return null;
@@ -84,6 +91,9 @@ public final class Members {
         int accountId = trader ? request.accountId() : 0;
         if (trader && !account.find(accountId)) {
             return RejectReason.UnknownAccount;
+        }
+        if (!footprint.fitsSession(sessionId)) {
+            return RejectReason.VenueFull;
         }
         if (trader && account.firstSession() == 0) {
             account.setFirstSession(sessionId);

@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import meridian.core.state.Assets;
 import meridian.core.state.State;
 import meridian.core.trading.Margin;
-import meridian.core.trading.Shortfalls;
+import meridian.core.trading.Cover;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -17,10 +17,12 @@ public final class Treasury {
 
     private final State state;
     private final Margin margin;
+    private final Cover cover;
 
     public Treasury(State state, Margin margin) {
         this.state = state;
         this.margin = margin;
+        this.cover = new Cover(state, margin);
     }
 
     public RejectReason onDeposit(DepositDecoder request) {
@@ -40,7 +42,10 @@ public final class Treasury {
         if (reference <= 0) {
             return RejectReason.InvalidField;
         }
-        RejectReason refusal = state.transfers.remembers(reference) ? RejectReason.DuplicateReference : transfer.get();
+        if (state.transfers.remembers(reference)) {
+            return RejectReason.DuplicateReference;
+        }
+        RejectReason refusal = state.footprint.fitsTransfer() ? transfer.get() : RejectReason.VenueFull;
         if (refusal == null) {
             state.transfers.remember(reference);
         }
@@ -70,10 +75,13 @@ public final class Treasury {
         if (refusal != null) {
             return refusal;
         }
+        if (!fees && asset == Assets.MARGIN_ASSET && margin.isUnpriced(account)) {
+            return RejectReason.StaleIndex;
+        }
         if (fees ? amount > state.assets.fees(asset) : !margin.hasFree(account, asset, amount)) {
             return RejectReason.InsufficientFunds;
         }
-        if (Shortfalls.cover(state, margin) < (fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
+        if (cover.amount() < (fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
             return RejectReason.VenueShortfall;
         }
         if (fees) {

@@ -31,6 +31,7 @@ public final class Account extends Cursor {
     private static final Column INDEX_ENTRIES = LAYOUT.derived("indexEntries", Layout.ID_BITS + 2);
 
     private static final Column HAS_RINGS = LAYOUT.derived("hasRings", Layout.FLAG_BITS);
+    private static final Column POSITIONS = LAYOUT.derived("positions", Layout.SHORT_ID_BITS);
 
     private final Accounts table;
 
@@ -51,6 +52,7 @@ public final class Account extends Cursor {
 
     public void open(int id, int clearingSession, int maxOpenOrders, int maxIcebergs) {
         moveTo(table.insert(id));
+        table.derive(id);
         set(CLEARING_SESSION, clearingSession);
         set(MAX_OPEN_ORDERS, maxOpenOrders);
         set(MAX_ICEBERGS, maxIcebergs);
@@ -106,6 +108,15 @@ public final class Account extends Cursor {
         set(HAS_RINGS, hasRings);
     }
 
+    /** Whether it has no position anywhere. */
+    public boolean isFlat() {
+        return !is(POSITIONS);
+    }
+
+    public void countPositions(int change) {
+        add(POSITIONS, change);
+    }
+
     public int maxIcebergs() {
         return getInt(MAX_ICEBERGS);
     }
@@ -144,9 +155,24 @@ public final class Account extends Cursor {
 
     /** The most by which that estimate can be wrong now. */
     public long doubt(Drift drift) {
-        long parts = drift.since(get(LAP));
+        return doubt(drift, 0);
+    }
+
+    /** The same, once the marks have drifted this much further. */
+    public long doubt(Drift drift, long moreParts) {
+        long parts = age(drift) + moreParts;
         boolean bounded = parts <= Drift.LIMIT && get(SENSITIVITY) < SENSITIVITY.ones();
         return bounded ? get(SENSITIVITY) * (parts + 2) : Long.MAX_VALUE;
+    }
+
+    /** How far the marks may have drifted since the estimate was exact. */
+    public long age(Drift drift) {
+        return drift.since(get(LAP));
+    }
+
+    /** Rises with every adjustment of the estimate, until it is made afresh. Is -1 once it can rise no more. */
+    public long revision() {
+        return get(SENSITIVITY) < SENSITIVITY.ones() ? get(SENSITIVITY) : -1;
     }
 
     /** Starts the estimate again from nothing. Should the lap not fit, an earlier one is as safe. */

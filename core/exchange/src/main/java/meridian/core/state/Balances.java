@@ -6,10 +6,12 @@ import meridian.core.store.Store;
 /** The table of {@link Balance}s, and the ways to use one in passing. */
 public final class Balances extends AccountTable {
     private final Assets assets;
+    private final AccountSet changed;
     private final Balance asked = new Balance(this);
 
-    Balances(Store store, Accounts accounts, Assets assets) {
-        super(store, Balance.LAYOUT, accounts);
+    Balances(Store store, Accounts accounts, Assets assets, AccountSet changed) {
+        super(store, Balance.LAYOUT, accounts, accounts.places);
+        this.changed = changed;
         this.assets = assets;
     }
 
@@ -28,6 +30,9 @@ public final class Balances extends AccountTable {
         long after = asked.credit(amount);
         if ((before | after) < 0) {
             assets.addOverdrawn(asset, Math.min(0, before) - Math.min(0, after));
+        }
+        if (asset == Assets.MARGIN_ASSET) {
+            changed.add(account);
         }
         return after;
     }

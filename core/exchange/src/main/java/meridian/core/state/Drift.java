@@ -20,6 +20,7 @@ public final class Drift {
     private final Venue venue;
     private final Instruments instruments;
     private int marksInLap;
+    private long moves = 1;
 
     Drift(Venue venue, Instruments instruments) {
         this.venue = venue;
@@ -38,6 +39,11 @@ public final class Drift {
         return venue.driftLead() - lap;
     }
 
+    /** Rises whenever any mark or funding index changes, and is never 0. */
+    public long moves() {
+        return moves;
+    }
+
     public void onNewMark(Instrument perpetual, long markBefore) {
         advance(perpetual, Math.abs(perpetual.referencePrice() - markBefore) * Arithmetic.MILLION, markBefore);
     }
@@ -48,6 +54,7 @@ public final class Drift {
 
     /** @param move in millionths of a price unit */
     private void advance(Instrument perpetual, long move, long mark) {
+        moves += move == 0 ? 0 : 1;
         long parts = Math.min(LIMIT, Arithmetic.floor(move, PARTS + PARTS / 4, mark * Arithmetic.MILLION)) + 1;
         perpetual.setDrift(Math.max(perpetual.drift(), lap()) + parts);
         long lead = Math.max(venue.driftLead(), perpetual.drift());

@@ -200,11 +200,12 @@ public final class Instrument extends Cursor {
         return get(INDEX_PRICE);
     }
 
-    public void setIndexPrice(long price, long nowNanos) {
+    public void setIndexPrice(long price, long observedNanos) {
         set(INDEX_PRICE, price);
-        set(INDEX_TIME, nowNanos);
+        set(INDEX_TIME, observedNanos);
     }
 
+    /** When the index was observed, which is before it was set. */
     public long indexTimeNanos() {
         return get(INDEX_TIME);
     }
@@ -228,7 +229,17 @@ public final class Instrument extends Cursor {
     }
 
     public boolean hasLiveIndex(long nowNanos) {
-        return get(INDEX_TIMEOUT) > 0 && nowNanos - indexTimeNanos() <= get(INDEX_TIMEOUT) * 1_000_000;
+        return get(INDEX_TIMEOUT) > 0 && nowNanos <= indexLiveUntilNanos();
+    }
+
+    long indexLiveUntilNanos() {
+        return indexTimeNanos() + get(INDEX_TIMEOUT) * 1_000_000;
+    }
+
+    /** Whether a liquidation may close a position of this size. A suspect price in its favour may be the true one. */
+    public boolean allowsLiquidating(long size, long nowNanos) {
+        boolean reprieved = suspectPrice() != 0 && suspectPrice() > indexPrice() == size > 0;
+        return size != 0 && status() == InstrumentStatus.Open && !reprieved && hasLiveIndex(nowNanos);
     }
 
     /** In millionths of a price unit. */

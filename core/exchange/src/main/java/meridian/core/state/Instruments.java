@@ -137,9 +137,10 @@ public final class Instruments extends DenseTable {
         set(id, RULES, venue.rules());
         set(id, REFERENCE_PRICE, listing.referencePrice());
         set(id, INDEX_PRICE, listing.referencePrice());
-        set(id, INDEX_TIME, venue.nowNanos());
+        long observedNanos = listing.observedAt() == 0 ? venue.nowNanos() : listing.observedAt();
+        set(id, INDEX_TIME, Math.max(0, Math.min(observedNanos, venue.nowNanos())));
         derive(id);
-        pricing.list(listing);
+        pricing.list(listing, venue.nowNanos());
         if (byId[id].isPerpetual()) {
             pricing.startInterval(id, venue.nowNanos(), 0);
         }

@@ -21,6 +21,7 @@ public final class Nodes extends DenseTable {
     private static final Column INCARNATION = LAYOUT.signed("incarnation", Integer.SIZE);
     private static final Column OLDEST_RULES = LAYOUT.unsigned("oldestRules", Byte.SIZE);
     private static final Column NEWEST_RULES = LAYOUT.unsigned("newestRules", Byte.SIZE);
+    private static final Column HEAP = LAYOUT.signed("heapMegabytes", Integer.SIZE);
     private static final Column LAST_ALIVE = LAYOUT.number("lastAliveNanos");
     private static final Column OUTAGES_SINCE = LAYOUT.number("outageNanos");
 
@@ -38,6 +39,7 @@ public final class Nodes extends DenseTable {
         set(node, INCARNATION, alive.incarnation());
         set(node, OLDEST_RULES, alive.oldestRules());
         set(node, NEWEST_RULES, alive.newestRules());
+        set(node, HEAP, alive.heapMegabytes());
         set(node, LAST_ALIVE, nowNanos);
         set(node, OUTAGES_SINCE, 0);
     }
@@ -80,6 +82,10 @@ public final class Nodes extends DenseTable {
 
     public int newestRules(int node) {
         return getInt(node, NEWEST_RULES);
+    }
+
+    int heapMegabytes(int node) {
+        return getInt(node, HEAP);
     }
 
     public long lastAliveNanos(int node) {

@@ -6,9 +6,17 @@ import meridian.core.store.Store;
 /** The table of {@link Position}s. */
 public final class Positions extends AccountTable {
     private final Position asked = new Position(this);
+    private final Account owner;
 
     Positions(Store store, Accounts accounts) {
-        super(store, Position.LAYOUT, accounts);
+        super(store, Position.LAYOUT, accounts, accounts.places);
+        owner = new Account(accounts);
+    }
+
+    @Override
+    protected void derive(int row) {
+        asked.moveTo(row);
+        owner.moveTo(account(key(row))).countPositions(asked.size() == 0 ? 0 : 1);
     }
 
     public long size(int account, int instrument) {

@@ -13,9 +13,8 @@ public final class Pricing extends DenseTable {
     private static final Column FUNDING_INTERVAL = LAYOUT.signed("fundingIntervalSeconds", Integer.SIZE);
     private static final Column IMPACT_NOTIONAL = LAYOUT.number("impactNotional");
     private static final Column SUSPECT_PRICES = LAYOUT.number("suspectPrices");
-    private static final Column PACE = LAYOUT.number("pace");
     private static final Column FEED_NUMBER = LAYOUT.number("feedNumberAtIndex");
-    private static final Column PREMIUM = LAYOUT.number("premiumPpm");
+    private static final Column SET_AT = LAYOUT.number("indexSetNanos");
     private static final Column ACCRUED = LAYOUT.number("accrued");
     private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
     private static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
@@ -24,11 +23,12 @@ public final class Pricing extends DenseTable {
         super(store, LAYOUT);
     }
 
-    void list(ListInstrumentDecoder listing) {
+    void list(ListInstrumentDecoder listing, long nowNanos) {
         int id = insert(listing.instrumentId());
         set(id, INDEX_STEP_BPS, listing.indexStepBps());
         set(id, FUNDING_INTERVAL, listing.fundingIntervalSeconds());
         set(id, IMPACT_NOTIONAL, listing.impactNotional());
+        set(id, SET_AT, nowNanos);
     }
 
     public int indexStepBps(int id) {
@@ -51,15 +51,6 @@ public final class Pricing extends DenseTable {
         add(id, SUSPECT_PRICES, 1);
     }
 
-    /** The index's last move if that was a jump, and otherwise 0. */
-    public long pace(int id) {
-        return get(id, PACE);
-    }
-
-    public void setPace(int id, long move) {
-        set(id, PACE, move);
-    }
-
     /** How far the instrument's feed had come when its index was last set. */
     public long feedNumberAtIndex(int id) {
         return get(id, FEED_NUMBER);
@@ -69,12 +60,11 @@ public final class Pricing extends DenseTable {
         set(id, FEED_NUMBER, number);
     }
 
-    public long premiumPpm(int id) {
-        return get(id, PREMIUM);
-    }
-
-    public void addPremium(int id, long ppm) {
-        add(id, PREMIUM, ppm);
+    /** Notes that the index is set now, and returns the milliseconds since it last was, or since the listing. */
+    public long noteIndexSet(int id, long nowNanos) {
+        long elapsedMillis = nowNanos / 1_000_000 - get(id, SET_AT) / 1_000_000;
+        set(id, SET_AT, nowNanos);
+        return elapsedMillis;
     }
 
     /** Adds a rate times the milliseconds for which it held, and returns this interval's total. */

@@ -9,18 +9,27 @@ public final class State {
     public final Nodes nodes = store.add(new Nodes(store));
     public final Fences fences = store.add(new Fences(store));
     public final Assets assets = store.add(new Assets(store));
-    public final Transfers transfers = store.add(new Transfers(store, venue));
+    public final Transfers transfers = store.add(new Transfers(store));
     public final Pricing pricing = store.add(new Pricing(store));
     public final Instruments instruments = store.add(new Instruments(store, pricing));
     public final Drift drift = new Drift(venue, instruments);
     public final Accounts accounts = store.add(new Accounts(store));
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));
-    public final Balances balances = store.add(new Balances(store, accounts, assets));
+    /** Accounts whose equity may have changed, other than by the marks, since the cover was last worked out. */
+    public final AccountSet changed = new AccountSet(store);
+
+    public final Balances balances = store.add(new Balances(store, accounts, assets, changed));
     public final Positions positions = store.add(new Positions(store, accounts));
     final Levels levels = store.add(new Levels(store));
     public final Orders orders = store.add(new Orders(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
+    public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));
+    public final Footprint footprint = store.add(new Footprint(this));
+    public final DistrustedBooks distrusted = new DistrustedBooks(this);
     public final Books books = new Books(this);
     public final OpenOrders openOrders = new OpenOrders(store, orders);
+
+    /** Accounts and positions looked at to work out a margin or the cover. It is a measure of work, and no part of the state. */
+    public long visits;
 }

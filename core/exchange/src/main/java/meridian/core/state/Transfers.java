@@ -6,19 +6,16 @@ import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
-/** The references of the latest deposits, withdrawals and payments to the fund, in a ring. */
+/** The references of all deposits, withdrawals and payments to the fund, in order. */
 public final class Transfers extends DenseTable {
-    private static final int KEPT = 10_000_000;
 
     private static final Layout LAYOUT = Layout.chained("transfer", 4);
     private static final Column REFERENCE = LAYOUT.number("reference");
 
     private final Chains byReference = new Chains(this);
-    private final Venue venue;
 
-    Transfers(Store store, Venue venue) {
+    Transfers(Store store) {
         super(store, LAYOUT);
-        this.venue = venue;
     }
 
     public boolean remembers(long reference) {
@@ -30,11 +27,7 @@ public final class Transfers extends DenseTable {
     }
 
     public void remember(long reference) {
-        long number = venue.nextTransferNumber();
-        int row = insert(1 + (number - 1) % KEPT);
-        if (number > KEPT) {
-            byReference.remove(row);
-        }
+        int row = insert(highestRow() + 1);
         set(row, REFERENCE, reference);
         derive(row);
     }

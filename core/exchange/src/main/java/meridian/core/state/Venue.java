@@ -24,7 +24,6 @@ public final class Venue extends Cursor {
     private static final Column LAST_SWITCH = LAYOUT.number("lastSwitchSequence");
     private static final Column LAST_SWITCH_RULES = LAYOUT.unsigned("lastSwitchRules", Byte.SIZE);
     private static final Column FENCES = LAYOUT.unsigned("fences", 48);
-    private static final Column TRANSFERS = LAYOUT.number("transfers");
     private static final Column UNMATCHED = LAYOUT.number("unmatched");
     private static final Column CAPACITY = LAYOUT.unsigned("capacity", Integer.SIZE);
     private static final Column DRIFT_LAP = LAYOUT.derived("driftLap", Long.SIZE);
@@ -134,10 +133,6 @@ public final class Venue extends Cursor {
 
     public void addUnmatched(long amount) {
         add(UNMATCHED, amount);
-    }
-
-    long nextTransferNumber() {
-        return add(TRANSFERS, 1);
     }
 
     /** The most orders that may be open. */

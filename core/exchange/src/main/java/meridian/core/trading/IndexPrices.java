@@ -1,5 +1,9 @@
 package meridian.core.trading;
 
+import meridian.core.state.DistrustedBooks;
+
+import meridian.protocol.sbe.SessionKind;
+
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.Instrument;
@@ -16,7 +20,12 @@ import meridian.protocol.sbe.RejectReason;
 public final class IndexPrices {
     /** Marks stand still beyond this debt, so that no run of bankruptcies can take an amount past 64 bits. */
     private static final long MOST_DEBT = 100_000_000_000_000_000L;
+    /** Well beyond what a request waits in a failover. */
+    private static final long OLDEST_PRICE_NANOS = 5_000_000_000L;
+    /** Senders only estimate venue time, so prices that are in order may not look it. */
+    private static final long DISORDER_NANOS = 1_000_000_000L;
 
+    private final DistrustedBooks distrusted;
     private final Venue venue;
     private final Assets assets;
     private final Instruments instruments;
@@ -25,6 +34,7 @@ public final class IndexPrices {
     private final Feed feed;
 
     IndexPrices(State state, MarkPrices marks, Feed feed) {
+        this.distrusted = state.distrusted;
         this.venue = state.venue;
         this.assets = state.assets;
         this.instruments = state.instruments;
@@ -33,7 +43,7 @@ public final class IndexPrices {
         this.feed = feed;
     }
 
-    public RejectReason onIndexPrice(IndexPriceDecoder request) {
+    public RejectReason onIndexPrice(IndexPriceDecoder request, SessionKind sender) {
         Instrument instrument = instruments.find(request.instrumentId());
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
@@ -48,49 +58,53 @@ public final class IndexPrices {
         if (instrument.isPerpetual() && assets.overdrawn(Assets.MARGIN_ASSET) - venue.insuranceFund() > MOST_DEBT) {
             return RejectReason.VenueShortfall;
         }
+        long nowNanos = venue.nowNanos();
+        boolean vouched = request.observedAt() == 0 && sender == SessionKind.Operator;
+        long observedNanos = vouched ? nowNanos : request.observedAt();
+        if (!isFresh(instrument, observedNanos, nowNanos)) {
+            return RejectReason.StaleIndex;
+        }
         pricing.check(instrument.id());
         long believed = believe(instrument, price);
         instrument.setSuspectPrice(believed == price ? 0 : price);
         if (believed == 0) {
             pricing.countSuspectPrice(instrument.id());
-            return RejectReason.SuspectIndex;
+        } else {
+            setIndex(instrument, believed, Math.min(observedNanos, nowNanos));
         }
-        setIndex(instrument, believed);
-        return null;
+        distrusted.onChange(instrument);
+        return believed == 0 ? RejectReason.SuspectIndex : null;
+    }
+
+    private static boolean isFresh(Instrument instrument, long observedNanos, long nowNanos) {
+        return observedNanos >= nowNanos - OLDEST_PRICE_NANOS
+                && observedNanos <= nowNanos + OLDEST_PRICE_NANOS
+                && observedNanos >= instrument.indexTimeNanos() - DISORDER_NANOS;
     }
 
     /** Returns the new index, or 0 if nothing bears this price out. */
     private long believe(Instrument instrument, long price) {
         long index = instrument.indexPrice();
         long suspect = instrument.suspectPrice();
-        if (follows(instrument, price, index, pricing.pace(instrument.id()))) {
+        if (follows(instrument, price, index)) {
             return price;
         }
         if (suspect == 0 || suspect > index != price > index) {
             return 0;
         }
         long confirmed = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
-        return follows(instrument, price, confirmed, confirmed - index) ? price : confirmed;
+        return follows(instrument, price, confirmed) ? price : confirmed;
     }
 
-    /** A steep fall must not wait for a second message at every step, or margins would always be a message late. */
-    private boolean follows(Instrument instrument, long price, long from, long pace) {
-        long step = step(instrument, from);
-        long onward = Long.signum(price - from) == Long.signum(pace) ? Math.min(2 * Math.abs(pace), 4 * step) : 0;
-        return Math.abs(price - from) <= Math.max(step, onward);
+    private boolean follows(Instrument instrument, long price, long from) {
+        long step = Math.max(instrument.tickSize(), Arithmetic.bps(from, pricing.indexStepBps(instrument.id())));
+        return Math.abs(price - from) <= step;
     }
 
-    private long step(Instrument instrument, long from) {
-        return Math.max(instrument.tickSize(), Arithmetic.bps(from, pricing.indexStepBps(instrument.id())));
-    }
-
-    private void setIndex(Instrument instrument, long index) {
-        long elapsedMillis = venue.nowNanos() / 1_000_000 - instrument.indexTimeNanos() / 1_000_000;
-        long move = index - instrument.indexPrice();
-        pricing.setPace(instrument.id(), Math.abs(move) > step(instrument, instrument.indexPrice()) ? move : 0);
-        instrument.setIndexPrice(index, venue.nowNanos());
+    private void setIndex(Instrument instrument, long index, long observedNanos) {
+        instrument.setIndexPrice(index, observedNanos);
         if (instrument.isPerpetual()) {
-            marks.onNewIndex(instrument, elapsedMillis);
+            marks.onNewIndex(instrument, pricing.noteIndexSet(instrument.id(), venue.nowNanos()));
         } else {
             instrument.setReferencePrice(index);
         }

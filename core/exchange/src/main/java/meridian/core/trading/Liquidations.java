@@ -60,7 +60,7 @@ public final class Liquidations {
             closeout.end();
             shortfalls.moveToFund(account.id(), penalty);
         }
-        long paid = shortfalls.pay(account.id());
+        long paid = shortfalls.pay(account);
         if (margin.isHealthy(account)) {
             account.forgetStalls();
         }
@@ -69,14 +69,9 @@ public final class Liquidations {
     }
 
     private boolean canClose(Instrument perpetual) {
-        long size = perpetual == null ? 0 : state.positions.size(account.id(), perpetual.id());
-        if (size == 0 || perpetual.status() != InstrumentStatus.Open) {
-            return false;
-        }
-        // A suspect price in the account's favour may be the true one, and the index the mistake.
-        long suspect = perpetual.suspectPrice();
-        boolean reprieved = suspect != 0 && suspect > perpetual.indexPrice() == size > 0;
-        return !reprieved && perpetual.hasLiveIndex(state.venue.nowNanos());
+        return perpetual != null
+                && perpetual.allowsLiquidating(
+                        state.positions.size(account.id(), perpetual.id()), state.venue.nowNanos());
     }
 
     private void close(Instrument perpetual, LiquidateDecoder proposal) {

@@ -1,5 +1,7 @@
 package meridian.core.trading;
 
+import meridian.core.store.Places;
+
 import static meridian.core.store.Invariant.invariant;
 
 import meridian.core.state.Account;
@@ -25,6 +27,10 @@ import meridian.protocol.sbe.Side;
  * So the estimate never shows in an output.
  */
 public final class Margin {
+    private static final int ACCOUNTS_PER_TICK = 512;
+    private static final int POSITIONS_PER_TICK = 2_000;
+
+    private final State state;
     private final Account asked;
     private final Position visited;
     private final Balances balances;
@@ -32,19 +38,24 @@ public final class Margin {
     private final Instruments instruments;
     private final Drift drift;
     private final Totals totals = new Totals();
+    private final Renewals renewals;
+    private int refreshedPlace;
 
     public Margin(State state) {
+        this.state = state;
         this.asked = new Account(state.accounts);
         this.visited = new Position(state.positions);
         this.balances = state.balances;
         this.positions = state.positions;
         this.instruments = state.instruments;
         this.drift = state.drift;
+        this.renewals = new Renewals(state);
     }
 
     /** Valid until the next call to this class. */
     public Totals exact(int account) {
         Numbers ids = positions.ids(account);
+        state.visits += ids.size;
         totals.clear();
         totals.setCash(cash(account));
         for (int index = 0; index < ids.size; index++) {
@@ -60,8 +71,14 @@ public final class Margin {
 
     /** Whether it would, with this much less equity. */
     boolean meetsMaintenance(Account account, long cost) {
-        return surelyCovers(account, cash(account.id()) - cost)
-                || renew(account).equity() - cost >= totals.maintenance();
+        long cash = cash(account.id()) - cost;
+        if (surelyCovers(account, cash)) {
+            return true;
+        }
+        if (!renewals.knowsRelief(account)) {
+            renew(account);
+        }
+        return surplus(account, cash) >= -renewals.relief(account);
     }
 
     boolean meetsInitial(Account account, long cost) {
@@ -73,6 +90,37 @@ public final class Margin {
         return surelyCovers(account, cash(account.id()))
                 ? 0
                 : Math.max(0, -renew(account).equity());
+    }
+
+    /** Whether it would cover its initial margin, untouched, however the marks drift by this many parts. It may say no wrongly. */
+    boolean surelyOutlasts(Account account, long parts) {
+        return surplus(account, cash(account.id())) > account.doubt(drift, parts);
+    }
+
+    /** Whether it has an exposure on a book whose index is not trusted. */
+    public boolean isUnpriced(int account) {
+        return state.distrusted.isUnpriced(account);
+    }
+
+    /** Renews a few estimates that are growing old, so that no withdrawal has to renew them all at once. */
+    public void refreshSome() {
+        refresh(ACCOUNTS_PER_TICK, POSITIONS_PER_TICK);
+    }
+
+    /** For a state that has just been loaded, and so has no estimates. */
+    public void refreshAll() {
+        refresh(Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
+    private void refresh(int mostAccounts, int mostPositions) {
+        Places places = state.accounts.places;
+        int visited = 0;
+        for (int left = Math.min(mostAccounts, places.count()); left > 0 && visited < mostPositions; left--) {
+            refreshedPlace = refreshedPlace % places.count() + 1;
+            if (asked.moveTo(places.accountAt(refreshedPlace)).age(drift) > Drift.LIMIT / 2) {
+                visited += renew(asked).positions();
+            }
+        }
     }
 
     /** Whether at least this much of the asset is free. */
@@ -100,6 +148,9 @@ public final class Margin {
         long traded = perpetual.up(perpetual.referencePrice(), Math.abs(size - position.size()));
         long exposureBefore = position.exposure();
         long unrealisedBefore = position.unrealised(perpetual);
+        if (size == 0 != (position.size() == 0)) {
+            ticket.account.countPositions(size == 0 ? -1 : 1);
+        }
         position.move(size, cost, perpetual.fundingIndex());
         long moreMargin = moreInitial(perpetual, exposureBefore, position.exposure());
         long moreUnrealised = position.unrealised(perpetual) - unrealisedBefore;
@@ -112,7 +163,7 @@ public final class Margin {
 
     /** Whether this much cash meets the account's exact requirement. */
     private boolean covers(Account account, long cash) {
-        if (Math.abs(surplus(account, cash)) <= account.doubt(drift)) {
+        if (Math.abs(surplus(account, cash)) <= account.doubt(drift) && !renewals.isExact(account)) {
             renew(account);
         }
         return surplus(account, cash) >= 0;
@@ -126,12 +177,14 @@ public final class Margin {
         return Math.subtractExact(cash, account.requirement());
     }
 
-    private Totals renew(Account account) {
+    /** Valid until the next call to this class. */
+    Totals renew(Account account) {
         exact(account.id());
         long requirement = Math.subtractExact(totals.initial(), totals.unrealised());
         invariant(Math.abs(surplus(account, requirement)) <= account.doubt(drift), "an estimate is within its doubt");
         account.clearRequirement(drift);
         account.addRequirement(requirement, totals.initial() + totals.gross(), totals.positions());
+        renewals.note(account, totals.initial() - totals.maintenance());
         return totals;
     }
 

@@ -17,11 +17,13 @@ import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
-/** A perpetual's premium over its index, and the mark and the funding that follow from it. */
+/** A perpetual's mark, which is its index, and the funding that follows from its book's premium over that. */
 final class MarkPrices {
     private static final int MAX_ORDERS_VISITED = 500;
     private static final long MAX_PREMIUM_PPM = 5_000;
-    private static final long SMOOTHING = 4;
+    /** Orders set the funding only if they are worth this share of the positions that pay it. */
+    private static final long SHARES_OF_OPEN_INTEREST = 20;
+
     private static final long INTEREST_PPM = 100;
 
     /** Premium and interest are rates for eight hours, whatever the funding interval. */
@@ -45,17 +47,13 @@ final class MarkPrices {
 
     void onNewIndex(Instrument perpetual, long elapsedMillis) {
         int id = perpetual.id();
-        long index = perpetual.indexPrice();
         long markBefore = perpetual.referencePrice();
-        perpetual.setReferencePrice(perpetual.clampPrice(index + index * pricing.premiumPpm(id) / MILLION));
+        perpetual.setReferencePrice(perpetual.indexPrice());
         // Before any order is cancelled, since that adjusts estimates of margin at the new mark.
         drift.onNewMark(perpetual, markBefore);
 
         long sample = perpetual.status() == InstrumentStatus.Open ? samplePpm(perpetual) : 0;
         pricing.setFeedNumberAtIndex(id, perpetual.lastFeedNumber());
-        long gap = sample - pricing.premiumPpm(id);
-        pricing.addPremium(id, Long.signum(gap) * Arithmetic.ceil(Math.abs(gap), 1, SMOOTHING));
-
         // Nobody pays for a time in which there was no index.
         long longestMillis = Math.min(perpetual.indexTimeoutMillis(), pricing.fundingIntervalSeconds(id) * 1_000L);
         long accrued = pricing.accrue(id, (sample + INTEREST_PPM) * Math.min(elapsedMillis, longestMillis));
@@ -75,7 +73,7 @@ final class MarkPrices {
     /** Is the index unless enough rests beyond it. Lapsed orders are no offer to trade, and are cancelled on the way. */
     private long impactPrice(Instrument perpetual, Side side) {
         long index = perpetual.indexPrice();
-        long missing = pricing.impactNotional(perpetual.id());
+        long missing = Math.max(pricing.impactNotional(perpetual.id()), perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
         long standingSince = pricing.feedNumberAtIndex(perpetual.id());
         int row = books.first(perpetual, side);
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {

@@ -27,6 +27,8 @@ public final class MassCancels {
 
     /** How many more this record may cancel. */
     private int budget;
+    /** By the last job that was begun, in its own record. */
+    private int cancelled;
 
     MassCancels(State state, Cancels cancels, Responses responses) {
         this.state = state;
@@ -52,11 +54,10 @@ public final class MassCancels {
             return RejectReason.CancelUnfinished;
         }
         boolean finished = begin(sender.account(), sender.id(), request.instrumentId(), CancelReason.MassCancel);
-        int count = ORDERS_PER_RECORD - budget;
-        if (count == 0 && ifNothing != null) {
+        if (cancelled == 0 && ifNothing != null) {
             return ifNothing;
         }
-        responses.massCancelled(sender, clientOrderId, count, !finished);
+        responses.massCancelled(sender, clientOrderId, cancelled, !finished);
         return null;
     }
 
@@ -97,9 +98,14 @@ public final class MassCancels {
         return false;
     }
 
+    /** An account's records share one quota, or many small jobs would do at once what one large one may not. */
     private boolean begin(int accountId, int sessionId, int instrument, CancelReason reason) {
-        budget = ORDERS_PER_RECORD;
+        long nowNanos = state.venue.nowNanos();
+        int allowed = (int) Math.max(1, ORDERS_PER_RECORD - state.cancelQuotas.used(accountId, nowNanos));
+        budget = allowed;
         boolean finished = work(accountId, sessionId, instrument, state.venue.sequence(), reason);
+        cancelled = allowed - budget;
+        state.cancelQuotas.use(accountId, nowNanos, cancelled);
         if (!finished) {
             state.cancelJobs.add(state.venue.sequence(), accountId, sessionId, instrument, reason);
         }

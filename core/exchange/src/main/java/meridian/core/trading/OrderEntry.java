@@ -1,5 +1,7 @@
 package meridian.core.trading;
 
+import meridian.core.state.Footprint;
+
 import meridian.core.state.Account;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
@@ -33,6 +35,7 @@ public final class OrderEntry {
     private final Venue venue;
     private final Instruments instruments;
     private final OpenOrders openOrders;
+    private final Footprint footprint;
     private final Books books;
     private final Risk risk;
     private final Matching matching;
@@ -44,6 +47,7 @@ public final class OrderEntry {
         this.venue = state.venue;
         this.instruments = state.instruments;
         this.openOrders = state.openOrders;
+        this.footprint = state.footprint;
         this.books = state.books;
         this.risk = risk;
         this.matching = matching;
@@ -72,6 +76,7 @@ public final class OrderEntry {
             return refusal;
         }
         ticket.create(side, price);
+        footprint.countOrder(Matching.mayRest(request.timeInForce()));
         ticket.order.setOrigin(ticket.session.id(), clientOrderId, request.timeInForce(), request.selfTradeRule());
         ticket.order.setConditions(request.reduceOnly() == Flag.Yes, request.displayQuantity());
         risk.reserve(ticket, request.quantity());
@@ -196,6 +201,9 @@ public final class OrderEntry {
         }
         if (refusal == null && mayRest) {
             refusal = checkRoom(account, instrument, reduceOnly);
+        }
+        if (refusal == null && !footprint.fitsOrder(mayRest, instrument.isPerpetual() && !ticket.position.exists())) {
+            refusal = RejectReason.VenueFull;
         }
         if (refusal == null) {
             refusal = risk.check(ticket, side, price, quantity, reduceOnly, mayRest);

@@ -1,5 +1,9 @@
 package meridian.core.trading;
 
+import meridian.core.state.Assets;
+
+import meridian.core.state.AccountSet;
+
 import static meridian.core.state.Arithmetic.bps;
 
 import meridian.core.state.Books;
@@ -21,11 +25,13 @@ final class Risk {
     private final Venue venue;
     private final Books books;
     private final Margin margin;
+    private final AccountSet changed;
 
     Risk(State state, Margin margin) {
         this.venue = state.venue;
         this.books = state.books;
         this.margin = margin;
+        this.changed = state.changed;
     }
 
     /** Judges these terms by the ticket's account and holding. Returns null if they pass. */
@@ -33,6 +39,9 @@ final class Risk {
         Instrument instrument = ticket.instrument();
         long hold = hold(instrument, side, price, reservedMark(ticket, side, price, mayRest), quantity);
         if (!instrument.isPerpetual()) {
+            if (instrument.heldAsset(side) == Assets.MARGIN_ASSET && margin.isUnpriced(ticket.account.id())) {
+                return RejectReason.StaleIndex;
+            }
             long needed = hold + (side == Side.Buy ? instrument.slack() : 0);
             boolean funded = margin.hasFree(ticket.account, instrument.heldAsset(side), ticket.held.unheld(), needed);
             return funded ? null : RejectReason.InsufficientFunds;
@@ -79,6 +88,7 @@ final class Risk {
         if (order.isImposed()) {
             return;
         }
+        changed.add(order.account());
         ticket.held.hold(hold(instrument, side, order.price(), order.reservedMark(), quantity)
                 - hold(instrument, side, order.price(), order.reservedMark(), before));
         if (instrument.isPerpetual()) {
@@ -88,7 +98,7 @@ final class Risk {
 
     private RejectReason checkOpening(Ticket ticket, Side side, long price, long quantity, long hold) {
         Instrument perpetual = ticket.instrument();
-        if (!perpetual.trustsIndex(venue.nowNanos())) {
+        if (!perpetual.trustsIndex(venue.nowNanos()) || margin.isUnpriced(ticket.account.id())) {
             return RejectReason.StaleIndex;
         }
         long exposure = ticket.position.exposure(side) + quantity;
@@ -108,10 +118,10 @@ final class Risk {
                 : RejectReason.InsufficientMargin;
     }
 
-    /** Below initial margin, an order may cost no more than the maintenance margin that it frees. */
+    /** Below initial margin, or when nobody knows the equity, an order may cost no more than the maintenance margin that it frees. */
     private RejectReason checkClosing(Ticket ticket, long quantity, long hold, boolean mayRest) {
         Instrument perpetual = ticket.instrument();
-        boolean affordable = margin.meetsInitial(ticket.account, hold + perpetual.slack())
+        boolean affordable = !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket.account, hold + perpetual.slack())
                 || hold <= MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
                         && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
         return affordable ? null : RejectReason.InsufficientMargin;

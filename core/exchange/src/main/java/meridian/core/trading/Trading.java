@@ -10,7 +10,8 @@ public record Trading(
         MassCancels massCancels,
         IndexPrices indexPrices,
         Liquidations liquidations,
-        Delisting delisting) {
+        Delisting delisting,
+        Margin margin) {
 
     public static Trading of(State state, Margin margin, Output output) {
         Risk risk = new Risk(state, margin);
@@ -26,12 +27,14 @@ public record Trading(
                 massCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
                 new Liquidations(state, margin, massCancels, matching, deleveraging, shortfalls, output.responses()),
-                new Delisting(state, cancels, settlement));
+                new Delisting(state, cancels, settlement),
+ margin);
     }
 
     /** Carries on with whatever was too large for one record. */
     public void onTick() {
         massCancels.onTick();
         delisting.onTick();
+        margin.refreshSome();
     }
 }

@@ -5,7 +5,7 @@ import static meridian.core.state.Assets.MARGIN_ASSET;
 import meridian.core.state.Position;
 import meridian.core.state.State;
 import meridian.core.trading.Margin;
-import meridian.core.trading.Shortfalls;
+import meridian.core.trading.Cover;
 
 /** Adds up every account, to show that money is conserved and that the venue is solvent. */
 final class Audit {
@@ -20,7 +20,7 @@ final class Audit {
     }
 
     long cover() {
-        return Shortfalls.cover(state, margin);
+        return Cover.fromScratch(state, margin);
     }
 
     Conservation conservation(int asset) {

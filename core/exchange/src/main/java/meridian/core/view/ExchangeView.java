@@ -121,7 +121,8 @@ public abstract class ExchangeView {
             return null;
         }
         Totals totals = margin.exact(accountId);
-        return new MarginView(totals.equity(), totals.initial(), totals.maintenance(), totals.free(), totals.gross());
+        long free = margin.isUnpriced(accountId) ? Math.min(0, totals.free()) : totals.free();
+        return new MarginView(totals.equity(), totals.initial(), totals.maintenance(), free, totals.gross());
     }
 
     /** Allocates nothing, and for an account with margin to spare visits no position. */

@@ -65,9 +65,9 @@ public final class Input {
         return true;
     }
 
-    /** Makes a 64-bit field of a later schema read as 0, unless the block holds all of it. */
-    public void zeroIfAbsent(int blockOffset) {
-        if (!holds(blockOffset + Long.BYTES)) {
+    /** Makes a message's last field, of a later schema, read as 0 unless the block holds all of it. */
+    public void zeroIfAbsent(int blockOffset, int fullLength) {
+        if (!holds(fullLength)) {
             Bytes.putInt64(bytes, BLOCK + blockOffset, 0);
         }
     }

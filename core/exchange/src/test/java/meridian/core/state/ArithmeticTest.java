@@ -49,6 +49,7 @@ class ArithmeticTest {
     @Test
     void norDoesABalance() {
         State state = new State();
+        new Account(state.accounts).open(1, 0, 1, 0);
         state.balances.credit(1, 1, Long.MAX_VALUE);
 
         assertThatThrownBy(() -> state.balances.credit(1, 1, 1)).isInstanceOf(ArithmeticException.class);

@@ -191,7 +191,8 @@ final class Intake {
                     .wrapAndApplyHeader(scratch, 0, header)
                     .incarnation(node.incarnation())
                     .oldestRules((short) 1)
-                    .newestRules(ALL_RULES);
+                    .newestRules(ALL_RULES)
+.heapMegabytes(0);
             ingress.service(scratch, 0, Envelope.HEADER_BYTES + NodeAliveEncoder.BLOCK_LENGTH);
             unsent = true;
         }

@@ -1,5 +1,7 @@
 package meridian.harness.bench;
 
+import meridian.harness.traffic.Opening;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +37,7 @@ record Sizing(Workload workload, int cores) {
     private static final int OTHER_REPLICAS = 10;
 
     private static final long RETAINED_MESSAGES = 5_000_000;
-    private static final long RESTING_ORDERS_PER_GB = 1_000_000;
+    private static final int ORDERS_PER_GB = 600_000;
 
     private static final int FEW_CORES = 8;
     private static final int LIGHT_RATE = 10_000;
@@ -116,8 +118,9 @@ record Sizing(Workload workload, int cores) {
 
     /** None, unless the books are too large for the usual heap. */
     static List<String> replicaHeapFlags(Workload workload) {
-        long extraGb = workload.restingOrders() / RESTING_ORDERS_PER_GB / 2;
-        return extraGb == 0 ? List.of() : List.of("-Xms" + (4 + extraGb) + "g", "-Xmx" + (4 + extraGb) + "g");
+        int capacity = Opening.capacity(workload);
+        long heapGb = 2 + ceilDiv(capacity, ORDERS_PER_GB);
+        return capacity == Opening.DEFAULT_CAPACITY ? List.of() : List.of("-Xms" + heapGb + "g", "-Xmx" + heapGb + "g");
     }
 
     /** On a few cores, twenty optimising compilers would take more of them than a light workload does. */

@@ -17,7 +17,7 @@ public final class Opening {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int MAX_OPEN_ORDERS = 1_000_000;
     private static final int MAX_ICEBERGS = 20_000;
-    private static final int DEFAULT_CAPACITY = 2_000_000;
+    public static final int DEFAULT_CAPACITY = 2_000_000;
     private static final int MAX_CAPACITY = 8_000_000;
     /** The limiter does its work on every order, but no schedule reaches it. */
     private static final int ORDERS_PER_SECOND = 2_000_000;
@@ -46,6 +46,11 @@ public final class Opening {
         this.operator = operator;
     }
 
+    /** Accounts with many orders can use only three quarters of it. */
+    public static int capacity(Workload workload) {
+        return (int) Math.min(MAX_CAPACITY, Math.max(DEFAULT_CAPACITY, 2L * workload.restingOrders()));
+    }
+
     public void open() {
         int assets = Market.SPOT_QUOTE_ASSET + market.baseAssets();
         expect(operator.listAsset(Market.MARGIN_ASSET, "USD", QUOTE_DECIMALS));
@@ -54,9 +59,7 @@ public final class Opening {
             expect(operator.listAsset(assetId, "COIN" + assetId, BASE_DECIMALS));
         }
         expect(operator.fundInsurance(INSURANCE_FUND, ++transfers));
-        // Accounts with many orders can use only three quarters of it.
-        expect(operator.setCapacity(
-                (int) Math.min(MAX_CAPACITY, Math.max(DEFAULT_CAPACITY, 2L * workload.restingOrders()))));
+        expect(operator.setCapacity(capacity(workload)));
         openSession(Market.PRICE_FEED_SESSION, SessionKind.PriceFeed, 0, false);
         for (int index = 0; index < Market.CLEARING_SESSIONS; index++) {
             openSession(Market.clearingSessionId(index), SessionKind.Clearing, 0, false);

@@ -107,7 +107,8 @@ final class Listings {
                         .indexStepBps(dice.spoilShort(market.indexStepBps))
                         .tierQuantity(dice.spoil(market.tierQuantity))
                         .maxOpenInterest(dice.spoil(market.maxOpenInterest))
-                        .impactNotional(dice.spoil(market.impactNotional)));
+                        .impactNotional(dice.spoil(market.impactNotional))
+.observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos));
         if (listed) {
             world.marketsById.put(market.id, market);
         }

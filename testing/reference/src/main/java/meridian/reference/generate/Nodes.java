@@ -38,7 +38,15 @@ final class Nodes {
         service(tape.start(new NodeAliveEncoder())
                 .incarnation(dice.between(1, 3))
                 .oldestRules(dice.spoilShort(1))
-                .newestRules(dice.spoilShort(dice.oneIn(30) ? 1 : 2)));
+                .newestRules(dice.spoilShort(dice.oneIn(30) ? 1 : 2))
+                .heapMegabytes(dice.oneOf(0, -1, 4_096, 4_096, Integer.MAX_VALUE)));
+    }
+
+    void announceHeap(int megabytes) {
+        tape.send(
+                RecordKind.SERVICE,
+                1,
+                tape.start(new NodeAliveEncoder()).oldestRules((short) 1).newestRules((short) 2).heapMegabytes(megabytes));
     }
 
     /** Every node that may have been made a witness, since a switch needs the word of each. */
@@ -146,7 +154,8 @@ final class Nodes {
     private void index(Market market, long price) {
         IndexPriceEncoder index = tape.start(new IndexPriceEncoder())
                 .instrumentId(dice.spoilShort(market.id))
-                .price(dice.spoil(price));
+                .price(dice.spoil(price))
+                .observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos - dice.oneOf(0, 0, 1) * Tape.MILLISECOND);
         tape.request(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, index);
     }
 

@@ -42,6 +42,7 @@ final class Scenarios {
     }
 
     void delist(Market market) {
+        nodes.jumpTo(market, market.mid);
         operators.setStatus(market, InstrumentStatus.Delisted);
         for (int count = 0; count < 10; count++) {
             traders.cancel();

@@ -66,6 +66,8 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(3, operators::fundInsurance);
         weigh(10, this::drainAccount);
         weigh(3, this::squeezeCapacity);
+        weigh(2, this::squeezeMemory);
+        weigh(60, () -> world.markets.forEach(market -> nodes.jumpTo(market, market.mid)));
         weigh(10, this::grow);
         weigh(10, () -> scenarios.crash(dice.pick(world.markets)));
         weigh(10, () -> nodes.slide(dice.pick(world.markets)));
@@ -162,6 +164,17 @@ public final class SequenceGenerator implements OutputHandler {
             traders.newOrder(dice.pick(dice.oneIn(2) ? world.whales : world.traders), dice.pick(world.markets));
         }
         unspoiled(1, () -> operators.setCapacity(2_000_000)).run();
+    }
+
+    /** For a while a replica's heap is about as small as the venue can do with. */
+    private void squeezeMemory() {
+        unspoiled(1, () -> nodes.announceHeap(dice.between(32, 44))).run();
+        grow();
+        operators.moveMoney();
+        for (int count = 0; count < 20; count++) {
+            traders.newOrder(dice.pick(world.traders), dice.pick(world.markets));
+        }
+        unspoiled(1, () -> nodes.announceHeap(4_096)).run();
     }
 
     /** A story would not get far if its steps were spoiled. It is told one time in so many. */

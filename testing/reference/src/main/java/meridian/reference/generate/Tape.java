@@ -63,6 +63,13 @@ final class Tape {
         world.proposedAccountId = 0;
     }
 
+    /** For when a price was observed: at or just beyond each limit on that, or nonsense. */
+    long oddTime() {
+        return dice.oneIn(3)
+                ? dice.oneOf(0, 0, 0, 1, -1) * (dice.oneIn(2) ? 1 : Long.MAX_VALUE)
+                : nowNanos + dice.oneOf(-5_000, -1_000, -300, 5_000) * MILLISECOND + dice.between(-1, 1);
+    }
+
     void sendEmpty(RecordKind kind, int writerId) {
         handler.onRecord(++sequence, nowNanos, kind, writerId, buffer, 0, 0);
     }

@@ -1,5 +1,7 @@
 package meridian.reference.model;
 
+import meridian.protocol.sbe.InstrumentStatus;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,10 @@ final class Account {
     int icebergs;
     long liquidations;
     int stalls;
+    /** The tenth of a second in which its orders were last cancelled as many, and how many were. */
+    long cancelsTenth;
+
+    int cancelsInTenth;
 
     static final class Funds {
         long balance;
@@ -78,6 +84,12 @@ final class Account {
     /** How many it has that are not flat. */
     long positions() {
         return perpetuals.sum(position -> position.size == 0 ? 0 : 1);
+    }
+
+    boolean isUnpriced(long nowNanos) {
+        return perpetuals.any(position -> position.instrument.status != InstrumentStatus.Delisted
+                && !position.instrument.indexIsTrusted(nowNanos)
+                && position.exposure() > 0);
     }
 
     boolean isHealthy() {

@@ -20,6 +20,7 @@ final class Cancelling {
     private final OpenOrders openOrders;
     private final Queue<Job> queue = new ArrayDeque<>();
     private int cancelledInRecord;
+    private int mostInRecord;
 
     private record Job(List<Session> sessions, int instrumentId, CancelReason reason, long begunBy) {}
 
@@ -31,6 +32,7 @@ final class Cancelling {
 
     void onRecord() {
         cancelledInRecord = 0;
+        mostInRecord = MAX_PER_RECORD;
     }
 
     /** How many orders this record has cancelled as parts of jobs. */
@@ -69,7 +71,8 @@ final class Cancelling {
     /** Returns whether the job is finished. If it is not, it joins the queue, except in a liquidation. */
     boolean cancelMany(List<Session> sessions, int instrumentId, CancelReason reason) {
         Job job = new Job(sessions, instrumentId, reason, venue.sequence);
-        boolean finished = workOn(job);
+        Account account = sessions.isEmpty() ? null : sessions.get(0).account;
+        boolean finished = account == null || reason == CancelReason.Liquidation ? workOn(job) : workOn(job, account);
         if (!finished && reason != CancelReason.Liquidation) {
             venue.count(Case.CANCEL_JOB_QUEUED);
             queue.add(job);
@@ -99,6 +102,20 @@ final class Cancelling {
         }
     }
 
+    /** For a record that is neither a tick nor a liquidation. */
+    private boolean workOn(Job job, Account account) {
+        long tenth = venue.nowNanos / 100_000_000;
+        if (account.cancelsTenth != tenth) {
+            account.cancelsTenth = tenth;
+            account.cancelsInTenth = 0;
+        }
+        mostInRecord = Math.max(1, MAX_PER_RECORD - account.cancelsInTenth);
+        boolean finished = workOn(job);
+        venue.countIf(!finished && account.cancelsInTenth > 0, Case.CANCEL_JOB_AFTER_OTHERS_IN_ITS_TENTH);
+        account.cancelsInTenth += cancelledInRecord;
+        return finished;
+    }
+
     /** Returns whether the job has nothing left. */
     private boolean workOn(Job job) {
         for (Session session : job.sessions) {
@@ -107,7 +124,7 @@ final class Cancelling {
                     .sorted(BY_INSTRUMENT_THEN_ID)
                     .toList();
             for (Order order : orders) {
-                if (cancelledInRecord == MAX_PER_RECORD) {
+                if (cancelledInRecord == mostInRecord) {
                     return false;
                 }
                 cancelledInRecord++;

@@ -86,7 +86,7 @@ public final class Exchange implements RecordHandler {
         requests.thenDone(new FundInsuranceDecoder(), OPERATORS, transfers::fundInsurance);
         requests.thenDone(new ActivateDecoder(), OPERATORS, governance::activate);
         requests.thenDone(new SetWitnessDecoder(), OPERATORS, governance::setWitness);
-        requests.thenDone(new IndexPriceDecoder(), PRICE_SOURCES, prices::indexPrice);
+        requests.on(new IndexPriceDecoder(), PRICE_SOURCES, prices::indexPrice);
     }
 
     @Override

@@ -32,7 +32,7 @@ final class Governance {
     /** A clock that stands still during outages. */
     private long runningNanos;
 
-    private record Announcement(int nodeId, long runningNanos, int oldestRules, int newestRules) {}
+    private record Announcement(int nodeId, long runningNanos, int oldestRules, int newestRules, int heapMegabytes) {}
 
     Governance(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
@@ -58,7 +58,10 @@ final class Governance {
     }
 
     void nodeAlive(int nodeId, NodeAliveDecoder alive) {
-        nodes.put(nodeId, new Announcement(nodeId, runningNanos, alive.oldestRules(), alive.newestRules()));
+        nodes.put(nodeId, new Announcement(nodeId, runningNanos, alive.oldestRules(), alive.newestRules(), alive.heapMegabytes()));
+        venue.memory.onHeaps(nodes.values().stream()
+                .filter(node -> venue.witnesses.contains(node.nodeId) || runningNanos - node.runningNanos <= LIVE_NANOS)
+                .mapToInt(Announcement::heapMegabytes));
     }
 
     void setWitness(SetWitnessDecoder request) {

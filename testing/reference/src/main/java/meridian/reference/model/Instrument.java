@@ -61,15 +61,12 @@ final class Instrument {
     long reference;
 
     long index;
-    long indexTimeNanos;
+    long indexObservedNanos;
+    long indexSetNanos;
     /** The record that last set the index, or 0 if none has. */
     long indexSetIn;
     /** 0 if no price is. */
     long suspect;
-    /** The last move of the index, or 0 if that was no more than a step. */
-    long pace;
-
-    long premium;
     long accrued;
     long fundingRemainder;
     long fundingIndex;
@@ -107,7 +104,9 @@ final class Instrument {
         indexTimeoutMillis = listing.indexTimeoutMillis();
         index = listing.referencePrice();
         reference = index;
-        indexTimeNanos = nowNanos;
+        long observedAt = listing.observedAt();
+        indexObservedNanos = observedAt == 0 || observedAt > nowNanos ? nowNanos : Math.max(0, observedAt);
+        indexSetNanos = nowNanos;
         lastFundingNanos = nowNanos;
     }
 
@@ -157,7 +156,7 @@ final class Instrument {
     }
 
     boolean indexIsLive(long nowNanos) {
-        return indexTimeoutMillis > 0 && nowNanos - indexTimeNanos <= indexTimeoutMillis * MILLION;
+        return indexTimeoutMillis > 0 && nowNanos - indexObservedNanos <= indexTimeoutMillis * MILLION;
     }
 
     long clampPrice(long price) {

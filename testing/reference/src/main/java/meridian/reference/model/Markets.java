@@ -43,6 +43,7 @@ final class Markets {
         String symbol = validSymbol(request::symbol);
         require(!venue.assets.containsKey(id), RejectReason.AlreadyExists);
         require(!assetSymbols.contains(symbol), RejectReason.DuplicateSymbol);
+        venue.memory.take(counts -> counts.assets++);
         assetSymbols.add(symbol);
         venue.assets.put(id, new Asset(id, request.decimals()));
     }
@@ -63,6 +64,7 @@ final class Markets {
 
         Instrument instrument = new Instrument(listing, base, quote, venue.rules, venue.nowNanos);
         checkBudget(instrument);
+        venue.memory.take(counts -> counts.perpetuals += spot ? 0 : 1);
         instrumentSymbols.add(symbol);
         venue.instruments.put(id, instrument);
         outputs.instrumentUpdate(instrument);
@@ -72,6 +74,9 @@ final class Markets {
         Instrument instrument = venue.instrument(request.instrumentId());
         require(Numbers.isKnown(request.status()), RejectReason.InvalidField);
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
+        if (request.status() == InstrumentStatus.Delisted && instrument.perpetual && instrument.openInterest > 0) {
+            venue.check(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex, Case.DELISTING_ON_UNTRUSTED_INDEX);
+        }
         instrument.status = request.status();
         if (instrument.status == InstrumentStatus.Delisted) {
             delisting.begin(instrument);
@@ -81,6 +86,9 @@ final class Markets {
 
     void setCapacity(SetCapacityDecoder request) {
         require(between(request.maxOpenOrders(), 1, 8_000_000), RejectReason.InvalidField);
+        if (request.maxOpenOrders() > venue.capacity) {
+            venue.memory.check(counts -> counts.mostOrders = Math.max(counts.mostOrders, request.maxOpenOrders()));
+        }
         venue.capacity = request.maxOpenOrders();
     }
 

@@ -56,6 +56,10 @@ final class Membership {
         require(inRange, RejectReason.InvalidField);
         require(!venue.accounts.containsKey(id), RejectReason.AlreadyExists);
         require(clearingSessionId == 0 || venue.isClearingSession(clearingSessionId), RejectReason.UnknownSession);
+        venue.memory.take(counts -> {
+            counts.accounts++;
+            counts.highestAccountId = Math.max(counts.highestAccountId, id);
+        });
         Account account = new Account(id, clearingSessionId, request.maxOpenOrders(), request.maxIcebergs());
         venue.accounts.put(id, account);
         venue.everyAccount.add(account);
@@ -74,6 +78,7 @@ final class Membership {
         require(!venue.sessions.containsKey(id), RejectReason.AlreadyExists);
         Account account = request.kind() == SessionKind.Trader ? venue.account(request.accountId()) : null;
 
+        venue.memory.take(counts -> counts.highestSessionId = Math.max(counts.highestSessionId, id));
         boolean cancelOnDisconnect = request.cancelOnDisconnect() == Flag.Yes;
         Session session = new Session(
                 id,

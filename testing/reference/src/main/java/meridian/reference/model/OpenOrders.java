@@ -36,6 +36,7 @@ final class OpenOrders {
     }
 
     void add(Order order) {
+        venue.memory.apply(venue.memory.accepting(order));
         order.session.ordersByRef.put(order.ref, order);
         order.account.openOrders++;
         venue.openOrders++;
@@ -44,6 +45,7 @@ final class OpenOrders {
             venue.icebergs.add(order);
         }
         order.reserve();
+        venue.memory.recount(order.position);
     }
 
     /** For an order that has nothing open any more. */
@@ -51,6 +53,7 @@ final class OpenOrders {
         order.session.ordersByRef.remove(order.ref);
         order.account.openOrders--;
         venue.openOrders--;
+        venue.memory.recount(order.position);
         if (order.display != 0) {
             order.account.icebergs--;
             venue.icebergs.remove(order);

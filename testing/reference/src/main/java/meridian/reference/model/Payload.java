@@ -1,5 +1,11 @@
 package meridian.reference.model;
 
+import meridian.protocol.sbe.NodeAliveDecoder;
+
+import meridian.protocol.sbe.IndexPriceDecoder;
+
+import meridian.protocol.sbe.ListInstrumentDecoder;
+
 import static meridian.reference.model.Rejection.require;
 
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -39,9 +45,7 @@ final class Payload {
 
     /** Decodes a copy in which a field that the block does not hold whole is 0. */
     <T extends MessageDecoderFlyweight> T read(T decoder) {
-        int required = decoder instanceof NewOrderDecoder
-                ? NewOrderDecoder.displayQuantityEncodingOffset()
-                : decoder.sbeBlockLength();
+        int required = versionOneLength(decoder);
         require(header.blockLength() >= required, RejectReason.Malformed);
         int present = header.blockLength() >= decoder.sbeBlockLength() ? decoder.sbeBlockLength() : required;
         fields.putBytes(0, bytes, HEADER, present);
@@ -57,5 +61,15 @@ final class Payload {
             }
         }
         return true;
+    }
+
+    private static int versionOneLength(MessageDecoderFlyweight decoder) {
+        return switch (decoder.sbeTemplateId()) {
+            case NewOrderDecoder.TEMPLATE_ID -> NewOrderDecoder.displayQuantityEncodingOffset();
+            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.observedAtEncodingOffset();
+            case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
+            case NodeAliveDecoder.TEMPLATE_ID -> NodeAliveDecoder.heapMegabytesEncodingOffset();
+            default -> decoder.sbeBlockLength();
+        };
     }
 }

@@ -15,6 +15,7 @@ final class Position {
 
     long reducingSells;
     int reduceOnlyOrders;
+    boolean countedAsHolding;
 
     private long paid;
 

@@ -1,5 +1,7 @@
 package meridian.reference.model;
 
+import java.util.function.Predicate;
+
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 
@@ -47,5 +49,14 @@ final class Positions {
             sum += figure.applyAsLong(all[index]);
         }
         return sum;
+    }
+
+    boolean any(Predicate<Position> condition) {
+        for (int index = 0; index < count; index++) {
+            if (condition.test(all[index])) {
+                return true;
+            }
+        }
+        return false;
     }
 }

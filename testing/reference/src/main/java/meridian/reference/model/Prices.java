@@ -1,5 +1,7 @@
 package meridian.reference.model;
 
+import meridian.protocol.sbe.SessionKind;
+
 import static meridian.reference.model.Numbers.MILLION;
 import static meridian.reference.model.Numbers.big;
 import static meridian.reference.model.Numbers.clamp;
@@ -30,7 +32,7 @@ final class Prices {
         this.cancelling = cancelling;
     }
 
-    void indexPrice(IndexPriceDecoder request) {
+    void indexPrice(Session sender, IndexPriceDecoder request) {
         Instrument instrument = venue.instrument(request.instrumentId());
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
         require(Numbers.between(request.price(), instrument.tick, instrument.maxPrice), RejectReason.InvalidPrice);
@@ -39,33 +41,38 @@ final class Prices {
                 RejectReason.VenueShortfall,
                 venue.insuranceFund < LOWEST_FUND ? Case.INDEX_REFUSED_FOR_FUND : Case.INDEX_REFUSED_FOR_BALANCES);
 
+        long observedAt = checkedTime(sender, request.observedAt(), instrument);
         moveIndex(instrument, request.price());
+        instrument.reference = instrument.index;
         if (instrument.perpetual) {
-            long index = instrument.index;
-            instrument.reference = instrument.clampPrice(index + index * instrument.premium / MILLION);
-            long sample = instrument.status == InstrumentStatus.Open ? sample(instrument) : 0;
-            long gap = sample - instrument.premium;
-            instrument.premium += Long.signum(gap) * Numbers.ceil(Math.abs(gap), 4);
-            accrue(instrument, sample);
-        } else {
-            instrument.reference = instrument.index;
+            accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);
         }
-        instrument.indexTimeNanos = venue.nowNanos;
+        instrument.indexObservedNanos = Math.min(observedAt, venue.nowNanos);
+        instrument.indexSetNanos = venue.nowNanos;
         instrument.indexSetIn = venue.sequence;
         outputs.instrumentUpdate(instrument);
+        outputs.done(sender);
+    }
+
+    private long checkedTime(Session sender, long given, Instrument instrument) {
+        boolean standsForNow = given == 0 && sender.kind == SessionKind.Operator;
+        venue.countIf(standsForNow, Case.PRICE_VOUCHED_FOR);
+        long time = standsForNow ? venue.nowNanos : given;
+        venue.check(time >= venue.nowNanos - 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_TOO_OLD);
+        venue.check(time <= venue.nowNanos + 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_FROM_THE_FUTURE);
+        venue.check(instrument.indexObservedNanos - time <= Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_OVERTAKEN);
+        return time;
     }
 
     private void moveIndex(Instrument instrument, long price) {
         long index = instrument.index;
         long suspect = instrument.suspect;
-        if (follows(instrument, price, index, instrument.pace)) {
-            venue.countIf(Math.abs(price - index) > step(instrument, index), Case.PACE_KEPT_UP);
+        if (follows(instrument, price, index)) {
             instrument.index = price;
             instrument.suspect = 0;
         } else if (suspect != 0 && suspect > index == price > index) {
             long nearer = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
-            boolean whole = follows(instrument, price, nearer, nearer - index);
-            venue.countIf(whole && Math.abs(price - nearer) > step(instrument, nearer), Case.JUMP_CONFIRMED_AT_PACE);
+            boolean whole = follows(instrument, price, nearer);
             instrument.index = whole ? price : nearer;
             instrument.suspect = whole ? 0 : price;
             venue.count(whole ? Case.JUMP_CONFIRMED : Case.JUMP_PARTLY_CONFIRMED);
@@ -73,20 +80,10 @@ final class Prices {
             instrument.suspect = price;
             throw new Rejection(RejectReason.SuspectIndex, 0);
         }
-        long move = instrument.index - index;
-        instrument.pace = Math.abs(move) > step(instrument, index) ? move : 0;
     }
 
-    private static boolean follows(Instrument instrument, long price, long other, long pace) {
-        long step = step(instrument, other);
-        long distance = Math.abs(price - other);
-        return distance <= step
-                || Long.signum(price - other) == Long.signum(pace)
-                        && distance <= Math.min(2 * Math.abs(pace), 4 * step);
-    }
-
-    private static long step(Instrument instrument, long from) {
-        return Math.max(instrument.tick, Numbers.bps(from, instrument.indexStepBps));
+    private static boolean follows(Instrument instrument, long price, long other) {
+        return Math.abs(price - other) <= Math.max(instrument.tick, Numbers.bps(other, instrument.indexStepBps));
     }
 
     private long sample(Instrument instrument) {
@@ -111,7 +108,9 @@ final class Prices {
                 continue;
             }
             sum += instrument.down(order.price, order.shown);
-            if (sum >= instrument.impactNotional) {
+            long forOpenInterest = instrument.down(index, instrument.openInterest) / 20;
+            venue.countIf(sum >= instrument.impactNotional && sum < forOpenInterest, Case.PREMIUM_NEEDS_MORE_FOR_OPEN_INTEREST);
+            if (sum >= instrument.impactNotional && sum >= forOpenInterest) {
                 venue.count(Case.PREMIUM_SAMPLED);
                 long limit = Math.min(MAX_SAMPLE_PPM, 10 * instrument.maintenanceMarginBps);
                 return clamp((order.price - index) * MILLION / index, -limit, limit);
@@ -123,7 +122,7 @@ final class Prices {
 
     private void accrue(Instrument instrument, long sample) {
         long elapsedMillis = Numbers.least(
-                venue.nowNanos / MILLION - instrument.indexTimeNanos / MILLION,
+                venue.nowNanos / MILLION - instrument.indexSetNanos / MILLION,
                 instrument.indexTimeoutMillis,
                 instrument.fundingIntervalSeconds * 1_000);
         instrument.accrued += (sample + INTEREST_PPM) * elapsedMillis;

@@ -16,6 +16,10 @@ final class Risk {
     void check(Order order) {
         Instrument instrument = order.instrument;
         if (!instrument.perpetual) {
+            venue.check(
+                    order.heldAssetId() != Numbers.MARGIN_ASSET || !order.account.isUnpriced(venue.nowNanos),
+                    RejectReason.StaleIndex,
+                    Case.UNPRICED_SPOT_ORDER);
             long needed = order.hold() + (order.buys() ? instrument.slack() : 0);
             require(needed <= order.account.free(order.heldAssetId()), RejectReason.InsufficientFunds);
             return;
@@ -35,6 +39,7 @@ final class Risk {
     private void checkOpening(Order order) {
         Instrument instrument = order.instrument;
         require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
+        venue.check(!order.account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
         long reach = order.position.reach(order.side) + order.open;
         require(reach <= instrument.maxQuantity, RejectReason.PositionLimit);
         require(
@@ -55,11 +60,12 @@ final class Risk {
         Account account = order.account;
         long hold = order.hold();
         long equity = account.equity();
-        if (equity - hold - instrument.slack() < account.initial()) {
+        boolean unpriced = account.isUnpriced(venue.nowNanos);
+        if (unpriced || equity - hold - instrument.slack() < account.initial()) {
             boolean nearMark = hold <= instrument.margin(order.open, instrument.maintenanceMarginBps);
             boolean healthy = equity - (order.mayRest() ? hold : 0) >= account.maintenance();
             require(nearMark && healthy, RejectReason.InsufficientMargin);
-            venue.count(Case.CLOSING_BELOW_INITIAL_MARGIN);
+            venue.count(unpriced ? Case.UNPRICED_CLOSING : Case.CLOSING_BELOW_INITIAL_MARGIN);
         }
         venue.countIf(!instrument.indexIsTrusted(venue.nowNanos), Case.CLOSING_ON_UNTRUSTED_INDEX);
     }

@@ -43,6 +43,7 @@ final class Settlement {
         instrument.quote.fees += fee;
 
         order.lowerTo(order.open - quantity);
+        venue.memory.recount(order.position);
         order.filled += quantity;
         order.filledValue += notional;
         if (order.open == 0 && order.session != null) {

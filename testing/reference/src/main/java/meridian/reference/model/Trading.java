@@ -60,6 +60,7 @@ final class Trading {
         if (order.mayRest()) {
             openOrders.checkRoomFor(order);
         }
+        venue.memory.checkOrder(order);
         order.setReservedMark(venue);
         risk.check(order);
         checkPostOnly(order);

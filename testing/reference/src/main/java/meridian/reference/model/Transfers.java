@@ -12,12 +12,10 @@ import org.agrona.collections.LongHashSet;
 /** Money that enters and leaves the venue (sections 8 and 9). */
 final class Transfers {
     private static final long MAX_SUPPLY = 1_000_000_000_000_000_000L;
-    private static final int REFERENCES_KEPT = 10_000_000;
     private static final int FEE_BALANCE = 0;
 
     private final Venue venue;
     private final LongHashSet references = new LongHashSet();
-    private final LongArrayQueue referencesByAge = new LongArrayQueue();
 
     Transfers(Venue venue) {
         this.venue = venue;
@@ -44,6 +42,9 @@ final class Transfers {
         Asset asset = venue.asset(request.assetId());
         long amount = request.amount();
         require(amount > 0, RejectReason.InvalidField);
+        if (account != null && asset.id == Numbers.MARGIN_ASSET) {
+            venue.check(!account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_WITHDRAWAL);
+        }
         require(amount <= (account == null ? asset.fees : account.free(asset.id)), RejectReason.InsufficientFunds);
         if (asset.id == Numbers.MARGIN_ASSET && account == null) {
             venue.check(amount <= venue.cover(), RejectReason.VenueShortfall, Case.FEE_WITHDRAWAL_BEYOND_COVER);
@@ -65,14 +66,12 @@ final class Transfers {
     private void checkReference(long reference) {
         require(reference > 0, RejectReason.InvalidField);
         require(!references.contains(reference), RejectReason.DuplicateReference);
+        venue.memory.check(counts -> counts.transfers++);
     }
 
     private void remember(long reference) {
         references.add(reference);
-        referencesByAge.addLong(reference);
-        if (referencesByAge.size() > REFERENCES_KEPT) {
-            references.remove(referencesByAge.removeLong());
-        }
+        venue.memory.apply(counts -> counts.transfers++);
     }
 
     private static void addSupply(Asset asset, long amount) {

@@ -81,7 +81,7 @@ public final class ListingCommands {
                             RejectReason.DuplicateSymbol,
                             "an instrument, perhaps a delisted one, already has the symbol " + symbol,
                             RejectReason.VenueFull,
-                            "--max-open-interest at --max-price is worth more than is left of the venue's budget for perpetuals"));
+                            "--max-open-interest at --max-price is worth more than is left of the venue's budget for perpetuals, or the replicas' heaps are full"));
         }
     }
 }

@@ -1,5 +1,9 @@
 package meridian.operator.cli.venue;
 
+import meridian.protocol.sbe.RejectReason;
+
+import java.util.Map;
+
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -23,7 +27,7 @@ public final class MarketCommands {
         @Override
         public Integer call() {
             int id = Catalogue.instrumentId(venue(), symbol);
-            return request(symbol + " is now " + status, operator -> operator.setInstrumentStatus(id, status));
+            return request(symbol + " is now " + status, operator -> operator.setInstrumentStatus(id, status), Map.of(RejectReason.StaleIndex, "its positions would be settled at an index that is not trusted: give the price with set-index first"));
         }
     }
 

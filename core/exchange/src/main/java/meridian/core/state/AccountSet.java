@@ -1,0 +1,19 @@
+package meridian.core.state;
+
+import meridian.core.store.Slabs;
+import meridian.core.store.Store;
+
+/** A bit for each account ID, 64 to a word. */
+public final class AccountSet extends Slabs {
+    public AccountSet(Store store) {
+        super(store);
+    }
+
+    public void add(int account) {
+        setLong(account / Long.SIZE, getLong(account / Long.SIZE) | 1L << account);
+    }
+
+    public void remove(int account) {
+        setLong(account / Long.SIZE, getLong(account / Long.SIZE) & ~(1L << account));
+    }
+}

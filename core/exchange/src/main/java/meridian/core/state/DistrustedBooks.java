@@ -1,0 +1,48 @@
+package meridian.core.state;
+
+import meridian.protocol.sbe.InstrumentStatus;
+
+/** The perpetuals whose index is not trusted. It follows from the instruments, and spares each order a visit to them. */
+public final class DistrustedBooks {
+    private final State state;
+    private final long[] books = new long[(Instruments.MAX_ID + 1) / Long.SIZE];
+    /** The set is right from then until the next index could time out. */
+    private long fromNanos = Long.MAX_VALUE;
+
+    private long untilNanos;
+
+    DistrustedBooks(State state) {
+        this.state = state;
+    }
+
+    /** Whether the account has an exposure on one of them, so that nobody knows its equity. */
+    public boolean isUnpriced(int account) {
+        long nowNanos = state.venue.nowNanos();
+        if (nowNanos < fromNanos || nowNanos > untilNanos) {
+            fromNanos = nowNanos;
+            untilNanos = Long.MAX_VALUE;
+            for (int id = 1; id <= state.instruments.highestRow(); id++) {
+                if (state.instruments.exists(id)) {
+                    onChange(state.instruments.listed(id));
+                }
+            }
+        }
+        return state.positions.hasAny(account, books);
+    }
+
+    /** Must follow a listing, and every change of an instrument's status, index or suspect price. */
+    public void onChange(Instrument instrument) {
+        if (!instrument.isPerpetual()) {
+            return;
+        }
+        long nowNanos = state.venue.nowNanos();
+        int id = instrument.id();
+        fromNanos = Math.max(fromNanos, nowNanos);
+        books[id / Long.SIZE] &= ~(1L << id);
+        if (instrument.trustsIndex(nowNanos)) {
+            untilNanos = Math.min(untilNanos, instrument.indexLiveUntilNanos());
+        } else if (instrument.status() != InstrumentStatus.Delisted) {
+            books[id / Long.SIZE] |= 1L << id;
+        }
+    }
+}

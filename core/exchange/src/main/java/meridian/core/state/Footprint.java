@@ -1,0 +1,137 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.DenseTable;
+import meridian.core.store.Layout;
+
+/**
+ * The most memory that the state can have taken, and the room that the replicas have for it. Both follow from the sequence alone,
+ * so every replica refuses the same request. Rows are used again but never given back, so what counts is the most there have been.
+ */
+public final class Footprint extends DenseTable {
+    /** With a price level and a path through the ladder to itself. */
+    private static final long ORDER_BYTES = 650;
+
+    private static final long HOLDING_BYTES = 64;
+    private static final long TRANSFER_BYTES = 64;
+    private static final long BALANCE_BYTES = 32;
+    private static final long ACCOUNT_ID_BYTES = 128;
+    private static final long SESSION_ID_BYTES = 192;
+    /** A directory takes a slab for each asset or perpetual and this many accounts. */
+    private static final int ACCOUNTS_PER_SLAB = 32_768;
+
+    private static final long SLAB_BYTES = 131_072;
+    /** For as many accounts: the directories' bit sets, and the rest of what each has whatever it does. */
+    private static final long OTHER_SLABS = 96;
+    /** With more room, a table could outgrow its row numbers. */
+    private static final int LARGEST_HEAP_MEGABYTES = 32_768;
+
+    private static final int ROW = 1;
+    private static final Layout LAYOUT = new Layout("footprint", 8);
+    /** 0 until a replica has said. */
+    private static final Column HEAP = LAYOUT.unsigned("heapMegabytes", Integer.SIZE);
+
+    private static final Column MOST_ORDERS = LAYOUT.unsigned("mostOrders", Integer.SIZE);
+    private static final Column MOST_HOLDINGS = LAYOUT.unsigned("mostHoldings", Integer.SIZE);
+    private static final Column ASSETS = LAYOUT.unsigned("assets", Short.SIZE);
+    private static final Column PERPETUALS = LAYOUT.unsigned("perpetuals", Short.SIZE);
+
+    private final State state;
+
+    Footprint(State state) {
+        super(state.store, LAYOUT);
+        this.state = state;
+        insert(ROW);
+    }
+
+    public void onAnnouncement() {
+        Nodes nodes = state.nodes;
+        int least = 0;
+        for (int node = 1; node <= nodes.highestRow(); node++) {
+            boolean counts = nodes.isWitness(node) || nodes.isLive(node, state.venue.nowNanos());
+            int heap = counts ? Math.min(nodes.heapMegabytes(node), LARGEST_HEAP_MEGABYTES) : 0;
+            least = heap > 0 && (least == 0 || heap < least) ? heap : least;
+        }
+        if (least > 0) {
+            set(check(ROW), HEAP, least);
+        }
+    }
+
+    /** Traders leave a sixteenth to the operator, or they could stop all withdrawals. */
+    public boolean fitsOrder(boolean mayRest, boolean newHolding) {
+        long more = (mayRest && state.openOrders.count() >= get(check(ROW), MOST_ORDERS) ? ORDER_BYTES : 0)
+                + (newHolding && state.positions.count() >= get(check(ROW), MOST_HOLDINGS) ? HOLDING_BYTES : 0);
+        return more == 0 || bytes() + more <= room() * 15 / 16;
+    }
+
+    /** For an order that has its holding, and is not yet on the book. */
+    public void countOrder(boolean mayRest) {
+        raise(MOST_ORDERS, mayRest ? state.openOrders.count() + 1 : 0);
+        raise(MOST_HOLDINGS, state.positions.count());
+    }
+
+    public boolean fitsTransfer() {
+        return bytes() + TRANSFER_BYTES <= room();
+    }
+
+    public boolean fitsCapacity(int orders) {
+        return bytesAtCapacity(orders) <= room();
+    }
+
+    public boolean fitsSession(int id) {
+        return bytes() + SESSION_ID_BYTES * Math.max(0, id - state.sessions.highestRow()) <= room();
+    }
+
+    public boolean fitsAccount(int id) {
+        return bytes(1, 0, 0) + ACCOUNT_ID_BYTES * Math.max(0, id - state.accounts.highestRow()) <= room();
+    }
+
+    /** Counts one more if it fits, and returns whether it did. */
+    public boolean addAsset() {
+        return bytes(0, 1, 0) <= room() && add(ROW, ASSETS, 1) > 0;
+    }
+
+    /** Likewise. A spot book takes nothing that is counted. */
+    public boolean addInstrument(boolean perpetual) {
+        int more = perpetual ? 1 : 0;
+        return bytes(0, 0, more) <= room() && add(ROW, PERPETUALS, more) >= 0;
+    }
+
+    /** The heap that leaves traders room for a venue filled to its capacity. */
+    public long heapNeededBytes() {
+        return bytesAtCapacity(state.venue.checked().capacity()) * 16 / 15 * 5 / 2;
+    }
+
+    public long bytes() {
+        return bytes(0, 0, 0);
+    }
+
+    /** A fenced replica holds two states for a while, and a fifth of the heap is for all else. */
+    public long room() {
+        long megabytes = get(check(ROW), HEAP);
+        return ((megabytes == 0 ? LARGEST_HEAP_MEGABYTES : megabytes) << 20) * 2 / 5;
+    }
+
+    private long bytesAtCapacity(int orders) {
+        return bytes() + ORDER_BYTES * Math.max(0, orders - get(ROW, MOST_ORDERS));
+    }
+
+    private long bytes(int moreAccounts, int moreAssets, int morePerpetuals) {
+        long accounts = state.accounts.places.count() + moreAccounts;
+        long assets = get(check(ROW), ASSETS) + moreAssets;
+        long slabs = OTHER_SLABS + assets + get(ROW, PERPETUALS) + morePerpetuals;
+        return ORDER_BYTES * get(ROW, MOST_ORDERS)
+                + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
+                + TRANSFER_BYTES * state.transfers.highestRow()
+                + BALANCE_BYTES * accounts * assets
+                + SLAB_BYTES * slabs * (1 + accounts / ACCOUNTS_PER_SLAB)
+                + ACCOUNT_ID_BYTES * state.accounts.highestRow()
+                + SESSION_ID_BYTES * state.sessions.highestRow();
+    }
+
+    private void raise(Column most, int count) {
+        if (count > get(ROW, most)) {
+            set(check(ROW), most, count);
+        }
+    }
+}

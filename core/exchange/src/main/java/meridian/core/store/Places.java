@@ -1,0 +1,43 @@
+package meridian.core.store;
+
+import static meridian.core.store.Invariant.invariant;
+
+/**
+ * Numbers the accounts from 1 with no gaps, so that what is kept for each costs the same whatever their IDs are. Copies of the
+ * state number them differently, so a place must never reach an output.
+ */
+public final class Places {
+    private final Slabs byAccount;
+    private final Slabs accounts;
+    private int count;
+
+    public Places(Store store) {
+        byAccount = new Slabs(store);
+        accounts = new Slabs(store);
+    }
+
+    public void add(int account) {
+        byAccount.setInt(account, ++count);
+        accounts.setInt(count, account);
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** Is 0 if there is no such account. */
+    public int of(int account) {
+        int place = peek(account);
+        invariant(place == 0 || accountAt(place) == account, "an account has its own place");
+        return place;
+    }
+
+    /** Unchecked. It takes any number at all. */
+    int peek(int account) {
+        return byAccount.getInt(account);
+    }
+
+    public int accountAt(int place) {
+        return accounts.getInt(place);
+    }
+}

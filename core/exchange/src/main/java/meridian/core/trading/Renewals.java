@@ -1,0 +1,55 @@
+package meridian.core.trading;
+
+import meridian.core.state.Account;
+import meridian.core.state.Drift;
+import meridian.core.state.State;
+import meridian.core.store.Places;
+import meridian.core.store.Slabs;
+
+/**
+ * What was learnt when each account's estimate of margin was last made exact. Without it, every order of a burst that just
+ * misses the margin would visit all of the account's positions again.
+ */
+final class Renewals {
+    private static final int MOVES = 0;
+    private static final int REVISION = 1;
+    private static final int RELIEF = 2;
+    private static final int WORDS = 3;
+
+    private final Places places;
+    private final Drift drift;
+    private final Slabs notes;
+
+    Renewals(State state) {
+        places = state.accounts.places;
+        drift = state.drift;
+        notes = new Slabs(state.store);
+    }
+
+    void note(Account account, long relief) {
+        int start = start(account);
+        notes.setLong(start + MOVES, drift.moves());
+        notes.setLong(start + REVISION, account.revision());
+        notes.setLong(start + RELIEF, relief);
+    }
+
+    /** Orders and fills adjust the estimate exactly, so it stays exact until a mark moves. */
+    boolean isExact(Account account) {
+        return notes.getLong(start(account) + MOVES) == drift.moves();
+    }
+
+    boolean knowsRelief(Account account) {
+        return isExact(account)
+                && account.revision() >= 0
+                && notes.getLong(start(account) + REVISION) == account.revision();
+    }
+
+    /** Initial less maintenance margin. */
+    long relief(Account account) {
+        return notes.getLong(start(account) + RELIEF);
+    }
+
+    private int start(Account account) {
+        return WORDS * places.of(account.id());
+    }
+}

@@ -1,0 +1,117 @@
+package meridian.core;
+
+import static meridian.core.fixture.Crowd.PRICE;
+import static meridian.core.fixture.Exchange.DOLLARS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import meridian.core.fixture.Cores;
+import meridian.core.fixture.Crowd;
+import meridian.core.fixture.Sender;
+import meridian.protocol.sbe.FundInsuranceEncoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
+import org.junit.jupiter.api.Test;
+
+/** The venue takes on nothing that its replicas' heaps could not hold (M4, K21), and forgets no transfer (K8). */
+class MemoryTest {
+    private static final int BOOKS = 100;
+    private static final int HEAP_MEGABYTES = 100;
+
+    private final Crowd venue = new Crowd(BOOKS);
+    private final Sender send = venue.send;
+
+    @Test
+    void scatteredAccountsCostLittleMoreThanNeighbours() throws IOException {
+        for (int account = 1; account < 1_000_000; account += 33_000) {
+            int session = venue.open(account, 1_000_000);
+            IntStream.rangeClosed(1, BOOKS).forEach(book -> venue.order(session, book, Side.Buy, 1, PRICE));
+        }
+
+        assertThat(venue.core.openOrders()).isEqualTo(31 * BOOKS);
+        assertThat(venue.core.stateBytes()).isLessThan(40 << 20);
+        assertThat(Cores.copy(venue.core).stateBytes()).isLessThan(40 << 20);
+    }
+
+    @Test
+    void aCapacityIsRefusedUntilEveryReplicaCouldHoldIt() {
+        send.alive(Sender.NODE, 2, 16_384);
+        send.alive(Sender.NODE + 1, 2, 4_096);
+        send.setCapacity(8_000_000);
+        assertThat(venue.rejection()).isEqualTo(RejectReason.VenueFull);
+
+        send.alive(Sender.NODE + 1, 2, 16_384);
+        send.setCapacity(8_000_000);
+
+        assertThat(venue.core.capacity()).isEqualTo(8_000_000);
+    }
+
+    @Test
+    void aWitnessCountsHoweverLongItHasBeenSilent() {
+        send.alive(Sender.NODE, 2, 4_096);
+        send.advance(60_000_000_000L);
+        send.alive(Sender.NODE + 1, 2, 16_384);
+
+        send.setCapacity(8_000_000);
+
+        assertThat(venue.rejection()).isEqualTo(RejectReason.VenueFull);
+    }
+
+    @Test
+    void positionsStopBeforeTheHeapIsFullAndCanStillBeClosedAndPaidOut() {
+        send.alive(Sender.NODE, 2, HEAP_MEGABYTES);
+        int maker = venue.open(1, 1_000_000_000_000L);
+        int[] sessions = IntStream.rangeClosed(2, 10_000).map(account -> venue.open(account, 10_000)).toArray();
+
+        fill(sessions.length * BOOKS, each -> venue.trade(sessions[each / BOOKS], maker, 1 + each % BOOKS, 1, PRICE));
+
+        send.order(2, Side.Sell, PRICE, 1).timeInForce(TimeInForce.ImmediateOrCancel);
+        send.request(sessions[0]);
+        assertThat(venue.rejection()).isNull();
+        send.withdraw(2, DOLLARS, 1);
+        assertThat(venue.rejection()).isNull();
+    }
+
+    @Test
+    void soDoOrdersThatAreWithinTheCapacity() {
+        send.alive(Sender.NODE, 2, HEAP_MEGABYTES);
+        int session = venue.open(1, 1_000_000_000_000L);
+
+        fill(700_000, each -> venue.order(session, 1 + each % BOOKS, Side.Sell, 1, PRICE + each / BOOKS * 128));
+    }
+
+    @Test
+    void andTransfers() {
+        send.alive(Sender.NODE, 2, HEAP_MEGABYTES);
+
+        fill(1_000_000, each -> send.fundInsurance(1));
+    }
+
+    @Test
+    void andAccounts() {
+        send.alive(Sender.NODE, 2, HEAP_MEGABYTES);
+
+        fill(999_999, each -> send.openAccount(1 + each, 0, 1));
+    }
+
+    @Test
+    void aReferenceMovesMoneyOnceHoweverManyCameBetween() {
+        IntStream.rangeClosed(0, 10_000_000).forEach(each -> send.fundInsurance(1));
+
+        send.write(new FundInsuranceEncoder()::wrapAndApplyHeader).amount(1).reference(1);
+        send.request(Sender.OPERATOR);
+
+        assertThat(venue.rejection()).isEqualTo(RejectReason.DuplicateReference);
+    }
+
+    private void fill(int most, IntConsumer grow) {
+        for (int each = 0; each < most && venue.rejection() == null; each++) {
+            grow.accept(each);
+        }
+        assertThat(venue.rejection()).isEqualTo(RejectReason.VenueFull);
+        assertThat(2 * venue.core.stateBytes()).isLessThan(HEAP_MEGABYTES << 20);
+    }
+}

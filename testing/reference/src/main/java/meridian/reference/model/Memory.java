@@ -1,0 +1,108 @@
+package meridian.reference.model;
+
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import meridian.protocol.sbe.RejectReason;
+
+/** Section 9's footprint, heap and room. */
+final class Memory {
+    private static final int LARGEST_HEAP = 32_768;
+
+    private final Venue venue;
+    private Counts counts = new Counts();
+    private long heap = LARGEST_HEAP;
+    private long holdings;
+
+    static final class Counts {
+        long mostOrders;
+        long mostHoldings;
+        long transfers;
+        long accounts;
+        long assets;
+        long perpetuals;
+        long highestAccountId;
+        /** Genesis opens session 1 before any request can ask. */
+        long highestSessionId = 1;
+
+        long footprint() {
+            return 650 * mostOrders
+                    + 64 * mostHoldings
+                    + 64 * transfers
+                    + 32 * accounts * assets
+                    + 131_072 * (96 + assets + perpetuals) * (1 + accounts / 32_768)
+                    + 128 * highestAccountId
+                    + 192 * highestSessionId;
+        }
+
+        Counts copy() {
+            Counts copy = new Counts();
+            copy.mostOrders = mostOrders;
+            copy.mostHoldings = mostHoldings;
+            copy.transfers = transfers;
+            copy.accounts = accounts;
+            copy.assets = assets;
+            copy.perpetuals = perpetuals;
+            copy.highestAccountId = highestAccountId;
+            copy.highestSessionId = highestSessionId;
+            return copy;
+        }
+    }
+
+    Memory(Venue venue) {
+        this.venue = venue;
+    }
+
+    void onHeaps(IntStream announced) {
+        announced.filter(megabytes -> megabytes > 0).min().ifPresent(least -> heap = Math.min(least, LARGEST_HEAP));
+    }
+
+    /** Rejects an operator's request unless there is memory for this change. */
+    void check(Consumer<Counts> change) {
+        venue.check(after(change).footprint() <= room(), RejectReason.VenueFull, Case.NO_MEMORY_FOR_OPERATOR);
+    }
+
+    void apply(Consumer<Counts> change) {
+        counts = after(change);
+    }
+
+    /** For a request's last check. */
+    void take(Consumer<Counts> change) {
+        check(change);
+        apply(change);
+    }
+
+    void checkOrder(Order order) {
+        long footprint = after(accepting(order)).footprint();
+        venue.countIf(footprint == counts.footprint() && footprint > room(), Case.ORDER_NEEDS_NO_MEMORY);
+        venue.check(
+                footprint == counts.footprint() || footprint <= room() * 15 / 16,
+                RejectReason.VenueFull,
+                Case.NO_MEMORY_FOR_ORDER);
+    }
+
+    /** The order must not yet be counted as open. */
+    Consumer<Counts> accepting(Order order) {
+        boolean newHolding = order.instrument.perpetual && order.position.exposure() == 0;
+        return next -> {
+            next.mostOrders = Math.max(next.mostOrders, order.mayRest() ? venue.openOrders + 1 : 0);
+            next.mostHoldings = Math.max(next.mostHoldings, holdings + (newHolding ? 1 : 0));
+        };
+    }
+
+    /** Follows whatever may have begun or ended an exposure. */
+    void recount(Position position) {
+        boolean holding = position.exposure() > 0;
+        holdings += Boolean.compare(holding, position.countedAsHolding);
+        position.countedAsHolding = holding;
+    }
+
+    private Counts after(Consumer<Counts> change) {
+        Counts next = counts.copy();
+        change.accept(next);
+        return next;
+    }
+
+    private long room() {
+        return heap * (1 << 20) * 2 / 5;
+    }
+}
