@@ -109,9 +109,9 @@ class LiquidatorTest implements Proposer {
         int heir = account(100_000_000);
         send.index(BOOK, URGENT);
 
-        // The first proposal goes to the book. The second names the hedge, which gets out of its way.
+        // The first proposal names the hedge, which gets out of its way.
         beforeProposal = () -> {
-            if (core.account(thief).liquidationCount() == 1) {
+            if (core.account(thief).liquidationCount() == 0) {
                 trade(hedge, heir, BOOK, WHALE, URGENT);
             }
         };

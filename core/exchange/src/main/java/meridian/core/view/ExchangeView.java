@@ -1,5 +1,9 @@
 package meridian.core.view;
 
+import meridian.core.state.Arithmetic;
+
+import meridian.core.state.Sides;
+
 import static meridian.core.store.Table.NONE;
 
 import java.util.ArrayList;
@@ -59,6 +63,15 @@ public abstract class ExchangeView {
 
     public final int highestAccountId() {
         return state.accounts.highestRow();
+    }
+
+    public final int accounts() {
+        return state.accounts.places.count();
+    }
+
+    /** The ID of each account in turn, for places from 1 to {@link #accounts}. Their order differs between copies. */
+    public final int accountAt(int place) {
+        return state.accounts.places.accountAt(place);
     }
 
     /** The number of the stream's latest message, or 0. */
@@ -128,6 +141,24 @@ public abstract class ExchangeView {
     /** Allocates nothing, and for an account with margin to spare visits no position. */
     public final boolean belowMaintenance(int accountId) {
         return account.find(accountId) && !margin.isHealthy(account);
+    }
+
+    /** The lowest ID above this one of a perpetual on which the account may have a position, or 0. */
+    public final int nextPosition(int accountId, int instrumentId) {
+        return account.find(accountId) && !account.isFlat() ? state.positions.nextId(accountId, instrumentId) : 0;
+    }
+
+    /** Whether the perpetual's status and index let a liquidation close a position of this size. */
+    public final boolean allowsLiquidating(int instrumentId, long size) {
+        return state.instruments.listed(instrumentId).allowsLiquidating(size, state.venue.checked().lastTimeNanos());
+    }
+
+    /** Whether an order rests as near to the mark as a liquidation of such a position could ever reach. */
+    public final boolean hasOrdersForLiquidating(int instrumentId, long size) {
+        Instrument perpetual = state.instruments.listed(instrumentId);
+        Side side = Sides.closing(size);
+        long reach = Arithmetic.bps(perpetual.markPrice(), 2 * perpetual.maintenanceMarginBps() / 5);
+        return state.books.crosses(perpetual, side, perpetual.markPrice() + Sides.signed(side, reach));
     }
 
     public final long positionSize(int accountId, int instrumentId) {

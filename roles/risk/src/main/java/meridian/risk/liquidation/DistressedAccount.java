@@ -1,5 +1,7 @@
 package meridian.risk.liquidation;
 
+import meridian.core.view.MarginView;
+
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -12,14 +14,17 @@ import meridian.risk.liquidation.Ranking.BookSide;
 
 /**
  * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest
- * first, so that none can shield another. Each goes to the book, and then, if the account is still below half of that
- * margin, to the deleveraging queue. A round that closes nothing is followed by a longer and longer rest. With no position
+ * first, so that none can shield another. Each goes to the book, and if the account is below half of that margin the same
+ * proposal names counterparties. A round that closes nothing is followed by a longer and longer rest. With no position
  * to close, the proposal names instrument 0, and only cancels the account's orders.
+ *
+ * <p>From {@link #beginReview} to {@link #endReview} it belongs to the look, and otherwise to the role's thread.
  */
 final class DistressedAccount {
     private static final long CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long IGNORED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long URGENT_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int[] NOBODY = {};
     /** A round has only one position below this share of the largest, so that dust on many books cannot draw it out. */
@@ -51,15 +56,10 @@ final class DistressedAccount {
         return !underReview && nowNanos - dueAtNanos >= 0;
     }
 
-    /** Returns the look that {@link #review} needs. The account is not due again before {@link #endReview}. */
-    BiFunction<Core, OpenBooks, AccountState> beginReview(long nowNanos) {
+    /** The account is not due again before {@link #endReview}. */
+    void beginReview(long nowNanos) {
         underReview = true;
         dueAtNanos = nowNanos + CHECK_NANOS;
-        Proposal proposal = last;
-        boolean mayDeleverage = proposal != null && proposal.counterparties().length == 0;
-        Ranking ranking =
-                mayDeleverage ? deleveraging.of(BookSide.opposing(proposal.instrumentId(), proposal.size())) : null;
-        return (core, open) -> AccountState.look(core, open, id, proposal, ranking);
     }
 
     /** For when there was nothing to propose, or the proposal has been sent. */
@@ -67,48 +67,65 @@ final class DistressedAccount {
         underReview = false;
     }
 
-    /** Returns null if there is nothing to propose yet. */
-    Proposal review(AccountState state, long nowNanos) {
-        AccountView account = state.account();
+    /** For a look. Returns null if there is nothing to propose yet. */
+    Proposal review(Core core, Distress distress, long nowNanos) {
+        AccountView account = core.account(id);
         if (last != null) {
             if (account.liquidationCount() == last.liquidationCount()
                     && nowNanos - proposedAtNanos < IGNORED_AFTER_NANOS) {
                 return null;
             }
-            int instrumentId = last.instrumentId();
-            long size = state.size(instrumentId);
-            boolean sameSide = size != 0 && Long.signum(size) == Long.signum(last.size());
-            if (sameSide && state.isUrgent() && last.counterparties().length == 0) {
-                Ranking.Opponents opponents = state.opponents();
-                if (opponents == null) {
-                    deleveraging.order(BookSide.opposing(instrumentId, size));
-                    return null;
-                }
-                if (opponents.outdated()) {
-                    deleveraging.discard(opponents.ranking());
-                }
-                if (opponents.accountIds().length > 0) {
-                    return propose(state, instrumentId, opponents.accountIds(), nowNanos);
-                }
-            }
-            progressed |= Math.abs(size) < Math.abs(last.size());
-            tried.set(instrumentId);
+            progressed |= Math.abs(core.positionSize(id, last.instrumentId())) < Math.abs(last.size());
+            tried.set(last.instrumentId());
             last = null;
         }
-        int next = nextPosition(state);
+        List<PositionView> positions = account.positions().stream()
+                .filter(position -> canClose(core, distress, position, nowNanos))
+                .sorted(Comparator.comparingLong(DistressedAccount::value).reversed())
+                .toList();
+        PositionView next = nextPosition(positions);
         // An account with an open order gets no rest. Without a new round, none of its positions would be named again.
-        if (next == 0 && (progressed || account.openOrders() > 0)) {
+        if (next == null && (progressed || account.openOrders() > 0)) {
             startRound();
             restNanos = FIRST_REST_NANOS;
-            next = nextPosition(state);
+            next = nextPosition(positions);
         }
-        if (next != 0 || account.openOrders() > 0) {
-            return propose(state, next, NOBODY, nowNanos);
+        if (next != null || account.openOrders() > 0) {
+            proposedAtNanos = nowNanos;
+            last = next == null
+                    ? new Proposal(id, 0, 0, account.liquidationCount(), NOBODY)
+                    : new Proposal(
+                            id,
+                            next.instrumentId(),
+                            next.size(),
+                            account.liquidationCount(),
+                            counterparties(core, distress, next, nowNanos));
+            return last;
         }
         startRound();
-        dueAtNanos = nowNanos + restNanos;
-        restNanos = Math.min(2 * restNanos, state.isUrgent() ? FIRST_REST_NANOS : LONGEST_REST_NANOS);
+        dueAtNanos = nowNanos + (distress.urgent() ? URGENT_REST_NANOS : restNanos);
+        restNanos = distress.urgent() ? FIRST_REST_NANOS : Math.min(2 * restNanos, LONGEST_REST_NANOS);
         return null;
+    }
+
+    /** Proposals that could close nothing would take others' turns. Asking for a ranking has one made. */
+    private boolean canClose(Core core, Distress distress, PositionView position, long nowNanos) {
+        return core.allowsLiquidating(position.instrumentId(), position.size())
+                && (distress.urgent() && deleveraging.against(position, nowNanos) != null
+                        || core.hasOrdersForLiquidating(position.instrumentId(), position.size()));
+    }
+
+    private int[] counterparties(Core core, Distress distress, PositionView position, long nowNanos) {
+        Ranking ranking = distress.urgent() ? deleveraging.against(position, nowNanos) : null;
+        if (ranking == null) {
+            return NOBODY;
+        }
+        // The core deleverages only below half of maintenance, but then goes a quarter of the way to initial margin.
+        MarginView margin = distress.margin();
+        long size = Math.abs(position.size());
+        double least = distress.shareToClose(value(position), margin.maintenance() / 2.0);
+        double most = distress.shareToClose(value(position), 0.75 * margin.maintenance() + 0.25 * margin.initial());
+        return ranking.take(core, size, (long) Math.ceil(size * least), (long) Math.ceil(size * most));
     }
 
     private void startRound() {
@@ -118,35 +135,21 @@ final class DistressedAccount {
         progressed = false;
     }
 
-    private Proposal propose(AccountState state, int instrumentId, int[] counterparties, long nowNanos) {
-        AccountView account = state.account();
-        long maintenance = account.margin().maintenance();
-        last = new Proposal(
-                id, maintenance, instrumentId, state.size(instrumentId), account.liquidationCount(), counterparties);
-        proposedAtNanos = nowNanos;
-        return last;
-    }
-
-    /** The instrument of this round's next position, or 0. The small ones take turns at the round's last place. */
-    private int nextPosition(AccountState state) {
-        List<PositionView> positions = state.closable().stream()
-                .sorted(Comparator.comparingLong(DistressedAccount::value).reversed())
-                .toList();
-        for (int place = 0; place < positions.size() && !triedSmall; place++) {
-            if (value(positions.get(place)) < value(positions.get(0)) / SMALL_SHARE) {
+    /** This round's next position, or null. The small ones take turns at the round's last place. */
+    private PositionView nextPosition(List<PositionView> largestFirst) {
+        for (int place = 0; place < largestFirst.size() && !triedSmall; place++) {
+            if (value(largestFirst.get(place)) < value(largestFirst.get(0)) / SMALL_SHARE) {
                 triedSmall = true;
-                return positions
-                        .get(place + Math.floorMod(rounds, positions.size() - place))
-                        .instrumentId();
+                return largestFirst.get(place + Math.floorMod(rounds, largestFirst.size() - place));
             }
-            if (!tried.get(positions.get(place).instrumentId())) {
-                return positions.get(place).instrumentId();
+            if (!tried.get(largestFirst.get(place).instrumentId())) {
+                return largestFirst.get(place);
             }
         }
-        return 0;
+        return null;
     }
 
     private static long value(PositionView position) {
-        return Math.abs(position.cost() + position.unrealised());
+        return Math.max(1, Math.abs(position.cost() + position.unrealised()));
     }
 }

@@ -1,5 +1,7 @@
 package meridian.risk.liquidation;
 
+import java.util.ArrayDeque;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,23 +27,26 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Liquidator {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private static final int REVIEWS_PER_STEP = 32;
+    private static final int REVIEWS_PER_STEP = 128;
     /** Being looked at, or waiting for their proposal's turn. */
-    private static final int MOST_UNDER_REVIEW = 128;
+    private static final int MOST_UNDER_REVIEW = 1_024;
+    /** 32,000 a second, which gives each of 60,000 accounts a turn before a fall of 1% a second has used up half of its margin. */
+    private static final int MESSAGES_PER_STEP = 64;
 
-    /** At most 2,000 a second: under 1% of peak traffic, however many accounts a crash puts under water at once. */
-    private static final int PROPOSALS_PER_STEP = 4;
+    private static final long COUNT_BITS = 0xFFFF_FFFFL;
 
-    private record Unsent(DistressedAccount account, Proposal proposal, long turn) {}
+    /** @param distress null if the account is healthy; the proposal is null if there is none */
+    private record Review(DistressedAccount account, Distress distress, Proposal proposal) {}
 
     private final Proposer proposer;
     private final Looks looks;
     private final Scan scan;
     private final DeleveragingQueues deleveraging;
-    private final ReviewQueue distressed = new ReviewQueue();
-    private final Queue<Unsent> unsent = new PriorityQueue<>(Comparator.comparingInt(
-                    (Unsent next) -> -ReviewQueue.classOf(next.proposal().maintenance()))
-            .thenComparingLong(Unsent::turn));
+    private final ReviewQueue urgent = new ReviewQueue();
+    private final ReviewQueue others = new ReviewQueue();
+    /** In order of arrival. The review queues have seen to the turns, and any precedence here would undo that. */
+    private final Queue<Review> unsent = new ArrayDeque<>();
+
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
     private final LiquidateEncoder liquidate =
@@ -51,8 +56,7 @@ public final class Liquidator {
     private long stepAtNanos;
     private long scanRestsUntilNanos;
     private int underReview;
-    private int proposalsLeft;
-    private long turns;
+    private int messagesLeft;
 
     public Liquidator(ReplicaContext replica) {
         this(Proposer.of(replica), replica.node().clock().nanoTime());
@@ -77,23 +81,23 @@ public final class Liquidator {
         }
         if (nowNanos - stepAtNanos >= STEP_NANOS) {
             stepAtNanos = nowNanos;
-            proposalsLeft = PROPOSALS_PER_STEP;
+            messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
             if (looks.hasRoom()) {
                 step(nowNanos);
             }
-            distressedCount.lazySet(distressed.size());
+            distressedCount.lazySet(distressed());
         }
         return send();
     }
 
     /** How long it can do without a poll. */
     public long idleNanos() {
-        return distressed.isEmpty() ? Math.max(STEP_NANOS, scanRestsUntilNanos - stepAtNanos) : STEP_NANOS;
+        return distressed() == 0 ? Math.max(STEP_NANOS, scanRestsUntilNanos - stepAtNanos) : STEP_NANOS;
     }
 
     private void step(long nowNanos) {
         if (nowNanos - scanRestsUntilNanos >= 0) {
-            boolean anyDistressed = !distressed.isEmpty();
+            boolean anyDistressed = distressed() > 0;
             looks.ask(core -> scan.next(core, nowNanos, anyDistressed), this::onSlice);
         }
         deleveraging.step(nowNanos);
@@ -102,61 +106,53 @@ public final class Liquidator {
         }
     }
 
+    private int distressed() {
+        return urgent.size() + others.size();
+    }
+
+    /** An account that has become urgent, or has grown, starts afresh, which ends any rest. */
     private void onSlice(Scan.Slice slice) {
         scanRestsUntilNanos = slice.restUntilNanos();
-        for (Scan.Found found : slice.distressed()) {
-            if (!distressed.lacks(found.accountId(), found.maintenance())) {
-                continue;
-            }
-            DistressedAccount account = new DistressedAccount(deleveraging, found.accountId(), stepAtNanos);
-            distressed.add(account, found.maintenance());
-            if (found.state() != null && unsent.size() < PROPOSALS_PER_STEP && proposer.hasRoom()) {
-                underReview++;
-                account.beginReview(stepAtNanos);
-                review(account, found.state());
+        for (Distress found : slice.distressed()) {
+            ReviewQueue queue = found.urgent() || urgent.has(found.accountId()) ? urgent : others;
+            if (queue.lacks(found)) {
+                others.remove(found.accountId());
+                queue.add(new DistressedAccount(deleveraging, found.accountId(), stepAtNanos), found);
             }
         }
     }
 
-    /** In turn, so that an account that cannot be closed keeps no other waiting. */
+    /** In turn, so that an account that cannot be closed keeps no other waiting. The urgent get most of the turns. */
     private void beginReviews(long nowNanos) {
-        List<DistressedAccount> accounts = new ArrayList<>();
-        List<BiFunction<Core, OpenBooks, AccountState>> accountLooks = new ArrayList<>();
-        for (int left = Math.min(REVIEWS_PER_STEP, distressed.size());
-                left > 0 && underReview < MOST_UNDER_REVIEW;
-                left--) {
-            DistressedAccount account = distressed.take();
-            distressed.putBack(account);
-            if (account.due(nowNanos)) {
-                underReview++;
-                accounts.add(account);
-                accountLooks.add(account.beginReview(nowNanos));
-            }
-        }
+        int room = Math.min(REVIEWS_PER_STEP, MOST_UNDER_REVIEW - underReview);
+        List<DistressedAccount> accounts = urgent.nextDue(room - room / 8, nowNanos);
+        accounts.addAll(others.nextDue(room - accounts.size(), nowNanos));
         if (!accounts.isEmpty()) {
-            looks.ask(core -> lookAtAll(core, accountLooks), states -> {
-                for (int i = 0; i < accounts.size(); i++) {
-                    review(accounts.get(i), states.get(i));
-                }
-            });
+            underReview += accounts.size();
+            accounts.forEach(account -> account.beginReview(nowNanos));
+            looks.ask(
+                    core -> accounts.stream().map(account -> review(core, account, nowNanos)).toList(),
+                    reviews -> reviews.forEach(this::onReview));
         }
     }
 
-    private static List<AccountState> lookAtAll(
-            Core core, List<BiFunction<Core, OpenBooks, AccountState>> accountLooks) {
-        OpenBooks open = new OpenBooks(core);
-        return accountLooks.stream().map(look -> look.apply(core, open)).toList();
+    private static Review review(Core core, DistressedAccount account, long nowNanos) {
+        Distress distress = Distress.of(core, account.id());
+        return new Review(account, distress, distress == null ? null : account.review(core, distress, nowNanos));
     }
 
-    private void review(DistressedAccount account, AccountState state) {
-        Proposal proposal = state == null ? null : account.review(state, stepAtNanos);
-        if (proposal != null) {
-            unsent.add(new Unsent(account, proposal, turns++));
-            return;
+    private void onReview(Review review) {
+        DistressedAccount account = review.account();
+        if (review.distress() == null) {
+            urgent.remove(account);
+            others.remove(account);
+        } else if (review.distress().urgent() ? others.remove(account) : urgent.remove(account)) {
+            (review.distress().urgent() ? urgent : others).add(account, review.distress());
         }
-        endReview(account);
-        if (state == null) {
-            distressed.remove(account);
+        if (review.proposal() == null) {
+            endReview(account);
+        } else {
+            unsent.add(review);
         }
     }
 
@@ -166,22 +162,29 @@ public final class Liquidator {
     }
 
     private int send() {
-        int sent = 0;
-        for (; proposalsLeft > 0 && !unsent.isEmpty(); proposalsLeft--, sent++) {
-            Unsent next = unsent.remove();
+        int before = messagesLeft;
+        while (messagesLeft > 0 && !unsent.isEmpty()) {
+            Review next = unsent.remove();
             endReview(next.account());
-            Proposal proposal = next.proposal();
+            send(next.proposal());
+        }
+        return before - messagesLeft;
+    }
+
+    private void send(Proposal proposal) {
+        int[] names = proposal.counterparties();
+        int perMessage = LiquidateEncoder.counterpartiesLength();
+        for (int first = 0; first == 0 || first < names.length; first += perMessage) {
             liquidate
                     .accountId(proposal.accountId())
                     .instrumentId((short) proposal.instrumentId())
-                    .liquidationCount(proposal.liquidationCount());
-            int[] counterparties = proposal.counterparties();
-            for (int place = 0; place < LiquidateEncoder.counterpartiesLength(); place++) {
-                liquidate.counterparties(place, place < counterparties.length ? counterparties[place] : 0);
+                    .liquidationCount(proposal.liquidationCount() + first / perMessage & COUNT_BITS);
+            for (int place = 0; place < perMessage; place++) {
+                liquidate.counterparties(place, first + place < names.length ? names[first + place] : 0);
             }
             proposer.propose(message);
             proposed.incrementAndGet();
+            messagesLeft--;
         }
-        return sent;
     }
 }

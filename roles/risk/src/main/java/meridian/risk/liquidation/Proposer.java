@@ -20,7 +20,7 @@ public interface Proposer {
     void propose(DirectBuffer message);
 
     static Proposer of(ReplicaContext replica) {
-        long maxPendingBytes = 16 * 1024;
+        long maxPendingBytes = 64 * 1024;
         Ingress ingress = replica.ingress();
         return new Proposer() {
             @Override

@@ -1,5 +1,7 @@
 package meridian.risk.liquidation;
 
+import org.agrona.collections.IntArrayList;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,13 +10,20 @@ import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
 import meridian.protocol.sbe.LiquidateEncoder;
 
-/** The holders of one side of a perpetual, most profitable and most leveraged first. It never changes, so a look may use it. */
+/**
+ * The holders of one side of a perpetual, most profitable and most leveraged first. It remembers how much of each position it has
+ * handed out, so that proposals which are on their way together do not all name the same few. Once made, only looks may touch it.
+ */
 final class Ranking {
     private static final Comparator<Holder> FIRST_TO_GO =
             Comparator.comparingDouble(Holder::score).reversed().thenComparingInt(Holder::accountId);
 
-    /** Holders below this share of a position come last, so that a proposal closes an eighth of it whatever dust there is. */
-    private static final int SMALLEST_SHARE = 8 * LiquidateEncoder.counterpartiesLength();
+    private static final int NAMES_PER_MESSAGE = LiquidateEncoder.counterpartiesLength();
+    private static final int MOST_NAMES = 32 * NAMES_PER_MESSAGE;
+    /** Holders below this share of a position come last, so that dust cannot use up a proposal's names. */
+    private static final int SMALLEST_SHARE = 8 * NAMES_PER_MESSAGE;
+    /** Bounds the search for holders that are large enough. */
+    private static final int MOST_PASSED_OVER = 4_096;
 
     record BookSide(int instrumentId, int sign) {
         static BookSide opposing(int instrumentId, long size) {
@@ -28,20 +37,28 @@ final class Ranking {
 
     record Holder(int accountId, double score, long size) {}
 
-    /** @param outdated longs and shorts are equal, so positions have moved to accounts that the ranking does not know */
-    record Opponents(Ranking ranking, int[] accountIds, boolean outdated) {}
-
     private final BookSide side;
-    private final int[] byScore;
+    // By place in the order of score.
+    private final int[] accountIds;
+    private final long[] left;
+    private final int[] namedIn;
+    /** Those places, the largest holder first. */
     private final int[] bySize;
+    // In each order, none before this has anything left.
+    private int firstByScore;
+    private int firstBySize;
+    private int takes;
 
     Ranking(BookSide side, List<Holder> holders) {
         this.side = side;
         List<Holder> ranked = holders.stream().sorted(FIRST_TO_GO).toList();
-        byScore = ranked.stream().mapToInt(Holder::accountId).toArray();
-        bySize = ranked.stream()
-                .sorted(Comparator.comparingLong(Holder::size).reversed())
-                .mapToInt(Holder::accountId)
+        accountIds = ranked.stream().mapToInt(Holder::accountId).toArray();
+        left = ranked.stream().mapToLong(Holder::size).toArray();
+        namedIn = new int[left.length];
+        bySize = IntStream.range(0, left.length)
+                .boxed()
+                .sorted(Comparator.comparingLong(place -> -left[place]))
+                .mapToInt(Integer::intValue)
                 .toArray();
     }
 
@@ -55,26 +72,64 @@ final class Ranking {
         return gain >= 0 ? gain * leverage : gain / leverage;
     }
 
-    BookSide side() {
-        return side;
-    }
-
-    boolean opposes(long size) {
-        return side.sign() == -Long.signum(size);
-    }
-
-    /** The first in the queue against a position of this size, by what they hold now. For a look. */
-    Opponents first(Core core, long size) {
-        int[] first = IntStream.concat(
-                        IntStream.of(byScore).filter(id -> side.heldBy(core, id) > size / SMALLEST_SHARE),
-                        IntStream.of(bySize).filter(id -> side.heldBy(core, id) > 0))
-                .distinct()
-                .limit(LiquidateEncoder.counterpartiesLength())
-                .toArray();
-        long missing = size;
-        for (int place = 0; place < bySize.length && missing > 0; place++) {
-            missing -= Math.max(0, side.heldBy(core, bySize[place]));
+    /** Whether all that its holders had has been handed out, or has moved to accounts that it does not know. */
+    boolean isSpent() {
+        while (firstBySize < bySize.length && left[bySize[firstBySize]] == 0) {
+            firstBySize++;
         }
-        return new Opponents(this, first, missing > 0);
+        return firstBySize == bySize.length;
+    }
+
+    /**
+     * The first in the queue against a position of this size, by what they hold now: enough to close the least quantity, and more
+     * to fill the last message. The most that the core would close is handed out.
+     */
+    int[] take(Core core, long size, long least, long most) {
+        while (firstByScore < left.length && left[firstByScore] == 0) {
+            firstByScore++;
+        }
+        Names names = new Names(core, least, most);
+        int end = Math.min(left.length, firstByScore + MOST_PASSED_OVER);
+        for (int place = firstByScore; place < end && !names.areEnough(); place++) {
+            names.offer(place, size / SMALLEST_SHARE);
+        }
+        end = Math.min(left.length, firstBySize + MOST_PASSED_OVER);
+        for (int rank = firstBySize; rank < end && !names.areEnough(); rank++) {
+            names.offer(bySize[rank], 0);
+        }
+        return names.ids.toIntArray();
+    }
+
+    private final class Names {
+        private final IntArrayList ids = new IntArrayList();
+        private final int take = ++takes;
+        private final Core core;
+        private final long least;
+        private final long most;
+        private long handedOut;
+
+        Names(Core core, long least, long most) {
+            this.core = core;
+            this.least = least;
+            this.most = Math.max(least, most);
+        }
+
+        boolean areEnough() {
+            return ids.size() == MOST_NAMES || !ids.isEmpty() && ids.size() % NAMES_PER_MESSAGE == 0 && handedOut >= least;
+        }
+
+        void offer(int place, long tooLittle) {
+            if (left[place] <= tooLittle || namedIn[place] == take) {
+                return;
+            }
+            left[place] = Math.max(0, Math.min(left[place], side.heldBy(core, accountIds[place])));
+            if (left[place] > tooLittle) {
+                long quantity = Math.min(left[place], most - handedOut);
+                left[place] -= quantity;
+                handedOut += quantity;
+                namedIn[place] = take;
+                ids.addInt(accountIds[place]);
+            }
+        }
     }
 }

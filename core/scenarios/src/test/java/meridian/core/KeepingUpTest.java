@@ -1,0 +1,182 @@
+package meridian.core;
+
+import static meridian.core.fixture.Exchange.COINS;
+import static meridian.core.fixture.Exchange.DOLLARS;
+import static meridian.core.fixture.Exchange.MARK;
+import static meridian.core.fixture.Exchange.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import meridian.core.fixture.Crowd;
+import meridian.core.fixture.RiskReplicas;
+import meridian.core.fixture.Sender;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
+ * have the command line's margins, with quantities of $0.06.
+ */
+class KeepingUpTest {
+    private static final int BOOK = 1;
+    private static final long WHALE_DOLLARS = 4_800_000;
+    private static final long FUND = 50_000_000 * USD;
+
+    private final Crowd venue = new Crowd(6, 0);
+    private final Sender send = venue.send;
+    private final Core core = venue.core;
+    private int accounts;
+    private final int hedge = open(1_000_000_000);
+    private final int maker = open(1_000_000_000);
+    private RiskReplicas risk = new RiskReplicas(core, send, 2);
+
+    KeepingUpTest() {
+        send.fundInsurance(FUND);
+    }
+
+    @Test
+    void slightlyLargerDecoysDoNotUseUpTheProposals() {
+        int quiet = 2;
+        int spot = 3;
+        list(2);
+        send.listAsset(COINS, 0);
+        send.listing(spot, InstrumentKind.Spot, COINS, 1).maxPrice(1).maxQuantity(1);
+        send.request(Sender.OPERATOR);
+        IntStream.range(0, 30).forEach(each -> leveragedLong(BOOK, 170_000, hedge));
+        int[] decoys = IntStream.range(0, 1_000).map(each -> leveragedLong(quiet, 190_000, hedge)).toArray();
+        IntStream.of(decoys).forEach(session -> send.deposit(session - 1, COINS, 1));
+        send.index(quiet, MARK * 94 / 100);
+
+        fall(1, 12, 0, millis -> IntStream.of(decoys)
+                .filter(session -> (session + millis) % 4 == 0)
+                .forEach(session -> venue.order(session, spot, Side.Sell, 1, 1)));
+
+        expectNoLoss();
+    }
+
+    @Test
+    void aFallOnManyBooksDoesNotWaitForTheirRankings() {
+        list(400);
+        IntStream.rangeClosed(1, 400).forEach(book -> leveragedLong(book, 240_000, hedge));
+        IntStream.range(accounts, 60_000).forEach(idle -> open(1));
+
+        fall(400, 20, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
+    @Test
+    void anAccountWithAHighIdDoesNotSlowTheSearch() {
+        list(1);
+        int trader = leveragedLong(BOOK, WHALE_DOLLARS, hedge) - 1;
+        send.openAccount(999_999, 0, 1);
+        risk.run(100);
+
+        send.index(BOOK, MARK * 91 / 100);
+        risk.run(400);
+
+        assertThat(core.belowMaintenance(trader)).isFalse();
+    }
+
+    @ParameterizedTest(name = "after {0} ms")
+    @ValueSource(ints = {10_000, 10_500, 11_000, 11_500})
+    void anAccountThatHasLongBeenInDistressIsNotLeftToRest(int waitMillis) {
+        list(1);
+        leveragedLong(BOOK, WHALE_DOLLARS, hedge);
+        long price = MARK * 926 / 1_000;
+        send.index(BOOK, price);
+        risk.run(waitMillis);
+
+        for (int move = 0; move < 3; move++) {
+            send.index(BOOK, price = price * 981 / 1_000);
+            risk.run(1_000);
+        }
+
+        expectNoLoss();
+    }
+
+    @ParameterizedTest(name = "{0} longs, {1} shorts, bids from second {2}, {3} replicas")
+    @CsvSource({"60000, 1, 0, 2", "1, 60000, 99, 2", "30000, 30000, 99, 2", "60000, 1, 99, 1"})
+    void sixtyThousandAccountsDoNotOutrunIt(int longs, int shorts, int bidsFromSecond, int replicas) {
+        risk = new RiskReplicas(core, send, replicas);
+        list(1);
+        int[] buyers = IntStream.range(0, longs).map(each -> open(WHALE_DOLLARS / longs / 10)).toArray();
+        int[] sellers = IntStream.range(0, shorts).map(each -> open(WHALE_DOLLARS / shorts)).toArray();
+        int trades = Math.max(longs, shorts);
+        for (int each = 0; each < trades; each++) {
+            venue.trade(buyers[each % longs], sellers[each % shorts], BOOK, quantity(WHALE_DOLLARS / trades), MARK);
+            assertThat(venue.rejection()).isNull();
+        }
+
+        fall(1, 18, bidsFromSecond, millis -> {});
+
+        expectNoLoss();
+    }
+
+    @Test
+    void nothingIsProposedThatCouldCloseNothing() {
+        list(1);
+        IntStream.range(0, 100).forEach(each -> leveragedLong(BOOK, 1_000, hedge));
+        send.index(BOOK, MARK * 94 / 100);
+
+        risk.run(3_000);
+
+        assertThat(risk.proposals()).isZero();
+    }
+
+    /** By 1% a second. The bids are for everything, at the mark. */
+    private void fall(int books, int seconds, int bidsFromSecond, IntConsumer everyMillisecond) {
+        for (int second = 1; second <= seconds; second++) {
+            for (int book = 1; book <= books; book++) {
+                send.index(book, MARK * (100 - second) / 100);
+                if (second >= bidsFromSecond) {
+                    send.massCancel(maker, book);
+                    venue.order(maker, book, Side.Buy, quantity(2 * WHALE_DOLLARS), core.markPrice(book));
+                }
+            }
+            risk.run(1_000, everyMillisecond);
+        }
+    }
+
+    /** Penalties could hide what the fund has paid, so these books have none. */
+    private void expectNoLoss() {
+        assertThat(core.cover() - core.asset(DOLLARS).fees()).isEqualTo(FUND);
+    }
+
+    private void list(int books) {
+        for (int book = 1; book <= books; book++) {
+            send.listing(book, InstrumentKind.Perpetual, 0, MARK)
+                    .priceDecimals((short) 2)
+                    .quantityDecimals((short) 6)
+                    .maxPrice(2 * MARK)
+                    .maxQuantity(10_000_000_000L)
+                    .tierQuantity(10_000_000_000L)
+                    .maxOpenInterest(10_000_000_000L)
+                    .liquidationFeeBps((short) 0)
+                    .indexTimeoutMillis(60_000);
+            send.request(Sender.OPERATOR);
+            assertThat(venue.rejection()).isNull();
+        }
+    }
+
+    /** Returns its session, whose ID is the next after its own. */
+    private int open(long dollars) {
+        return venue.open(++accounts, dollars * USD + USD / 100);
+    }
+
+    private int leveragedLong(int book, long dollars, int seller) {
+        int session = open(dollars / 10);
+        venue.trade(session, seller, book, quantity(dollars), MARK);
+        assertThat(venue.rejection()).isNull();
+        return session;
+    }
+
+    private static long quantity(long dollars) {
+        return dollars * 100 / 6;
+    }
+}

@@ -1,0 +1,30 @@
+package meridian.risk.liquidation;
+
+import meridian.core.Core;
+import meridian.core.view.MarginView;
+
+/**
+ * How an account stands that is below its maintenance margin.
+ *
+ * @param urgent whether it is below half of that, and so may be deleveraged, and could soon cost the fund money
+ */
+record Distress(int accountId, MarginView margin, boolean urgent) {
+    /** Null if the account is healthy. For a look. */
+    static Distress of(Core core, int accountId) {
+        if (!core.belowMaintenance(accountId)) {
+            return null;
+        }
+        MarginView margin = core.margin(accountId);
+        int positions = 0;
+        for (int id = core.nextPosition(accountId, 0); id != 0; id = core.nextPosition(accountId, id)) {
+            positions++;
+        }
+        return new Distress(accountId, margin, margin.equity() < (margin.maintenance() + positions + 1) / 2);
+    }
+
+    /** About how much of a position of this value must be closed for the equity to come to this margin. */
+    double shareToClose(long value, double wantedMargin) {
+        double freedByAll = wantedMargin * value / Math.max(1, margin.gross());
+        return margin.equity() < 0 ? 1 : Math.min(1, Math.max(1, wantedMargin - margin.equity()) / freedByAll);
+    }
+}
