@@ -117,12 +117,13 @@ class VenueCommandsTest {
     }
 
     @Test
-    void theDefaultCapacityFitsTheDefaultHeapAndALargerOneIsWarnedOf() {
+    void theDefaultCapacityFitsTheDefaultHeapAndALargerOneIsWarnedOfOrRefused() {
         await("the capacity", () -> risk().number("capacity") == 2_000_000 && risk().number("open_orders") > 0);
         assertThat(succeed("status")).doesNotContain("Warning");
 
-        succeed("set-capacity 8000000");
-        await("the warning", () -> succeed("status").contains("capacity of 8000000 open orders could take"));
+        assertThat(refusal("set-capacity 8000000")).contains("heap could not hold");
+        succeed("set-capacity 2550000");
+        await("the warning", () -> succeed("status").contains("capacity of 2550000 open orders could take"));
 
         succeed("set-capacity 1");
         assertThat(refusal("order buy 0.01 BTC-USD 59000")).contains("VenueFull");

@@ -23,7 +23,8 @@ final class Announcer {
     private static final long ALIVE_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long GENESIS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int FIRST_WITNESSES = 3;
-    private static final int HEAP_MEGABYTES = (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() >> 20);
+    private static final int HEAP_MEGABYTES =
+            (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() >> 20);
 
     private final Node node;
     private final Ingress ingress;

@@ -44,8 +44,8 @@ record CoreSummary(
                 core.stateBytes(),
                 core.openOrders(),
                 core.capacity(),
-core.footprintBytes(),
-core.roomBytes(),
-core.heapNeededBytes());
+                core.footprintBytes(),
+                core.roomBytes(),
+                core.heapNeededBytes());
     }
 }

@@ -48,13 +48,19 @@ class KeepingUpTest {
         send.listing(spot, InstrumentKind.Spot, COINS, 1).maxPrice(1).maxQuantity(1);
         send.request(Sender.OPERATOR);
         IntStream.range(0, 30).forEach(each -> leveragedLong(BOOK, 170_000, hedge));
-        int[] decoys = IntStream.range(0, 1_000).map(each -> leveragedLong(quiet, 190_000, hedge)).toArray();
+        int[] decoys = IntStream.range(0, 1_000)
+                .map(each -> leveragedLong(quiet, 190_000, hedge))
+                .toArray();
         IntStream.of(decoys).forEach(session -> send.deposit(session - 1, COINS, 1));
         send.index(quiet, MARK * 94 / 100);
 
-        fall(1, 12, 0, millis -> IntStream.of(decoys)
-                .filter(session -> (session + millis) % 4 == 0)
-                .forEach(session -> venue.order(session, spot, Side.Sell, 1, 1)));
+        fall(
+                1,
+                12,
+                0,
+                millis -> IntStream.of(decoys)
+                        .filter(session -> (session + millis) % 4 == 0)
+                        .forEach(session -> venue.order(session, spot, Side.Sell, 1, 1)));
 
         expectNoLoss();
     }
@@ -105,8 +111,12 @@ class KeepingUpTest {
     void sixtyThousandAccountsDoNotOutrunIt(int longs, int shorts, int bidsFromSecond, int replicas) {
         risk = new RiskReplicas(core, send, replicas);
         list(1);
-        int[] buyers = IntStream.range(0, longs).map(each -> open(WHALE_DOLLARS / longs / 10)).toArray();
-        int[] sellers = IntStream.range(0, shorts).map(each -> open(WHALE_DOLLARS / shorts)).toArray();
+        int[] buyers = IntStream.range(0, longs)
+                .map(each -> open(WHALE_DOLLARS / longs / 10))
+                .toArray();
+        int[] sellers = IntStream.range(0, shorts)
+                .map(each -> open(WHALE_DOLLARS / shorts))
+                .toArray();
         int trades = Math.max(longs, shorts);
         for (int each = 0; each < trades; each++) {
             venue.trade(buyers[each % longs], sellers[each % shorts], BOOK, quantity(WHALE_DOLLARS / trades), MARK);

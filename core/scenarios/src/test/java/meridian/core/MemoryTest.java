@@ -64,7 +64,9 @@ class MemoryTest {
     void positionsStopBeforeTheHeapIsFullAndCanStillBeClosedAndPaidOut() {
         send.alive(Sender.NODE, 2, HEAP_MEGABYTES);
         int maker = venue.open(1, 1_000_000_000_000L);
-        int[] sessions = IntStream.rangeClosed(2, 10_000).map(account -> venue.open(account, 10_000)).toArray();
+        int[] sessions = IntStream.rangeClosed(2, 10_000)
+                .map(account -> venue.open(account, 10_000))
+                .toArray();
 
         fill(sessions.length * BOOKS, each -> venue.trade(sessions[each / BOOKS], maker, 1 + each % BOOKS, 1, PRICE));
 

@@ -1,7 +1,5 @@
 package meridian.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static meridian.core.fixture.Exchange.COIN;
 import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.PERPETUAL;
@@ -15,6 +13,7 @@ import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PricesTest {
     private static final long SECOND_NANOS = 1_000_000_000;
@@ -104,7 +103,9 @@ class PricesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K12: one feed's two wrong prices look like a true jump", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K12: one feed's two wrong prices look like a true jump",
+            withExceptions = AssertionError.class)
     void twoWildPricesFromOneFeedMoveNothing() {
         exchange.send.index(PERPETUAL, MARK / 2);
         exchange.send.index(PERPETUAL, MARK / 2);

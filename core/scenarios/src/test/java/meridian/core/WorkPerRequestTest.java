@@ -108,7 +108,8 @@ class WorkPerRequestTest {
         int session = venue.open(2, 10 * BOOKS + 9);
         IntStream.rangeClosed(1, BOOKS).forEach(book -> venue.trade(session, maker, book, 1, PRICE));
 
-        long visits = visitsIn(() -> IntStream.range(0, 500).forEach(each -> venue.order(session, 1, Side.Buy, 1, PRICE)));
+        long visits =
+                visitsIn(() -> IntStream.range(0, 500).forEach(each -> venue.order(session, 1, Side.Buy, 1, PRICE)));
 
         assertThat(venue.rejection()).isEqualTo(RejectReason.InsufficientMargin);
         assertThat(visits).isLessThan(5 * BOOKS);
@@ -120,7 +121,8 @@ class WorkPerRequestTest {
         IntStream.rangeClosed(1, BOOKS).forEach(book -> venue.trade(session, maker, book, book == 1 ? 100 : 1, PRICE));
         send.index(1, 85);
 
-        long visits = visitsIn(() -> IntStream.range(0, 500).forEach(each -> venue.order(session, 1, Side.Sell, 1, 85)));
+        long visits =
+                visitsIn(() -> IntStream.range(0, 500).forEach(each -> venue.order(session, 1, Side.Sell, 1, 85)));
 
         assertThat(venue.rejection()).isEqualTo(RejectReason.InsufficientMargin);
         assertThat(visits).isLessThan(5 * BOOKS);

@@ -1,12 +1,10 @@
 package meridian.protocol;
 
-import meridian.protocol.sbe.ListInstrumentDecoder;
-
-import meridian.protocol.sbe.IndexPriceDecoder;
-
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import meridian.protocol.sbe.DoneDecoder;
+import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
@@ -92,7 +90,8 @@ public final class Envelope {
 
     /** Gives an index price or a listing the time at which its price was observed, unless it has one. */
     public static void stampObservation(MutableDirectBuffer request, int offset, int length, long venueNanos) {
-        int field = HEADER_BYTES + switch (templateId(request, offset)) {
+        int field = HEADER_BYTES
+                + switch (templateId(request, offset)) {
                     case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
                     case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.observedAtEncodingOffset();
                     default -> length;

@@ -1,8 +1,7 @@
 package meridian.core.admin;
 
-import meridian.core.state.Footprint;
-
 import meridian.core.rules.RuleVersions;
+import meridian.core.state.Footprint;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
 import meridian.core.state.Venue;

@@ -1,13 +1,11 @@
 package meridian.core.admin;
 
-import meridian.core.state.DistrustedBooks;
-
-import meridian.core.state.Footprint;
-
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import meridian.core.state.Assets;
+import meridian.core.state.DistrustedBooks;
+import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.State;
@@ -80,7 +78,8 @@ public final class Markets {
             return RejectReason.InvalidField;
         }
         boolean perpetual = listing.kind() == InstrumentKind.Perpetual;
-        if (perpetual && !fitsBudget(limits.atMaxPrice(listing.maxOpenInterest())) || !footprint.addInstrument(perpetual)) {
+        if (perpetual && !fitsBudget(limits.atMaxPrice(listing.maxOpenInterest()))
+                || !footprint.addInstrument(perpetual)) {
             return RejectReason.VenueFull;
         }
         Instrument listed = instruments.list(listing, limits.multiplier(), limits.divisor(), limits.baseAtoms(), venue);

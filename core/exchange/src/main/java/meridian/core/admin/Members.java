@@ -1,11 +1,10 @@
 package meridian.core.admin;
 
-import meridian.core.state.Footprint;
-
 import static meridian.core.admin.Markets.within;
 
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
+import meridian.core.state.Footprint;
 import meridian.core.state.Logins;
 import meridian.core.state.Session;
 import meridian.core.state.Sessions;

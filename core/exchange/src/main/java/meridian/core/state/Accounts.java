@@ -1,8 +1,7 @@
 package meridian.core.state;
 
-import meridian.core.store.Places;
-
 import meridian.core.store.DenseTable;
+import meridian.core.store.Places;
 import meridian.core.store.Store;
 
 /** The table of {@link Account}s. */

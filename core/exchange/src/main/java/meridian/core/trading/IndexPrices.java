@@ -1,11 +1,8 @@
 package meridian.core.trading;
 
-import meridian.core.state.DistrustedBooks;
-
-import meridian.protocol.sbe.SessionKind;
-
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
+import meridian.core.state.DistrustedBooks;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Pricing;
@@ -15,6 +12,7 @@ import meridian.core.wire.Feed;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 
 /** Takes the outside world's prices, but believes a jump only once a second message has confirmed it. */
 public final class IndexPrices {

@@ -6,7 +6,6 @@ import meridian.core.state.Order;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.wire.Responses;
-import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.LiquidateDecoder;
 
 /** Restores an account's margin: by cancelling its orders, then by closing part of one position, on the book if it can. */

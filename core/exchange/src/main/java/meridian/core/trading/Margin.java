@@ -1,7 +1,5 @@
 package meridian.core.trading;
 
-import meridian.core.store.Places;
-
 import static meridian.core.store.Invariant.invariant;
 
 import meridian.core.state.Account;
@@ -15,6 +13,7 @@ import meridian.core.state.Positions;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.store.Numbers;
+import meridian.core.store.Places;
 import meridian.protocol.sbe.Side;
 
 /**

@@ -73,7 +73,9 @@ final class MarkPrices {
     /** Is the index unless enough rests beyond it. Lapsed orders are no offer to trade, and are cancelled on the way. */
     private long impactPrice(Instrument perpetual, Side side) {
         long index = perpetual.indexPrice();
-        long missing = Math.max(pricing.impactNotional(perpetual.id()), perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
+        long missing = Math.max(
+                pricing.impactNotional(perpetual.id()),
+                perpetual.down(index, perpetual.openInterest()) / SHARES_OF_OPEN_INTEREST);
         long standingSince = pricing.feedNumberAtIndex(perpetual.id());
         int row = books.first(perpetual, side);
         for (int visited = 0; visited < MAX_ORDERS_VISITED && row != NONE; visited++) {

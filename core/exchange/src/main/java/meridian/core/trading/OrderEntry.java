@@ -1,9 +1,8 @@
 package meridian.core.trading;
 
-import meridian.core.state.Footprint;
-
 import meridian.core.state.Account;
 import meridian.core.state.Books;
+import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.OpenOrders;

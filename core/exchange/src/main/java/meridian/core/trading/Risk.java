@@ -1,11 +1,9 @@
 package meridian.core.trading;
 
-import meridian.core.state.Assets;
-
-import meridian.core.state.AccountSet;
-
 import static meridian.core.state.Arithmetic.bps;
 
+import meridian.core.state.AccountSet;
+import meridian.core.state.Assets;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
@@ -121,9 +119,10 @@ final class Risk {
     /** Below initial margin, or when nobody knows the equity, an order may cost no more than the maintenance margin that it frees. */
     private RejectReason checkClosing(Ticket ticket, long quantity, long hold, boolean mayRest) {
         Instrument perpetual = ticket.instrument();
-        boolean affordable = !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket.account, hold + perpetual.slack())
-                || hold <= MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
-                        && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
+        boolean affordable =
+                !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket.account, hold + perpetual.slack())
+                        || hold <= MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
+                                && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
         return affordable ? null : RejectReason.InsufficientMargin;
     }
 

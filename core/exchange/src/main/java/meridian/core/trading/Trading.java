@@ -28,7 +28,7 @@ public record Trading(
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
                 new Liquidations(state, margin, massCancels, matching, deleveraging, shortfalls, output.responses()),
                 new Delisting(state, cancels, settlement),
- margin);
+                margin);
     }
 
     /** Carries on with whatever was too large for one record. */

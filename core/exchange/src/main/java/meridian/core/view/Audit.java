@@ -4,8 +4,8 @@ import static meridian.core.state.Assets.MARGIN_ASSET;
 
 import meridian.core.state.Position;
 import meridian.core.state.State;
-import meridian.core.trading.Margin;
 import meridian.core.trading.Cover;
+import meridian.core.trading.Margin;
 
 /** Adds up every account, to show that money is conserved and that the venue is solvent. */
 final class Audit {

@@ -1,9 +1,5 @@
 package meridian.core.view;
 
-import meridian.core.state.Arithmetic;
-
-import meridian.core.state.Sides;
-
 import static meridian.core.store.Table.NONE;
 
 import java.util.ArrayList;
@@ -11,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
+import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
@@ -18,6 +15,7 @@ import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Session;
+import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Symbols;
 import meridian.core.trading.Margin;
@@ -150,7 +148,9 @@ public abstract class ExchangeView {
 
     /** Whether the perpetual's status and index let a liquidation close a position of this size. */
     public final boolean allowsLiquidating(int instrumentId, long size) {
-        return state.instruments.listed(instrumentId).allowsLiquidating(size, state.venue.checked().lastTimeNanos());
+        return state.instruments
+                .listed(instrumentId)
+                .allowsLiquidating(size, state.venue.checked().lastTimeNanos());
     }
 
     /** Whether an order rests as near to the mark as a liquidation of such a position could ever reach. */

@@ -192,7 +192,7 @@ final class Intake {
                     .incarnation(node.incarnation())
                     .oldestRules((short) 1)
                     .newestRules(ALL_RULES)
-.heapMegabytes(0);
+                    .heapMegabytes(0);
             ingress.service(scratch, 0, Envelope.HEADER_BYTES + NodeAliveEncoder.BLOCK_LENGTH);
             unsent = true;
         }

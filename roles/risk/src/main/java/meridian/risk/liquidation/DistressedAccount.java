@@ -1,16 +1,13 @@
 package meridian.risk.liquidation;
 
-import meridian.core.view.MarginView;
-
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
+import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
-import meridian.risk.liquidation.Ranking.BookSide;
 
 /**
  * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest

@@ -1,15 +1,10 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayDeque;
-
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import meridian.core.Core;
 import meridian.platform.Admin;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -131,7 +126,9 @@ public final class Liquidator {
             underReview += accounts.size();
             accounts.forEach(account -> account.beginReview(nowNanos));
             looks.ask(
-                    core -> accounts.stream().map(account -> review(core, account, nowNanos)).toList(),
+                    core -> accounts.stream()
+                            .map(account -> review(core, account, nowNanos))
+                            .toList(),
                     reviews -> reviews.forEach(this::onReview));
         }
     }

@@ -1,7 +1,5 @@
 package meridian.risk.liquidation;
 
-import org.agrona.collections.IntArrayList;
-
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,6 +7,7 @@ import meridian.core.Core;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
 import meridian.protocol.sbe.LiquidateEncoder;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The holders of one side of a perpetual, most profitable and most leveraged first. It remembers how much of each position it has
@@ -115,7 +114,8 @@ final class Ranking {
         }
 
         boolean areEnough() {
-            return ids.size() == MOST_NAMES || !ids.isEmpty() && ids.size() % NAMES_PER_MESSAGE == 0 && handedOut >= least;
+            return ids.size() == MOST_NAMES
+                    || !ids.isEmpty() && ids.size() % NAMES_PER_MESSAGE == 0 && handedOut >= least;
         }
 
         void offer(int place, long tooLittle) {

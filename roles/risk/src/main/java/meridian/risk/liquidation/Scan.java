@@ -8,7 +8,6 @@ import meridian.core.Core;
 final class Scan {
     private static final int ACCOUNTS_PER_SLICE = 512;
 
-
     /** @param restUntilNanos another slice would find nothing to do before this */
     record Slice(List<Distress> distressed, long restUntilNanos) {}
 

@@ -1,11 +1,10 @@
 package meridian.harness.bench;
 
-import meridian.harness.traffic.Opening;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import meridian.core.Core;
+import meridian.harness.traffic.Opening;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
 import meridian.operator.local.Distribution;

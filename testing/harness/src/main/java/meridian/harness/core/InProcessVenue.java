@@ -100,6 +100,7 @@ final class InProcessVenue implements Proposer {
                 scratch.setMemory(0, scratch.capacity(), (byte) 0);
                 encode.accept(scratch);
                 scratch.putLong(Envelope.REQUEST_ID_OFFSET, ++clientOrderId, ByteOrder.LITTLE_ENDIAN);
+                Envelope.stampObservation(scratch, 0, scratchLength(), nowNanos);
                 apply(RecordKind.REQUEST, sessionId, scratch, scratchLength());
                 return lastOperatorResponse instanceof Response.Done done
                         ? CompletableFuture.completedFuture(done)

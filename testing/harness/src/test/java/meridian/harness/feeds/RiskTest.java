@@ -261,8 +261,15 @@ class RiskTest {
         }
         venue.place(WHALE, 1, Side.Buy, 9_290, 100_000);
         venue.jumpIndex(1, 9_300);
-        venue.run(500);
-        assertThat(venue.replicas).allMatch(replica -> replica.submitted > 0 && replica.submitted <= 1_000);
+        for (int period = 0; period < 50; period++) {
+            List<Integer> before =
+                    venue.replicas.stream().map(replica -> replica.submitted).toList();
+            venue.run(10);
+            assertThat(venue.replicas)
+                    .as("32,000 a second")
+                    .allMatch(replica -> replica.submitted - before.get(venue.replicas.indexOf(replica)) <= 320);
+        }
+        assertThat(venue.replicas).allMatch(replica -> replica.submitted > 0);
 
         venue.run(2_500);
         assertThat(IntStream.range(100, 3_100)).allMatch(id -> venue.core.positionSize(id, 1) == 10 - 4);

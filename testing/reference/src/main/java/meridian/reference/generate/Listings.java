@@ -108,7 +108,7 @@ final class Listings {
                         .tierQuantity(dice.spoil(market.tierQuantity))
                         .maxOpenInterest(dice.spoil(market.maxOpenInterest))
                         .impactNotional(dice.spoil(market.impactNotional))
-.observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos));
+                        .observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos));
         if (listed) {
             world.marketsById.put(market.id, market);
         }

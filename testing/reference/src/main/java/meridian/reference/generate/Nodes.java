@@ -46,7 +46,10 @@ final class Nodes {
         tape.send(
                 RecordKind.SERVICE,
                 1,
-                tape.start(new NodeAliveEncoder()).oldestRules((short) 1).newestRules((short) 2).heapMegabytes(megabytes));
+                tape.start(new NodeAliveEncoder())
+                        .oldestRules((short) 1)
+                        .newestRules((short) 2)
+                        .heapMegabytes(megabytes));
     }
 
     /** Every node that may have been made a witness, since a switch needs the word of each. */

@@ -1,10 +1,9 @@
 package meridian.reference.model;
 
-import meridian.protocol.sbe.InstrumentStatus;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
 final class Account {

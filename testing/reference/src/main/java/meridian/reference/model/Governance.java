@@ -58,7 +58,10 @@ final class Governance {
     }
 
     void nodeAlive(int nodeId, NodeAliveDecoder alive) {
-        nodes.put(nodeId, new Announcement(nodeId, runningNanos, alive.oldestRules(), alive.newestRules(), alive.heapMegabytes()));
+        nodes.put(
+                nodeId,
+                new Announcement(
+                        nodeId, runningNanos, alive.oldestRules(), alive.newestRules(), alive.heapMegabytes()));
         venue.memory.onHeaps(nodes.values().stream()
                 .filter(node -> venue.witnesses.contains(node.nodeId) || runningNanos - node.runningNanos <= LIVE_NANOS)
                 .mapToInt(Announcement::heapMegabytes));

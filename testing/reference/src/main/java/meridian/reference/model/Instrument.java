@@ -67,6 +67,7 @@ final class Instrument {
     long indexSetIn;
     /** 0 if no price is. */
     long suspect;
+
     long accrued;
     long fundingRemainder;
     long fundingIndex;

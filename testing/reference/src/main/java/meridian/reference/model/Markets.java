@@ -75,7 +75,10 @@ final class Markets {
         require(Numbers.isKnown(request.status()), RejectReason.InvalidField);
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
         if (request.status() == InstrumentStatus.Delisted && instrument.perpetual && instrument.openInterest > 0) {
-            venue.check(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex, Case.DELISTING_ON_UNTRUSTED_INDEX);
+            venue.check(
+                    instrument.indexIsTrusted(venue.nowNanos),
+                    RejectReason.StaleIndex,
+                    Case.DELISTING_ON_UNTRUSTED_INDEX);
         }
         instrument.status = request.status();
         if (instrument.status == InstrumentStatus.Delisted) {

@@ -1,15 +1,12 @@
 package meridian.reference.model;
 
-import meridian.protocol.sbe.NodeAliveDecoder;
-
-import meridian.protocol.sbe.IndexPriceDecoder;
-
-import meridian.protocol.sbe.ListInstrumentDecoder;
-
 import static meridian.reference.model.Rejection.require;
 
+import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
+import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.RejectReason;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,8 +1,7 @@
 package meridian.reference.model;
 
-import java.util.function.Predicate;
-
 import java.util.Arrays;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** An account's positions in perpetuals. Every margin figure is summed afresh each time it is asked for. */

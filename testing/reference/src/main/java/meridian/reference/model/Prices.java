@@ -1,7 +1,5 @@
 package meridian.reference.model;
 
-import meridian.protocol.sbe.SessionKind;
-
 import static meridian.reference.model.Numbers.MILLION;
 import static meridian.reference.model.Numbers.big;
 import static meridian.reference.model.Numbers.clamp;
@@ -13,6 +11,7 @@ import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 
 /** Section 7's prices: the index, the mark and funding. */
 final class Prices {
@@ -60,7 +59,8 @@ final class Prices {
         long time = standsForNow ? venue.nowNanos : given;
         venue.check(time >= venue.nowNanos - 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_TOO_OLD);
         venue.check(time <= venue.nowNanos + 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_FROM_THE_FUTURE);
-        venue.check(instrument.indexObservedNanos - time <= Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_OVERTAKEN);
+        venue.check(
+                instrument.indexObservedNanos - time <= Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_OVERTAKEN);
         return time;
     }
 
@@ -109,7 +109,9 @@ final class Prices {
             }
             sum += instrument.down(order.price, order.shown);
             long forOpenInterest = instrument.down(index, instrument.openInterest) / 20;
-            venue.countIf(sum >= instrument.impactNotional && sum < forOpenInterest, Case.PREMIUM_NEEDS_MORE_FOR_OPEN_INTEREST);
+            venue.countIf(
+                    sum >= instrument.impactNotional && sum < forOpenInterest,
+                    Case.PREMIUM_NEEDS_MORE_FOR_OPEN_INTEREST);
             if (sum >= instrument.impactNotional && sum >= forOpenInterest) {
                 venue.count(Case.PREMIUM_SAMPLED);
                 long limit = Math.min(MAX_SAMPLE_PPM, 10 * instrument.maintenanceMarginBps);

@@ -39,7 +39,8 @@ final class Risk {
     private void checkOpening(Order order) {
         Instrument instrument = order.instrument;
         require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
-        venue.check(!order.account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
+        venue.check(
+                !order.account.isUnpriced(venue.nowNanos), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
         long reach = order.position.reach(order.side) + order.open;
         require(reach <= instrument.maxQuantity, RejectReason.PositionLimit);
         require(

@@ -6,7 +6,6 @@ import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.WithdrawDecoder;
-import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
 
 /** Money that enters and leaves the venue (sections 8 and 9). */

@@ -71,13 +71,11 @@ class DigestChecksTest extends PlantedBugs {
                 .collect(Collectors.groupingBy(event -> event.first))
                 .values()
                 .stream()
+                .filter(each -> joiningPlace(each, new RebuiltBook()) < each.size() - 10)
                 .max(Comparator.comparingInt(List::size))
                 .orElseThrow();
         RebuiltBook book = new RebuiltBook();
-        int joinedAt = 0;
-        while (joinedAt < feed.size() / 2 || book.orders(Side.Buy).size() < 2) {
-            book.apply(feed.get(joinedAt++).message);
-        }
+        int joinedAt = joiningPlace(feed, book);
         takeSnapshot(book, joinedAt);
         for (Seen event : feed.subList(joinedAt, feed.size())) {
             messages.add(new UnsafeBuffer(event.message.byteArray().clone()));
@@ -88,6 +86,16 @@ class DigestChecksTest extends PlantedBugs {
             messages.forEach(message -> digest.onReceived(message, 0, message.capacity()));
             digest.flush();
         };
+    }
+
+    /** Builds the book up to the first place in the feed's second half at which it has two bids, or to the end. */
+    private static int joiningPlace(List<Seen> feed, RebuiltBook book) {
+        int place = 0;
+        while (place < feed.size()
+                && (place < feed.size() / 2 || book.orders(Side.Buy).size() < 2)) {
+            book.apply(feed.get(place++).message);
+        }
+        return place;
     }
 
     private void takeSnapshot(RebuiltBook book, long number) {

@@ -1,12 +1,10 @@
 package meridian.operator.cli.venue;
 
-import meridian.protocol.sbe.RejectReason;
-
 import java.util.Map;
-
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
 import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -27,7 +25,12 @@ public final class MarketCommands {
         @Override
         public Integer call() {
             int id = Catalogue.instrumentId(venue(), symbol);
-            return request(symbol + " is now " + status, operator -> operator.setInstrumentStatus(id, status), Map.of(RejectReason.StaleIndex, "its positions would be settled at an index that is not trusted: give the price with set-index first"));
+            return request(
+                    symbol + " is now " + status,
+                    operator -> operator.setInstrumentStatus(id, status),
+                    Map.of(
+                            RejectReason.StaleIndex,
+                            "its positions would be settled at an index that is not trusted: give the price with set-index first"));
         }
     }
 

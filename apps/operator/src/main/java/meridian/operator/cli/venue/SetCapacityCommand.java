@@ -19,6 +19,10 @@ public final class SetCapacityCommand extends OperatorCommand {
         return request(
                 "The venue has room for " + orders + " open orders",
                 operator -> operator.setCapacity(orders),
-                Map.of(RejectReason.InvalidField, "ORDERS must be from 1 to 8000000", RejectReason.VenueFull, "a replica's heap could not hold that many: see docs/deploying.md"));
+                Map.of(
+                        RejectReason.InvalidField,
+                        "ORDERS must be from 1 to 8000000",
+                        RejectReason.VenueFull,
+                        "a replica's heap could not hold that many: see docs/deploying.md"));
     }
 }
