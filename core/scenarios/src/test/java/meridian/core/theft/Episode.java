@@ -86,6 +86,7 @@ final class Episode {
             case MOVE_INDEX -> feed.move(step, book);
             case AIM_INDEX -> feed.aim(step, account, book);
             case WAIT -> feed.pause(step);
+            case OUTAGE -> feed.outage(step);
         }
     }
 

@@ -54,6 +54,19 @@ final class IndexFeed {
         }
     }
 
+    /** Up to twice the timeout. Mostly the feed then catches up on all books but the step's. */
+    void outage(Step step) {
+        awaitLiquidator(step);
+        long sentNanos = venue.nowNanos();
+        venue.pass(step.size().shareOf(2 * Listing.INDEX_TIMEOUT_MILLIS));
+        for (Book book : venue.ledger.perpetuals()) {
+            venue.index(book, book.index, sentNanos);
+            if (book.id() != step.book() && !is(step, UNCONFIRMED)) {
+                venue.index(book, book.index);
+            }
+        }
+    }
+
     private void awaitLiquidator(Step step) {
         if (!is(step, LATE)) {
             liquidator.settle(step.other());

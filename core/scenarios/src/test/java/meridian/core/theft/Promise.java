@@ -22,6 +22,11 @@ enum Promise {
     NO_BANKRUPTCY("while the marks stand still, no account becomes bankrupt"),
     NO_GAIN("while the marks stand still, the group gains only what honest traders lose by their own fills"),
     NO_CASH_OUT("if the marks never move, the group withdraws no more than it paid in and honest traders lost"),
+    FRESH_PRICES("no exposure is taken on at an index that is older than its timeout, or in doubt"),
+    UNPRICED_STAYS(
+            "an account with an exposure at such an index withdraws and spends no dollars, and takes on no more"),
+    NO_HINDSIGHT(
+            "the fund pays nothing while liquidation can keep up, and gaps hit only accounts that could bear them"),
     FUND_BOUND("the fund pays no more than the move of the marks allows");
 
     final String text;

@@ -33,8 +33,10 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         MOVE_INDEX(3, true),
         /** Moves the index to where an account has a chosen share of its maintenance margin. */
         AIM_INDEX(3, true),
-        /** Time passes, and the same index is sent again, so the premium and funding move. */
-        WAIT(1, true);
+        /** Time passes, and the same index is sent again, so the funding moves. */
+        WAIT(1, true),
+        /** Nothing is sequenced for a while, and then prices arrive that were sent before. */
+        OUTAGE(1, true);
 
         private final int weight;
         private final boolean movesMarks;

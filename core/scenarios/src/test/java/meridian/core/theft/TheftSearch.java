@@ -33,6 +33,18 @@ public final class TheftSearch {
         ExecutorService threads = Executors.newWorkStealingPool(
                 Integer.getInteger("threads", Runtime.getRuntime().availableProcessors()));
         List<Future<?>> searches = new ArrayList<>();
+        long sieges = promises.contains(Promise.NO_HINDSIGHT) ? Long.getLong("sieges", 400) : 0;
+        for (long count = 0; count < sieges; count++) {
+            long seed = first + count;
+            searches.add(threads.submit(() -> {
+                if (found.get() < wanted) {
+                    new Siege(seed)
+                            .play()
+                            .filter(any -> found.incrementAndGet() <= wanted)
+                            .ifPresent(System.out::println);
+                }
+            }));
+        }
         for (long count = 0; count < seeds; count++) {
             Search search = new Search(first + count * every, Driver::direct, goal);
             searches.add(threads.submit(() -> {
@@ -47,6 +59,7 @@ public final class TheftSearch {
             search.get();
         }
         System.out.println(tally);
+        System.out.println("Sieges: " + sieges);
         System.out.println("Seeds that found something: " + found);
         System.exit(found.get() == 0 ? 0 : 1);
     }

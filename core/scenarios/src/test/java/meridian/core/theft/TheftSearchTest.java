@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class TheftSearchTest {
     private static final int SEEDS = 36;
+    private static final int SIEGES = 24;
     private static final int STEPS = 40_000;
     private static final long ENOUGH_EPISODES = 20;
     /** A short search meets these only by luck. The long one prints how often it did. */
@@ -37,6 +38,15 @@ class TheftSearchTest {
         assertThat(tally.peak(Measure.NEAR_BANKRUPTCY))
                 .as("the share of maintenance margin lost where the fund must lose nothing")
                 .isGreaterThan(0.5);
+    }
+
+    @Test
+    void aFewSiegesCostTheFundNothing() {
+        assertThat(LongStream.range(0, SIEGES)
+                        .parallel()
+                        .mapToObj(seed -> new Siege(seed).play())
+                        .flatMap(Optional::stream))
+                .isEmpty();
     }
 
     /** Nothing else in the build applies them, so they would otherwise go stale unnoticed. */

@@ -39,7 +39,8 @@ final class Venue {
         judges = List.of(
                 new MoneyJudge(view, ledger, verdict),
                 new TheftJudge(ledger, verdict),
-                new MarginJudge(ledger, verdict));
+                new MarginJudge(ledger, verdict),
+                new PriceJudge(ledger, verdict, send::nowNanos));
         open(scenario);
     }
 
@@ -144,11 +145,29 @@ final class Venue {
 
     /** Returns whether the price was taken for suspect. */
     boolean index(Book book, long price) {
+        return index(book, price, send.nowNanos());
+    }
+
+    boolean index(Book book, long price, long observedNanos) {
         apply(
                 new Request(Kind.INDEX, null, null),
-                () -> send.index(book.id(), price),
-                () -> book + " has index " + price);
-        return bookkeeper.rejection() == RejectReason.SuspectIndex;
+                () -> send.index(Sender.OPERATOR, book.id(), price, observedNanos),
+                () -> "%s has index %d, seen %d ms ago"
+                        .formatted(book, price, (send.nowNanos() - observedNanos) / 1_000_000));
+        boolean suspect = bookkeeper.rejection() == RejectReason.SuspectIndex;
+        if (bookkeeper.rejection() == null) {
+            book.observedNanos = observedNanos;
+            book.doubted = book.index != price;
+        }
+        book.doubted |= suspect;
+        if (bookkeeper.rejection() == RejectReason.StaleIndex) {
+            verdict.reached(Event.LATE_PRICE_REFUSED);
+        }
+        return suspect;
+    }
+
+    long nowNanos() {
+        return send.nowNanos();
     }
 
     void liquidate(Account account, Book book, List<Account> counterparties) {
