@@ -21,8 +21,9 @@ public record LoginVerdict(
         int epoch,
         int holder,
         long lastResponse,
-        long ticket) {
-    public static final int BYTES = 32;
+        long ticket,
+        int ordersPerSecond) {
+    public static final int BYTES = 36;
 
     private static final int CURRENT = 1;
     private static final int KIND = 2;
@@ -31,6 +32,7 @@ public record LoginVerdict(
     private static final int HOLDER = 12;
     private static final int LAST_RESPONSE = 16;
     private static final int TICKET = 24;
+    private static final int ORDERS_PER_SECOND = 32;
 
     public enum Access {
         ADMITTED,
@@ -39,7 +41,7 @@ public record LoginVerdict(
     }
 
     public static LoginVerdict refusal(Access access, boolean current) {
-        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE);
+        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE, 0);
     }
 
     public boolean admits() {
@@ -55,7 +57,8 @@ public record LoginVerdict(
                 bytes.getInt(offset + EPOCH),
                 bytes.getInt(offset + HOLDER),
                 bytes.getLong(offset + LAST_RESPONSE),
-                bytes.getLong(offset + TICKET));
+                bytes.getLong(offset + TICKET),
+                bytes.getInt(offset + ORDERS_PER_SECOND));
     }
 
     public void encode(MutableDirectBuffer bytes, int offset) {
@@ -67,5 +70,6 @@ public record LoginVerdict(
         bytes.putInt(offset + HOLDER, holder);
         bytes.putLong(offset + LAST_RESPONSE, lastResponse);
         bytes.putLong(offset + TICKET, ticket);
+        bytes.putInt(offset + ORDERS_PER_SECOND, ordersPerSecond);
     }
 }

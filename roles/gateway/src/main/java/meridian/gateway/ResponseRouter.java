@@ -27,6 +27,7 @@ final class ResponseRouter implements Role {
 
     private final ReplicaContext replica;
     private final WasteLedger waste = new WasteLedger();
+    private final LostOrders lostOrders = new LostOrders();
     private final AbandonedSessions abandoned;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
@@ -47,6 +48,7 @@ final class ResponseRouter implements Role {
     public void onOutput(Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
         int templateId = Envelope.templateId(message, offset);
         waste.onResponse(sessionId, templateId, message, offset);
+        lostOrders.onResponse(sessionId, templateId, message, offset);
         if (templateId == LoggedInDecoder.TEMPLATE_ID) {
             long token = loggedIn.wrapAndApplyHeader(message, offset, header).token();
             setDesk(sessionId, DeskAddress.inToken(token));
@@ -118,7 +120,7 @@ final class ResponseRouter implements Role {
         frontEnds.check(
                 question,
                 claim,
-                verdict -> waste.standing(claim.sessionId(), verdict, replica.venueNanos())
+                verdict -> waste.standing(claim.sessionId(), verdict, lostOrders.beforeNewestLogin(claim.sessionId()), replica.venueNanos())
                         .answer(question));
     }
 }

@@ -16,7 +16,12 @@ final class WasteLedger {
     /** Whoever has taken a session back from a thief must not pay for hours of the thief's logins. */
     private static final long LONGEST_DEBT_NANOS = MILLISECONDS.toNanos(1_500);
 
-    private final Debts wasted = new Debts(LONGEST_DEBT_NANOS + Waste.UNITS_PER_PERIOD * UNIT_NANOS);
+    private static final long LARGEST_NANOS = LONGEST_DEBT_NANOS + Waste.UNITS_PER_PERIOD * UNIT_NANOS;
+
+    private final Debts wasted = new Debts(LARGEST_NANOS);
+    /** Only a desk can tell which of these a stall has caused. They count against a session that logs in often, to escape its desk's count. */
+    private final Debts overRateLimit = new Debts(LONGEST_DEBT_NANOS);
+
     private final Debts logins = new Debts((Waste.QUICK_LOGINS + 1) * Waste.PROBATION_NANOS);
 
     /** A login is charged for what its connection may waste before it is first held back. */
@@ -27,15 +32,19 @@ final class WasteLedger {
             logins.charge(sessionId, Waste.PROBATION_NANOS, venueNanos);
         } else if (Waste.isRefusal(templateId, response, offset)) {
             wasted.charge(sessionId, UNIT_NANOS, Envelope.timeNanos(response, offset));
+        } else if (Waste.isOverRateLimit(templateId, response, offset)) {
+            overRateLimit.charge(sessionId, UNIT_NANOS, Envelope.timeNanos(response, offset));
         }
     }
 
-    Standing standing(int sessionId, LoginVerdict verdict, long venueNanos) {
+    Standing standing(int sessionId, LoginVerdict verdict, int ordersLost, long venueNanos) {
         if (!verdict.admits()) {
-            return new Standing(verdict, 0, 0);
+            return new Standing(verdict, 0, 0, 0);
         }
         long recentLogins =
                 (logins.owedNanos(sessionId, venueNanos) + Waste.PROBATION_NANOS - 1) / Waste.PROBATION_NANOS;
-        return new Standing(verdict, (int) (wasted.owedNanos(sessionId, venueNanos) / UNIT_NANOS), (int) recentLogins);
+        long owedNanos = wasted.owedNanos(sessionId, venueNanos)
+                + (recentLogins > Waste.QUICK_LOGINS ? overRateLimit.owedNanos(sessionId, venueNanos) : 0);
+        return new Standing(verdict, (int) (Math.min(LARGEST_NANOS, owedNanos) / UNIT_NANOS), (int) recentLogins, ordersLost);
     }
 }

@@ -14,7 +14,6 @@ import org.agrona.DirectBuffer;
  * gateway can do about waste is to read the session more slowly, until time has paid for it.
  *
  * <p>A connection keeps its own count. Gateway replicas keep one for every session, and
- *
  * a new connection starts from it: so nothing is gained by reconnecting, here or elsewhere. See {@code journal/126}.
  */
 public final class Waste {
@@ -34,12 +33,11 @@ public final class Waste {
     private static final int TRADERS_REQUEST_BYTES = UNIT_BYTES;
     private static final int OPERATORS_REQUEST_BYTES = 3 * UNIT_BYTES;
 
-    /** The sequence charges nothing for the first four. The others are not requests at all, and a session may have no rate limit. */
+    /** The sequence charges nothing for the first three. The others are not requests at all, and a session may have no rate limit. */
     private static final Set<RejectReason> REFUSALS = EnumSet.of(
             RejectReason.SessionDisabled,
             RejectReason.LoginEnded,
             RejectReason.AccountBlocked,
-            RejectReason.RateLimit,
             RejectReason.Malformed,
             RejectReason.UnknownRequest);
 
@@ -55,6 +53,12 @@ public final class Waste {
     public static boolean isRefusal(int templateId, DirectBuffer response, int offset) {
         return templateId == RejectedDecoder.TEMPLATE_ID
                 && REFUSALS.contains(RejectReason.get(response.getByte(offset + REASON_OFFSET)));
+    }
+
+    /** Such a rejection is waste only if the session sent too fast. A stall brings the same about, by bunching its requests. */
+    public static boolean isOverRateLimit(int templateId, DirectBuffer response, int offset) {
+        return templateId == RejectedDecoder.TEMPLATE_ID
+                && response.getByte(offset + REASON_OFFSET) == RejectReason.RateLimit.value();
     }
 
     private Waste() {}

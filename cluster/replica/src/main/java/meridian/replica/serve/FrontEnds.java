@@ -78,7 +78,8 @@ public final class FrontEnds {
                 found.lastResponse(),
                 access == Access.ADMITTED
                         ? replica.node().tickets().issue(frontEndId, session.id(), session.epoch())
-                        : LoginTickets.NONE);
+                        : LoginTickets.NONE,
+                session.ordersPerSecond());
     }
 
     private void onQuestion(Question question) {

@@ -123,6 +123,8 @@ final class LiveSession {
             }
             if (Waste.isRefusal(templateId, message, offset)) {
                 flow.countWaste(1);
+            } else if (Waste.isOverRateLimit(templateId, message, offset)) {
+                flow.onOverRateLimit();
             }
             flow.onOutcome();
         } else if (templateId == LoggedOutDecoder.TEMPLATE_ID) {

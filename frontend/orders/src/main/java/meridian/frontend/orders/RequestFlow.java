@@ -51,6 +51,9 @@ final class RequestFlow {
     /** Unpaid units. Each visit pays for a period of them. */
     private int waste;
 
+    /** None until the login has been admitted. */
+    private RateLimitExcuses excuses;
+
     private boolean onProbation;
     private long probationEndNanos;
     private boolean leaving;
@@ -67,6 +70,7 @@ final class RequestFlow {
     void inherit(Standing standing) {
         onProbation = standing.logsInOften();
         probationEndNanos = intake.nowNanos() + Waste.PROBATION_NANOS;
+        excuses = new RateLimitExcuses(standing.verdict().ordersPerSecond(), !onProbation, intake.nowNanos());
         countWaste(Math.max(0, standing.waste() - Waste.UNITS_PER_PERIOD));
     }
 
@@ -194,6 +198,12 @@ final class RequestFlow {
         intake.onAnswered();
     }
 
+    void onOverRateLimit() {
+        if (!excuses.tryUse()) {
+            countWaste(1);
+        }
+    }
+
     void countWaste(int units) {
         waste += units;
         if (waste > Waste.UNITS_PER_PERIOD) {
@@ -206,6 +216,9 @@ final class RequestFlow {
     void visit(long nowNanos) {
         heldForWasteNanos = waste > Waste.UNITS_PER_PERIOD ? nowNanos : heldForWasteNanos;
         waste = Math.max(0, waste - Waste.UNITS_PER_PERIOD);
+        if (excuses != null) {
+            excuses.earn(nowNanos, unanswered(), !connection.paused());
+        }
         onProbation &= nowNanos - probationEndNanos < 0;
         review();
         leaving = false;

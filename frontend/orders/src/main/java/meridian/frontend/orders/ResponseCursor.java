@@ -30,6 +30,14 @@ final class ResponseCursor implements Replay.Reader {
 
     private long suppliedNanos;
 
+    /** It doubles while replays come back full, or a session that is sent more than one in a round trip would never catch up. */
+    private int longestReplay = Replays.LONG;
+
+    /** The cancellations that the end of its last connection caused, and what was on its way then. */
+    private long urgentFrom;
+
+    private long urgentThrough;
+
     ResponseCursor(Sessions sessions, Connection connection, int sessionId, int epoch, long first) {
         this.sessions = sessions;
         this.connection = connection;
@@ -40,8 +48,12 @@ final class ResponseCursor implements Replay.Reader {
     }
 
     /** Nothing is sent before this. */
-    void open() {
+    void open(long loggedInNumber, int ordersLost) {
         open = true;
+        if (ordersLost > 0) {
+            urgentFrom = loggedInNumber - ordersLost - Replays.LONG;
+            urgentThrough = loggedInNumber;
+        }
         catchUp();
     }
 
@@ -51,7 +63,9 @@ final class ResponseCursor implements Replay.Reader {
 
     void onLive(long number, DirectBuffer message, int offset, int length) {
         newest = number;
-        offer(number, message, offset, length);
+        if (number == next && !connection.full()) {
+            offer(number, message, offset, length);
+        }
     }
 
     /** What follows a logout is not for this connection, whose password may no longer be the session's. */
@@ -60,7 +74,7 @@ final class ResponseCursor implements Replay.Reader {
     }
 
     private void offer(long number, DirectBuffer message, int offset, int length) {
-        if (!open || number != next || number > last || connection.isClosed() || connection.full()) {
+        if (!open || number != next || number > last || connection.isClosed()) {
             return;
         }
         // Only now is it certain that the first response can be had, and until now the login could still be refused.
@@ -77,10 +91,14 @@ final class ResponseCursor implements Replay.Reader {
             suppliedNanos = sessions.nowNanos();
         } else if (replayFrom == 0) {
             replayFrom = next;
-            sessions.replays().request(sessionId, next, newest + 1 - next, this);
+            boolean urgent = next >= urgentFrom && next <= urgentThrough;
+            // A busy session will have been sent many more by the time that a replica is asked.
+            long wanted = longestReplay > Replays.LONG && !urgent ? longestReplay : newest + 1 - next;
+            sessions.replays().request(sessionId, next, wanted, longestReplay, urgent, this);
         }
     }
 
+    /** A replay is asked for only when there is room, and is then taken whole. Asking again for its rest would cost a round trip. */
     @Override
     public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
         offer(number, message, offset, length);
@@ -105,6 +123,11 @@ final class ResponseCursor implements Replay.Reader {
     private void onReplayed(long oldestRetained) {
         long from = replayFrom;
         replayFrom = 0;
+        if (!isBehind()) {
+            longestReplay = Replays.LONG;
+        } else if (next - from >= longestReplay) {
+            longestReplay = Math.min(Replays.LONGEST, 2 * longestReplay);
+        }
         if (next > from && !connection.isClosed()) {
             suppliedNanos = sessions.nowNanos();
             catchUp();

@@ -116,7 +116,7 @@ final class Sessions implements MessageHandler {
                         "response " + attempt.firstResponse() + " does not exist yet");
             } else if (!connection.isClosed()) {
                 session.flow().inherit(standing);
-                session.cursor().open();
+                session.cursor().open(loggedInNumber, standing.ordersLost());
             }
         });
     }

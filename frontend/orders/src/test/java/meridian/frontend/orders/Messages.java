@@ -42,6 +42,13 @@ final class Messages {
                         .quantity(1));
     }
 
+    /** As dear as any other order, but it does not rest. */
+    static UnsafeBuffer immediateOrder(long clientOrderId) {
+        UnsafeBuffer order = order(clientOrderId);
+        new NewOrderEncoder().wrap(order, Envelope.HEADER_BYTES).timeInForce(TimeInForce.ImmediateOrCancel);
+        return order;
+    }
+
     static UnsafeBuffer cancel(long clientOrderId, long orderRef) {
         return of(
                 new CancelOrderEncoder(),

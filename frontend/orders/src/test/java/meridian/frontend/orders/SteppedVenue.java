@@ -182,14 +182,18 @@ final class SteppedVenue implements Clock {
     }
 
     void openSession(int id, SessionKind kind) {
+        openSession(id, kind, id == CAUTIOUS, id == LIMITED ? 100 : 0, 10);
+    }
+
+    void openSession(int id, SessionKind kind, boolean cancelOnDisconnect, int ordersPerSecond, int burst) {
         operate(Messages.of(
                 new OpenSessionEncoder(),
                 session -> session.sessionId(id)
                         .kind(kind)
                         .accountId(kind == SessionKind.Trader ? 1 : 0)
-                        .cancelOnDisconnect(id == CAUTIOUS ? Flag.Yes : Flag.No)
-                        .ordersPerSecond(id == LIMITED ? 100 : 0)
-                        .burst(10)
+                        .cancelOnDisconnect(cancelOnDisconnect ? Flag.Yes : Flag.No)
+                        .ordersPerSecond(ordersPerSecond)
+                        .burst(burst)
                         .putCredential(Credential.of(PASSWORD), 0, Credential.LENGTH)));
     }
 
