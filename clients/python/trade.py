@@ -9,8 +9,9 @@ Responses are printed as they are read. If a gateway fails, the client moves on 
 If another client has sent requests in the same session meanwhile, this one stops with an error.
 """
 
-import itertools
+import collections
 import os
+import select
 import socket
 import struct
 import sys
@@ -30,13 +31,26 @@ RESPONSES = {  # The fields that follow sequence, time and client order ID.
 }
 
 
+def gives_outcomes(gateway):
+    """Asks as a scout does, with a heartbeat in place of a login."""
+    try:
+        with socket.create_connection(gateway, PATIENCE_S) as scout:
+            scout.sendall(b"\0\1R")
+            code, number, _ = scout.recv(256)[3:].decode().split(" ", 2)
+            return code == "available" or (code == "unavailable" and number != "0")
+    except (OSError, ValueError):
+        return False
+
+
 class Session:
     """Makes one request at a time. It sends no heartbeats, so after a long pause it simply logs in again."""
 
     def __init__(self, gateways, session_id, password):
-        self.gateways = itertools.cycle(gateways)
+        self.gateways = collections.deque(gateways)  # The next to try comes first.
         self.login = f"{session_id:<6}{password:<10}{'':>10}"
         self.connection = None
+        self.gateway = None
+        self.asks_others = False  # Whether the gateway has said that its trouble may be its own.
         self.epoch = None
         self.in_own_epoch = False  # Whether the newest LoggedIn so far began one of our connections.
         self.next_response = 0
@@ -81,7 +95,10 @@ class Session:
 
     def log_in(self):
         self.epoch = None
-        self.connection = socket.create_connection(next(self.gateways), PATIENCE_S)
+        self.asks_others = False
+        self.gateway = self.gateways[0]
+        self.gateways.rotate(-1)
+        self.connection = socket.create_connection(self.gateway, PATIENCE_S)
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.send(f"L{self.login}{self.next_response:>20}".encode())
         while self.receive() != ("LoggedIn", self.epoch):
@@ -108,11 +125,23 @@ class Session:
             code, number, text = payload.decode().split(" ", 2)
             if code == "logged_in":
                 self.epoch = int(number)
+            elif code in ("ask_others", "available"):
+                self.asks_others = code == "ask_others"
             elif code in FATAL_NOTICES:
                 sys.exit(text)
         elif kind == b"S":
             return self.on_response(payload)
+        if self.asks_others and not select.select([self.connection], [], [], 0)[0]:
+            self.scout()
         return None
+
+    def scout(self):
+        """Asks the next gateway, and leaves for it if it is better."""
+        if self.gateways[0] == self.gateway:
+            self.gateways.rotate(-1)
+        if gives_outcomes(self.gateways[0]):
+            raise ConnectionError("another gateway gives outcomes")
+        self.gateways.rotate(-1)
 
     def on_response(self, message):
         self.next_response += 1

@@ -29,10 +29,17 @@ public final class ServerRota {
         return server;
     }
 
-    /** Unless it is the only one. */
-    public InetSocketAddress nextOtherThan(InetSocketAddress avoided) {
-        InetSocketAddress server = next();
-        return server.equals(avoided) ? next() : server;
+    /** In the order in which they would be tried. A lone server is its own alternative, since another of its threads may answer. */
+    public List<InetSocketAddress> othersThan(InetSocketAddress avoided) {
+        List<InetSocketAddress> others = new ArrayList<>(servers);
+        Collections.rotate(others, -next);
+        others.removeIf(avoided::equals);
+        return others.isEmpty() ? List.of(avoided) : others;
+    }
+
+    /** For a client that has come to a server out of turn. */
+    public void continueAfter(InetSocketAddress server) {
+        next = (servers.indexOf(server) + 1) % servers.size();
     }
 
     public void succeeded() {

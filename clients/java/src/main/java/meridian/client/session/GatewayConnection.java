@@ -3,6 +3,7 @@ package meridian.client.session;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
+import meridian.client.session.Scouts.Report;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Link;
@@ -33,18 +34,21 @@ final class GatewayConnection implements LinkHandler {
     private boolean loginUnanswered;
     private boolean accepted;
     private boolean ended;
+    private boolean askOthers;
     private long nextNumber;
     private int epoch;
     private Notice lastNotice;
     private long heardNanos;
-    private long owedNothingNanos;
+    /** When the gateway last owed nothing, or showed that it hears this client. */
+    private long reassuredNanos;
+
     private long sentNanos;
 
     GatewayConnection(Session session, ClientNetwork network, Clock clock, InetSocketAddress gateway) {
         this.session = session;
         this.clock = clock;
         this.gateway = gateway;
-        heardNanos = owedNothingNanos = clock.nanoTime();
+        heardNanos = reassuredNanos = clock.nanoTime();
         link = network.connect(gateway, Wire.SOUP, this);
     }
 
@@ -60,7 +64,7 @@ final class GatewayConnection implements LinkHandler {
     void logIn(LoginRequest request) {
         login = request;
         lastNotice = null;
-        heardNanos = owedNothingNanos = clock.nanoTime();
+        heardNanos = reassuredNanos = clock.nanoTime();
         if (link.isOpen()) {
             onOpen(link);
         }
@@ -71,8 +75,25 @@ final class GatewayConnection implements LinkHandler {
         return loginUnanswered;
     }
 
-    boolean hasAnswered() {
-        return lastNotice != null && !lastNotice.code().closes();
+    /** For a scout. */
+    Report report() {
+        if (lastNotice == null || lastNotice.code().closes()) {
+            return Report.NOTHING;
+        } else if (lastNotice.code() == Notice.Code.AVAILABLE) {
+            return Report.PROMPT;
+        }
+        return lastNotice.code() == Notice.Code.UNAVAILABLE && lastNotice.number() > 0
+                ? Report.GIVES_OUTCOMES
+                : Report.ANSWERS;
+    }
+
+    /** For a scout: how long its gateway says that outcomes take. */
+    long offeredNanos() {
+        return lastNotice == null ? 0 : MILLISECONDS.toNanos(lastNotice.number());
+    }
+
+    boolean saysToAskOthers() {
+        return askOthers;
     }
 
     void send(Request request, long nowNanos) {
@@ -91,17 +112,16 @@ final class GatewayConnection implements LinkHandler {
 
     /** Positive once the gateway should have been heard from. */
     long overdueNanos(long nowNanos) {
-        long silentNanos = nowNanos - heardNanos;
-        long owedNanos = Math.min(silentNanos, nowNanos - owedNothingNanos);
-        return Math.max(silentNanos - IDLE_PATIENCE_NANOS, owedNanos - OrderEntry.PATIENCE_NANOS);
+        return Math.max(
+                nowNanos - heardNanos - IDLE_PATIENCE_NANOS, nowNanos - reassuredNanos - OrderEntry.PATIENCE_NANOS);
     }
 
     void endForSilence(long nowNanos) {
-        end("silent for " + (nowNanos - heardNanos) / MILLISECONDS.toNanos(1) + " ms");
+        end("silent for " + (nowNanos - Math.min(heardNanos, reassuredNanos)) / MILLISECONDS.toNanos(1) + " ms");
     }
 
-    void owedNothingUntil(long nowNanos) {
-        owedNothingNanos = nowNanos;
+    void reassure(long nowNanos) {
+        reassuredNanos = nowNanos;
     }
 
     /** If it is owed nothing: how long until a heartbeat is due, from either side. */
@@ -119,7 +139,12 @@ final class GatewayConnection implements LinkHandler {
 
     /** This process has not been listening, so the silence says nothing about the gateway. */
     void excuseSilence(long nowNanos) {
-        heardNanos = nowNanos;
+        heardNanos = reassuredNanos = nowNanos;
+    }
+
+    void excuseSilenceOf(long awayNanos, long nowNanos) {
+        heardNanos += Math.min(awayNanos, nowNanos - heardNanos);
+        reassuredNanos += Math.min(awayNanos, nowNanos - reassuredNanos);
     }
 
     void pauseReading(boolean paused) {
@@ -136,6 +161,7 @@ final class GatewayConnection implements LinkHandler {
 
     @Override
     public void onOpen(Link opened) {
+        heardNanos = reassuredNanos = clock.nanoTime(); // However long the handshake took, it has got somewhere.
         loginUnanswered = login != null;
         send(login == null ? HEARTBEAT : login.encode());
         link.flush();
@@ -144,8 +170,10 @@ final class GatewayConnection implements LinkHandler {
     @Override
     public void onFrame(Link from, DirectBuffer packet, int offset, int length) {
         heardNanos = clock.nanoTime();
+        byte type = length == 0 ? 0 : packet.getByte(offset);
+        reassuredNanos = type == Soup.SEQUENCED_DATA ? reassuredNanos : heardNanos;
         try {
-            switch (length == 0 ? 0 : packet.getByte(offset)) {
+            switch (type) {
                 case Soup.SEQUENCED_DATA -> onResponse(packet, offset + 1, length - 1);
                 case Soup.SERVER_HEARTBEAT -> {}
                 case Soup.DEBUG -> onNotice(Notice.decode(packet, offset, length));
@@ -192,9 +220,10 @@ final class GatewayConnection implements LinkHandler {
             epoch = (int) notice.number();
         }
         if (login != null) {
+            askOthers = notice.code() == Notice.Code.ASK_OTHERS || (askOthers && notice.code() != Notice.Code.AVAILABLE);
             session.onNotice(notice, heardNanos);
-        } else if (notice.code() == Notice.Code.AVAILABLE) {
-            session.onRefugeFound(heardNanos);
+        } else {
+            session.moveIfBetter(heardNanos);
         }
     }
 

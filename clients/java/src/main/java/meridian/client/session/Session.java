@@ -1,10 +1,10 @@
 package meridian.client.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.client.SessionConfig;
 import meridian.client.connection.ServerRota;
+import meridian.client.session.Scouts.Report;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.net.ClientNetwork;
@@ -27,8 +27,9 @@ public final class Session implements Duty {
 
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
     private static final long OWN_STALL_NANOS = OrderEntry.PATIENCE_NANOS / 2;
-    private static final long SHORTEST_SCOUTING_NANOS = OrderEntry.PATIENCE_NANOS / 2;
-    private static final long LONGEST_SCOUTING_NANOS = SECONDS.toNanos(1);
+    /** What a stall of this thread counts for. If it were nothing, a thread that keeps stalling would never leave a dead gateway. */
+    private static final long SILENCE_PER_STALL_NANOS = MILLISECONDS.toNanos(150);
+
     private static final int REQUESTS_PER_FLUSH = 256;
 
     private final ClientNetwork network;
@@ -42,8 +43,8 @@ public final class Session implements Duty {
     private final ServerRota rota;
 
     private GatewayConnection connection;
-    /** Only while the connection is overdue. */
-    private GatewayConnection scout;
+    /** Only while the connection is overdue, or its gateway has said to ask the others. */
+    private Scouts scouts;
 
     private boolean ready;
     private boolean closed;
@@ -58,8 +59,6 @@ public final class Session implements Duty {
     private long cycleNanos;
     /** For this long after the last cycle nothing needed doing, so that much of a gap is no stall. */
     private long quietNanos;
-
-    private long scoutUntilNanos;
 
     public Session(ClientNetwork network, Clock clock, SessionConfig config, SessionListener listener) {
         this(network, clock, config, listener, new RequestPool());
@@ -103,7 +102,7 @@ public final class Session implements Duty {
         }
         long nowNanos = clock.nanoTime();
         if (!isOwedAnAnswer()) {
-            connection.owedNothingUntil(nowNanos);
+            connection.reassure(nowNanos);
             quietNanos = Math.min(quietNanos, nowNanos - cycleNanos);
         }
         Request made = pool.copyOf(request, offset, length);
@@ -143,19 +142,21 @@ public final class Session implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        boolean stalled = nowNanos - cycleNanos > quietNanos + OWN_STALL_NANOS;
+        long awayNanos = nowNanos - cycleNanos - quietNanos;
         cycleNanos = nowNanos;
         if (connection != null) {
-            if (stalled || (paused && ready)) {
+            if (paused && ready) {
                 connection.excuseSilence(nowNanos);
+            } else if (awayNanos > OWN_STALL_NANOS) {
+                connection.excuseSilenceOf(awayNanos - SILENCE_PER_STALL_NANOS, nowNanos);
             }
             if (!isOwedAnAnswer()) {
-                connection.owedNothingUntil(nowNanos);
+                connection.reassure(nowNanos);
             }
             connection.keepAlive(nowNanos);
-            reviewSilence(nowNanos);
+            reviewGateway(nowNanos);
         }
-        quietNanos = isOwedAnAnswer() ? 0 : connection.quietNanos(nowNanos);
+        quietNanos = isOwedAnAnswer() || scouts != null ? 0 : connection.quietNanos(nowNanos);
         if (connection != null || closed || nowNanos - connectNanos < 0) {
             return 0;
         }
@@ -176,36 +177,47 @@ public final class Session implements Duty {
      * Silence cannot tell a frozen gateway from a venue that is slow or stopped all over, where a move would gain nothing
      * and add a login to the load. So the connection is kept until another gateway has shown itself to be better.
      */
-    private void reviewSilence(long nowNanos) {
-        long overdueNanos = connection.overdueNanos(nowNanos);
-        if (overdueNanos <= 0) {
-            dismissScout();
+    private void reviewGateway(long nowNanos) {
+        if (connection.overdueNanos(nowNanos) <= 0 && !connection.saysToAskOthers()) {
+            dismissScoutsBut(null);
             return;
         }
-        if (scout != null && nowNanos - scoutUntilNanos >= 0) {
-            if (scout.hasAnswered() && overdueNanos >= OrderEntry.PATIENCE_NANOS) {
-                connection.endForSilence(nowNanos); // By now even a slow gateway is better.
-                return;
-            }
-            dismissScout();
+        if (scouts == null) {
+            scouts = new Scouts(
+                    rota.othersThan(connection.gateway()),
+                    gateway -> new GatewayConnection(this, network, clock, gateway),
+                    config.sessionId(), nowNanos);
         }
-        if (scout == null && nowNanos - connectNanos >= 0) {
-            scout = new GatewayConnection(this, network, clock, rota.nextOtherThan(connection.gateway()));
-            scoutUntilNanos =
-                    nowNanos + Math.max(SHORTEST_SCOUTING_NANOS, Math.min(LONGEST_SCOUTING_NANOS, overdueNanos / 2));
+        if (!moveIfBetter(nowNanos)) {
+            scouts.poll(nowNanos);
         }
     }
 
-    void onRefugeFound(long nowNanos) {
-        if (connection.overdueNanos(nowNanos) > 0) {
+    /** Also for a scout that has been answered, since this session's next turn may be far off. */
+    boolean moveIfBetter(long nowNanos) {
+        GatewayConnection best = scouts == null ? null : scouts.best();
+        if (best == null) {
+            return false;
+        }
+        long overdueNanos = connection.overdueNanos(nowNanos);
+        // In time, even a slow gateway is better than a silent one.
+        Report needed = overdueNanos + OrderEntry.PATIENCE_NANOS / 2 >= best.offeredNanos()
+                ? Report.GIVES_OUTCOMES
+                : Report.PROMPT;
+        if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
             connection.endForSilence(nowNanos);
+        } else if (connection.saysToAskOthers() && best.report().compareTo(Report.GIVES_OUTCOMES) >= 0) {
+            connection.end("it gives no outcomes, and another gateway does");
+        } else {
+            return false;
         }
+        return true;
     }
 
-    private void dismissScout() {
-        if (scout != null) {
-            scout.logOut();
-            scout = null;
+    private void dismissScoutsBut(GatewayConnection kept) {
+        if (scouts != null) {
+            scouts.dismissAllBut(kept);
+            scouts = null;
         }
     }
 
@@ -220,7 +232,7 @@ public final class Session implements Duty {
     public void close() {
         closed = true;
         ready = false;
-        dismissScout();
+        dismissScoutsBut(null);
         if (connection != null) {
             connection.logOut();
             connection = null;
@@ -236,6 +248,10 @@ public final class Session implements Duty {
         long stampNanos = Envelope.timeNanos(message, offset);
         venueTime.stampedBefore(stampNanos, nowNanos);
         long outcomeId = Envelope.outcomeId(message, offset);
+        // A fresh fill also reaches a client that is not being heard. An old one may have a heartbeat behind it.
+        if (outcomeId != 0 || !ready || venueTime.at(nowNanos) - stampNanos > OrderEntry.WAITING_HEARTBEAT_NANOS) {
+            connection.reassure(nowNanos);
+        }
         if (outcomeId != 0 && canSend()) {
             Request request = unanswered.oldest();
             if (!inOwnEpoch || request == null || request.clientOrderId != outcomeId) {
@@ -310,18 +326,20 @@ public final class Session implements Duty {
     }
 
     void onDisconnected(GatewayConnection ended, String reason) {
-        connectNanos = cycleNanos + rota.failed();
-        GatewayConnection successor = scout;
-        scout = null;
-        if (ended == successor) {
+        if (ended != connection) {
+            scouts.onEnded(ended, clock.nanoTime());
             return;
         }
+        connectNanos = cycleNanos + rota.failed();
+        GatewayConnection successor = scouts == null ? null : scouts.best();
+        dismissScoutsBut(successor);
         connection = null;
         ready = false;
         if (ended.leftLoginUnanswered()) {
             rivalry.onLoginAbandoned(cycleNanos);
         }
         if (successor != null) {
+            rota.continueAfter(successor.gateway());
             logIn(successor);
         }
         listener.onDisconnected(ended.gateway(), reason);

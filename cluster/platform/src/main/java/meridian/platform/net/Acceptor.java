@@ -21,17 +21,14 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
     private static final long REST_MILLIS = 250;
 
-    /** Enough to keep up with a flood, and few enough that a newcomer is read before others can displace it. */
-    private static final int ACCEPTS_PER_POLL = 16;
-
     private final BiConsumer<Channel, InetSocketAddress> onAccepted;
 
     private Acceptor(BiConsumer<Channel, InetSocketAddress> onAccepted) {
         this.onAccepted = onAccepted;
     }
 
-    static void install(ServerChannel listener, BiConsumer<Channel, InetSocketAddress> onAccepted) {
-        listener.config().setRecvByteBufAllocator(new SeveralAtATime());
+    static void install(ServerChannel listener, int acceptsPerPoll, BiConsumer<Channel, InetSocketAddress> onAccepted) {
+        listener.config().setRecvByteBufAllocator(new SeveralAtATime(acceptsPerPoll));
         listener.pipeline().addLast(new Acceptor(onAccepted));
     }
 
@@ -56,6 +53,12 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
 
     /** On epoll, Netty's own allocator for listeners stops after one connection, whatever its limit is set to. */
     private static final class SeveralAtATime extends DefaultMaxMessagesRecvByteBufAllocator {
+        private final int acceptsPerPoll;
+
+        SeveralAtATime(int acceptsPerPoll) {
+            this.acceptsPerPoll = acceptsPerPoll;
+        }
+
         @Override
         public ExtendedHandle newHandle() {
             return new MaxMessageHandle() {
@@ -69,7 +72,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
 
                 @Override
                 public boolean continueReading(UncheckedBooleanSupplier ignored) {
-                    return ++accepted < ACCEPTS_PER_POLL;
+                    return ++accepted < acceptsPerPoll;
                 }
 
                 @Override

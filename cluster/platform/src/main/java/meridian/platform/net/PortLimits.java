@@ -6,9 +6,15 @@ import java.util.function.Predicate;
 
 /** The places and threads that one listening port has for its connections. docs/deploying.md lists them for operators. */
 final class PortLimits {
+    /** Few enough that a newcomer is read before others can displace it. */
+    static final int ACCEPTS_PER_POLL = 16;
+
+    /** Likewise, and enough for a busy thread, which may poll only ten times a second, to take in its share of a dead front end's clients. */
+    static final int CLIENT_ACCEPTS_PER_POLL = 256;
+
     private static final int CLUSTER_NEWCOMERS = 256;
     private static final int OTHER_NEWCOMERS = 128;
-    private static final int CLIENT_NEWCOMERS = 1_024;
+    private static final int CLIENT_NEWCOMERS = 4_096;
     private static final int MAX_PEER_LINKS = 4_096;
 
     private static final int HALF_THE_PROCESSORS =

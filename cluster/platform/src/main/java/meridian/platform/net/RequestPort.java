@@ -43,7 +43,7 @@ public final class RequestPort implements AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(1, thread, transport.ioHandlers());
         EventLoop loop = group.next();
         limits = PortLimits.forNodes(loop, inCluster);
-        Acceptor.install(listener, this::accept);
+        Acceptor.install(listener, PortLimits.ACCEPTS_PER_POLL, this::accept);
         loop.register(listener);
     }
 

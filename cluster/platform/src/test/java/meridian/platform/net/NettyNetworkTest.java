@@ -89,13 +89,13 @@ class NettyNetworkTest {
     void aPollAcceptsSeveralWaitingConnectionsButNotAll() throws IOException {
         serverSide.listen(address, Wire.SOUP, server);
         pollForAWhile();
-        for (int count = 0; count < 40; count++) {
+        for (int count = 0; count < 300; count++) {
             new Socket(address.getAddress(), address.getPort()).close();
         }
 
         pollUntil(() -> !server.heard.isEmpty());
 
-        assertThat(server.heard).filteredOn("open"::equals).hasSize(16);
+        assertThat(server.heard).filteredOn("open"::equals).hasSize(256);
     }
 
     @Test

@@ -3,6 +3,7 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.platform.net.Link;
+import meridian.platform.net.Newcomers;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
@@ -26,6 +27,7 @@ final class Connection {
 
     private final Link link;
     private final Connections connections;
+    private final Object source;
     private final long openedNanos;
 
     private boolean loginRequested;
@@ -38,25 +40,34 @@ final class Connection {
 
     private boolean paused;
     private boolean toldUnavailable;
+    private boolean toldToAskOthers;
     /** What a client that has asked, before logging in, was last told of this front end. */
-    private Code toldScout;
+    private Notice toldScout;
 
     private int earlyChatter;
     private LiveSession session;
     private long heardNanos;
     private long sentNanos;
-    private long owedNothingNanos;
+    /** When the client was last owed nothing, or was shown that it has been heard. A fill does not show that. */
+    private long reassuredNanos;
+
     private long roomNanos;
 
     Connection(Link link, Connections connections) {
         this.link = link;
         this.connections = connections;
+        source = Newcomers.source(link.remoteAddress().getAddress());
         openedNanos = connections.nowNanos();
-        heardNanos = sentNanos = owedNothingNanos = roomNanos = openedNanos;
+        heardNanos = sentNanos = reassuredNanos = roomNanos = openedNanos;
     }
 
     Link link() {
         return link;
+    }
+
+    /** The address that it comes from, or the network if one sender has all of that. */
+    Object source() {
+        return source;
     }
 
     boolean isClosed() {
@@ -88,16 +99,20 @@ final class Connection {
 
     /** A heartbeat before any Login Request asks whether this front end would be a good one to move to. */
     void answerScout() {
-        Code answer = connections.hasRoomForMore() ? Code.AVAILABLE : Code.UNAVAILABLE;
-        if (answer != toldScout) {
-            toldScout = answer;
-            tell(answer, 0, answer == Code.AVAILABLE ? "this front end is prompt" : "this front end is waiting too");
+        toldScout = connections.adviceToScouts();
+        tell(toldScout.code(), toldScout.number(), toldScout.text());
+    }
+
+    private void updateScout() {
+        Notice advice = connections.adviceToScouts();
+        if (advice.code() != toldScout.code() || (advice.number() == 0) != (toldScout.number() == 0)) {
+            answerScout();
         }
     }
 
     void onLoginRequested() {
         loginRequested = true;
-        connections.removeAnonymous(this);
+        connections.onLoginRequested(this);
     }
 
     void onAdmitted(SessionKind kind) {
@@ -111,6 +126,7 @@ final class Connection {
 
     void onLoginSequenced(LiveSession started) {
         session = started;
+        connections.onLoginSequenced(this);
     }
 
     void accept(DirectBuffer loginAccepted) {
@@ -126,6 +142,10 @@ final class Connection {
             unflushed = true;
             connections.flushSoon(this);
         }
+    }
+
+    void onOutcomeSent() {
+        reassuredNanos = connections.nowNanos();
     }
 
     void flush() {
@@ -172,7 +192,7 @@ final class Connection {
     }
 
     /** Everything that depends on time alone. Called about twenty times a second. */
-    void visit(long nowNanos, boolean venueUnavailable) {
+    void visit(long nowNanos, boolean venueUnavailable, boolean mayBeAlone) {
         if (hasRoom()) {
             roomNanos = nowNanos;
         }
@@ -183,32 +203,36 @@ final class Connection {
         } else if (accepted && !paused && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
             close(Code.TIMED_OUT, 0, "not even a heartbeat has arrived for 15 s");
         } else if (loginRequested) {
-            reportAvailability(venueUnavailable);
+            reportAvailability(venueUnavailable, mayBeAlone);
             if (session != null) {
                 session.visit(nowNanos);
             }
             heartbeat(nowNanos);
         } else if (toldScout != null) {
-            answerScout();
+            updateScout();
         }
     }
 
-    private void reportAvailability(boolean unavailable) {
+    private void reportAvailability(boolean unavailable, boolean mayBeAlone) {
         if (unavailable && !toldUnavailable) {
             tell(Code.UNAVAILABLE, 0, "the venue cannot give outcomes; requests are pending, not rejected");
         } else if (!unavailable && toldUnavailable) {
             tell(Code.AVAILABLE, 0, "the venue is giving outcomes again");
         }
+        if (mayBeAlone && !toldToAskOthers) {
+            tell(Code.ASK_OTHERS, 0, "this front end cannot tell whether the others give outcomes");
+        }
         toldUnavailable = unavailable;
+        toldToAskOthers = unavailable && (toldToAskOthers || mayBeAlone);
     }
 
     private void heartbeat(long nowNanos) {
         if (accepted && !paused && session.isSettled()) {
-            owedNothingNanos = nowNanos;
+            reassuredNanos = nowNanos;
         }
-        long quietNanos = nowNanos - sentNanos;
-        if (quietNanos >= Soup.HEARTBEAT_NANOS
-                || Math.min(quietNanos, nowNanos - owedNothingNanos) >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
+        if (nowNanos - sentNanos >= Soup.HEARTBEAT_NANOS
+                || nowNanos - reassuredNanos >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
+            reassuredNanos = nowNanos;
             send(HEARTBEAT, HEARTBEAT.capacity());
         }
     }
@@ -230,7 +254,7 @@ final class Connection {
     void close() {
         if (!closed) {
             closed = true;
-            connections.removeAnonymous(this);
+            connections.onClosed(this);
             link.close();
             if (session != null) {
                 session.end();

@@ -2,15 +2,13 @@ package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import meridian.platform.net.Groups;
 import meridian.platform.net.Link;
+import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.collections.ArrayListUtil;
 
@@ -26,27 +24,31 @@ final class Connections {
     /** Strangers can all speak or close in the same instant, and a trader's order then waits while each is dealt with. */
     private static final int MAX_ANONYMOUS = 2_048;
 
-    private final Queue<Connection> newest = new ArrayDeque<>();
-    /** Those that are open and have sent no Login Request, oldest first. */
-    private final Set<Connection> anonymous = new LinkedHashSet<>();
+    /** Those that are open and have no session yet. */
+    private final Groups<Object, Connection> newcomers = new Groups<>();
+    /** Those of them that have sent no Login Request. */
+    private final Groups<Object, Connection> anonymous = new Groups<>();
 
     private final long maxConnections;
     private final DeskStatus status;
-    private final BooleanSupplier roomForMore;
+    private final Supplier<Notice> adviceToScouts;
     private final ArrayList<Connection> all = new ArrayList<>();
     private final List<Connection> unflushed = new ArrayList<>();
 
     private long nowNanos;
     private long roundNanos;
+    /** Those that have closed, and that the round has yet to remove. */
+    private int closed;
+
     private int roundSize;
     /** A round runs downwards, so that new connections, and those moved to fill a gap, are behind it. */
     private int unvisited;
     /** Keeps the compiler from dropping loads that only fill the cache. */
     private long touched;
 
-    Connections(DeskStatus status, long maxConnections, BooleanSupplier roomForMore, long nowNanos) {
+    Connections(DeskStatus status, long maxConnections, Supplier<Notice> adviceToScouts, long nowNanos) {
         this.maxConnections = maxConnections;
-        this.roomForMore = roomForMore;
+        this.adviceToScouts = adviceToScouts;
         this.status = status;
         this.nowNanos = nowNanos;
         roundNanos = nowNanos;
@@ -61,26 +63,24 @@ final class Connections {
         nowNanos = cycleNanos;
     }
 
-    boolean hasRoomForMore() {
-        return roomForMore.getAsBoolean();
+    Notice adviceToScouts() {
+        return adviceToScouts.get();
     }
 
-    /** The oldest stranger makes way. Refusing the newest would let idle sockets lock everybody out. */
+    /**
+     * The oldest stranger of the address that has the most makes way, so a flood displaces only itself. Refusing the newest would let idle
+     * sockets lock everybody out.
+     */
     Connection add(Link link) {
         if (anonymous.size() == MAX_ANONYMOUS) {
-            makeWay(anonymous.iterator().next());
-        }
-        while (newest.size() == MAX_NEWCOMERS || (all.size() >= maxConnections && !newest.isEmpty())) {
-            Connection oldest = newest.remove();
-            if (oldest.session() == null && !oldest.isClosed()) {
-                makeWay(oldest);
-                break;
-            }
+            makeWay(anonymous.oldestOfLargest());
+        } else if (newcomers.size() == MAX_NEWCOMERS || (all.size() - closed >= maxConnections && newcomers.size() > 0)) {
+            makeWay(newcomers.oldestOfLargest());
         }
         Connection connection = new Connection(link, this);
         all.add(connection);
-        newest.add(connection);
-        anonymous.add(connection);
+        newcomers.add(connection.source(), connection);
+        anonymous.add(connection.source(), connection);
         return connection;
     }
 
@@ -88,8 +88,22 @@ final class Connections {
         stranger.close(Code.TRY_AGAIN, 0, "too many connections have yet to log in");
     }
 
-    void removeAnonymous(Connection connection) {
-        anonymous.remove(connection);
+    void onLoginRequested(Connection connection) {
+        anonymous.remove(connection.source(), connection);
+    }
+
+    void onLoginSequenced(Connection connection) {
+        newcomers.remove(connection.source(), connection);
+    }
+
+    void onClosed(Connection connection) {
+        closed++;
+        if (!connection.loginRequested()) {
+            anonymous.remove(connection.source(), connection);
+        }
+        if (connection.session() == null) {
+            newcomers.remove(connection.source(), connection);
+        }
     }
 
     /** Counts one that has closed until the round reaches it. */
@@ -108,6 +122,7 @@ final class Connections {
             Connection connection = all.get(--unvisited);
             if (connection.isClosed()) {
                 ArrayListUtil.fastUnorderedRemove(all, unvisited);
+                closed--;
             } else {
                 visitor.accept(connection);
             }

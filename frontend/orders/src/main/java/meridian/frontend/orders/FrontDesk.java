@@ -26,6 +26,9 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     /** Some transports free a port only in the poll after its listener is closed. */
     private static final long RELISTEN_NANOS = MILLISECONDS.toNanos(20);
 
+    /** A desk opens its port again when no other front end has been better for this long. */
+    private static final long OUTDONE_NANOS = MILLISECONDS.toNanos(500);
+
     private static final long SETTLING_NANOS = MILLISECONDS.toNanos(500);
     private static final long SHEDDING_NANOS = SECONDS.toNanos(1);
     private static final Notice STOPPING =
@@ -41,6 +44,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private final ReplicaPair replicas;
     private final Sessions sessions;
     private final Health health;
+    private final OtherFrontEnds others;
     private final long maxConnections;
     private final Consumer<Connection> visitor = this::visit;
 
@@ -49,9 +53,12 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private AutoCloseable listener;
     private ClientPackets packets;
     private boolean cutOff;
+    /** It gives no outcomes, and some other front end does not say whether it does. */
+    private boolean mayBeAlone;
     /** Only while its link is slow. It is gradual, since losing some clients may be enough. */
     private Drain shedding;
 
+    private long outdoneNanos;
     private long steppedNanos;
     private long unlistenedNanos;
 
@@ -64,13 +71,14 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         long nowNanos = node.clock().nanoTime();
 
         maxConnections = reception.connectionsPerDesk();
-        connections = new Connections(status, maxConnections, this::hasRoomForMore, nowNanos);
+        connections = new Connections(status, maxConnections, this::adviceToScouts, nowNanos);
         intake = new Intake(node, ingress, timer);
         replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
         replicas.ask(
                 Start.TOPIC, new Start(node.config().id(), node.incarnation()).encode(), (answer, at, length) -> {});
         sessions = new Sessions(replicas, intake, new Logins(node, address, replicas, intake, this::justWoke));
         health = new Health(replicas, intake, nowNanos);
+        others = new OtherFrontEnds(node, network);
         steppedNanos = nowNanos;
         unlistenedNanos = nowNanos - RELISTEN_NANOS;
     }
@@ -115,6 +123,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     public void close() {
         intake.close();
         replicas.close();
+        others.close();
     }
 
     private void step(long nowNanos) {
@@ -145,13 +154,25 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         return sessions.size() >= maxConnections;
     }
 
+    /** Trouble that is everybody's is no reason to move: that would only add logins to it, and cancel some clients' orders. */
     private void actOnHealth(long nowNanos) {
-        if (health.cutOff() && !cutOff) {
+        others.poll(nowNanos, replicas.hasStarted() && health.hasDoubts());
+        boolean wasCutOff = cutOff;
+        if (!replicas.hasStarted() || !health.isInTrouble()) {
+            cutOff = false;
+        } else if (others.oneIsMuchQuickerThan(health.delayNanos(), !health.isDown())
+                || (health.hearsNobody() && others.allAreSilent())) {
+            cutOff = true;
+            outdoneNanos = nowNanos;
+        } else {
+            cutOff &= nowNanos - outdoneNanos < OUTDONE_NANOS;
+        }
+        if (cutOff && !wasCutOff) {
             node.admin().event("cut_off", 0, "clients are being sent to other front ends");
             sendEverybodyAway("this front end is cut off; go to another");
         }
-        cutOff = health.cutOff();
-        if (!health.hasSlowLink()) {
+        mayBeAlone = health.venueUnavailable() && !others.allAnswer();
+        if (!health.hasSlowLink() || !others.oneIsPrompt()) {
             shedding = null;
         } else if (shedding == null) {
             node.admin().event("slow_link", 0, "clients are being sent to other front ends");
@@ -160,7 +181,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     }
 
     private void visit(Connection connection) {
-        connection.visit(connections.nowNanos(), health.venueUnavailable());
+        connection.visit(connections.nowNanos(), health.venueUnavailable(), mayBeAlone);
         Drain draining = shedding != null ? shedding : drain;
         if (draining != null) {
             draining.visit(connection, connections.nowNanos());
@@ -171,8 +192,13 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         return node.clock().nanoTime() - connections.nowNanos() > STALL_NANOS;
     }
 
-    private boolean hasRoomForMore() {
-        return !justWoke() && health.isPrompt();
+    private Notice adviceToScouts() {
+        if (justWoke() || cutOff || drain != null || isFull()) {
+            return new Notice(Code.UNAVAILABLE, 0, "this front end takes nobody just now");
+        }
+        return health.isPrompt()
+                ? new Notice(Code.AVAILABLE, health.offeredMillis(), "this front end is prompt")
+                : new Notice(Code.UNAVAILABLE, health.offeredMillis(), "this front end is waiting too");
     }
 
     /**

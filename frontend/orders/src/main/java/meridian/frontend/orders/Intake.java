@@ -55,6 +55,7 @@ final class Intake {
     private long sentNanos;
     private long polledNanos;
     private long movedNanos;
+    private long answeredNanos;
     private long nextAliveNanos;
     private long reportedNanos;
 
@@ -170,6 +171,7 @@ final class Intake {
 
         turns.give(nowNanos);
         stayAlive();
+        answeredNanos = answered ? nowNanos : answeredNanos;
         if (answered || inFlight == 0 || allCommitted()) {
             answered = false;
             movedNanos = nowNanos;
@@ -209,6 +211,11 @@ final class Intake {
     /** Whether what goes in is being sequenced, however long its outcome then takes. */
     boolean flowing(long atNanos) {
         return atNanos - movedNanos < STUCK_NANOS && hearsLeader();
+    }
+
+    /** Whether the last cycle brought an outcome. */
+    boolean hasJustAnswered() {
+        return answeredNanos == nowNanos;
     }
 
     boolean allCommitted() {

@@ -7,7 +7,6 @@ import meridian.delivery.Asker;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
-import meridian.platform.net.Newcomers;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.DirectBuffer;
@@ -48,6 +47,6 @@ record LoginAttempt(Connection connection, LoginRequest request, int sessionId, 
     }
 
     Object source() {
-        return Newcomers.source(connection.link().remoteAddress().getAddress());
+        return connection.source();
     }
 }

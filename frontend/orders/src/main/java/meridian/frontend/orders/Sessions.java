@@ -123,6 +123,9 @@ final class Sessions implements MessageHandler {
 
     void sendResponse(Connection connection, DirectBuffer message, int offset, int length) {
         connection.send(packet, Soup.data(packet, Soup.SEQUENCED_DATA, message, offset, length));
+        if (Envelope.outcomeId(message, offset) != 0) {
+            connection.onOutcomeSent();
+        }
     }
 
     /** It is closed at the end of the cycle, unless the same record goes on to say that it was replaced. */

@@ -14,7 +14,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The way from all the replicas to one front end. What cannot get through waits, as it does in TCP. */
 final class Downlink {
+    private static final InetSocketAddress NOWHERE = new InetSocketAddress("10.9.9.9", 9);
+
     boolean cut;
+    boolean partedFromFrontEnds;
     long delayMillis;
     long bytesPerMilli = Long.MAX_VALUE;
 
@@ -27,14 +30,17 @@ final class Downlink {
         this.clock = clock;
     }
 
-    /** A desk dials only replicas, so its clients' links are left as they are. */
+    /** Links to clients and to other front ends are left as they are, unless it is {@link #partedFromFrontEnds}. */
     Network before(Network sockets) {
         return new Network() {
             private final Queue<Arrival> arrivals = new ArrayDeque<>();
 
             @Override
             public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-                return sockets.connect(address, wire, heldUp(handler, arrivals));
+                if (wire == Wire.PEER) {
+                    return sockets.connect(address, wire, heldUp(handler, arrivals));
+                }
+                return sockets.connect(partedFromFrontEnds ? NOWHERE : address, wire, handler);
             }
 
             @Override

@@ -70,15 +70,19 @@ class FrontEndFaultTest {
         assertThat(venue.count(RecordKind.LOGOUT, CAUTIOUS)).isZero();
     }
 
-    @Test
-    void aFrontEndThatFallsBehindSendsItsClientsAway() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aFrontEndThatFallsBehindSendsItsClientsAwayUnlessAllDo(int behind) {
         BareClient alice = loggedIn(venue, 1, ALICE, 0);
         for (int tenth = 1; tenth <= 60; tenth++) {
-            venue.frontEnd(1).downlink.delayMillis = 50L * tenth;
+            for (SteppedFrontEnd frontEnd : venue.frontEnds().subList(0, behind)) {
+                frontEnd.downlink.delayMillis = 50L * tenth;
+            }
             venue.runMillis(100);
         }
 
-        assertThat(alice.codes()).contains(Code.CUT_OFF);
+        assertThat(alice.codes().contains(Code.CUT_OFF)).isEqualTo(behind < 3);
+        assertThat(alice.closed).isEqualTo(behind < 3);
     }
 
     @Test

@@ -13,13 +13,18 @@ import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.platform.Clock;
 import meridian.protocol.sbe.RejectReason;
-import meridian.simulator.SimulatedNetwork;
+import meridian.simulator.Host;
 import org.agrona.DirectBuffer;
 
 /** The client library's session, on a machine whose clocks have nothing to do with the venue's. */
 final class LibraryClient implements SessionListener, Clock {
     final List<Response> responses = new ArrayList<>();
     final Session session;
+    final Host host;
+    final Uplink uplink;
+    /** More than 1 for a program whose thread keeps stalling. */
+    int cycleMillis = 1;
+
     int logins;
     String failure;
     long longestWaitMillis;
@@ -39,14 +44,17 @@ final class LibraryClient implements SessionListener, Clock {
         return new LibraryClient(venue, sessionId, "10.1." + sessionId / 256 + "." + sessionId % 256);
     }
 
-    private LibraryClient(SteppedVenue venue, int sessionId, String host) {
+    private LibraryClient(SteppedVenue venue, int sessionId, String address) {
         this.venue = venue;
-        SimulatedNetwork network = venue.newNetwork(host);
+        host = new Host(address);
+        uplink = new Uplink(venue.newNetwork(host), venue);
         session = new Session(
-                network, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
+                uplink, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
         venue.stepAlso(nowNanos -> {
-            network.poll(0);
-            session.doWork(nanoTime());
+            if (TimeUnit.NANOSECONDS.toMillis(nowNanos) % cycleMillis == 0) {
+                uplink.poll(0);
+                session.doWork(nanoTime());
+            }
         });
     }
 

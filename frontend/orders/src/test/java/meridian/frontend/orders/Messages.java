@@ -49,6 +49,16 @@ final class Messages {
         return order;
     }
 
+    static UnsafeBuffer order(Side side, TimeInForce timeInForce, long price) {
+        UnsafeBuffer order = order(0);
+        new NewOrderEncoder()
+                .wrap(order, Envelope.HEADER_BYTES)
+                .side(side)
+                .timeInForce(timeInForce)
+                .price(price);
+        return order;
+    }
+
     static UnsafeBuffer cancel(long clientOrderId, long orderRef) {
         return of(
                 new CancelOrderEncoder(),

@@ -65,6 +65,8 @@ final class PlainSequence {
     }
 
     final class Entrance implements Ingress {
+        int mostPerPoll = Integer.MAX_VALUE;
+
         private final int nodeId;
         private final BooleanSupplier connected;
         private final Queue<Runnable> pending = new ArrayDeque<>();
@@ -102,7 +104,7 @@ final class PlainSequence {
 
         @Override
         public int poll(long nowNanos) {
-            while (available() && !pending.isEmpty()) {
+            for (int left = mostPerPoll; left > 0 && available() && !pending.isEmpty(); left--) {
                 if (recordsPerMilli == 0) {
                     pending.remove().run();
                 } else {

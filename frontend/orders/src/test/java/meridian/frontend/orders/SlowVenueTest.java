@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import meridian.client.Response;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A venue that is slow all over, and what clients do then and afterwards. */
@@ -37,6 +38,24 @@ class SlowVenueTest {
         assertThat(crowd).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 0", "450, 0", "900, 0", "1, 380", "1, 800"})
+    void whenOnlyTheReplicasAreSlowOrFarAwayNobodyMoves(int cycleMillis, int distanceMillis) {
+        List<LibraryClient> crowd = crowd();
+        for (int tenth = 1; tenth <= 10; tenth++) {
+            for (int number = 1; number <= 3; number++) {
+                replica(number).cycleMillis = Math.max(1, cycleMillis * tenth / 10);
+                venue.frontEnd(number).downlink.delayMillis = distanceMillis * tenth / 10;
+            }
+            trade(crowd, 700);
+        }
+        trade(crowd, 10_000);
+        venue.runMillis(2_000);
+
+        assertThat(crowd).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
+        assertThat(LibraryClient.longestWaitMillis(crowd)).isLessThan(2_000);
+    }
+
     @Test
     void nobodyMovesWhenAllReplicasLagAndOneLagsMore() {
         List<LibraryClient> crowd = crowd();
@@ -45,8 +64,9 @@ class SlowVenueTest {
             replica(2).lagNanos = replica(3).lagNanos = MILLISECONDS.toNanos(Math.min(600, 30L * tenth));
             trade(crowd, 100);
         }
+        venue.runMillis(1_000);
 
-        assertThat(crowd).allMatch(client -> client.logins == 1);
+        assertThat(crowd).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
     }
 
     @ParameterizedTest
@@ -69,11 +89,13 @@ class SlowVenueTest {
                 .allMatch(client -> !client.closed && client.outcomes().size() == 1);
     }
 
-    @Test
-    void aFrontEndThatHearsNobodySendsItsClientsAway() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFrontEndThatHearsNobodySendsItsClientsAway(boolean notEvenOtherFrontEnds) {
         BareClient alice = loggedIn(venue, 1, ALICE, 0);
         venue.runMillis(1_000);
         venue.frontEnd(1).downlink.cut = venue.frontEnd(1).cutFromSequencers = true;
+        venue.frontEnd(1).downlink.partedFromFrontEnds = notEvenOtherFrontEnds;
         venue.runMillis(1_000);
 
         assertThat(alice.closed).isTrue();
@@ -98,22 +120,25 @@ class SlowVenueTest {
         assertThat(logins).isEqualTo(crowd.size());
     }
 
-    /** The others' own delay, of two round trips through their lag, comes on top of the time to leave. */
+    /** The others' own delay, of two round trips through their lag, comes on top of the time to leave. On their links it delays both checks of the password and the replay too. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aFailedFrontEndIsLeftEvenIfTheOthersAreSlow(boolean frozen) {
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void aFailedFrontEndIsLeftEvenIfTheOthersAreSlow(boolean frozen, boolean onTheirLinks) {
         List<LibraryClient> crowd = crowd();
         for (int tenth = 1; tenth <= 20; tenth++) {
-            replica(1).lagNanos = replica(2).lagNanos = replica(3).lagNanos = MILLISECONDS.toNanos(19L * tenth);
+            for (int number = 1; number <= 3; number++) {
+                replica(number).lagNanos = onTheirLinks ? 0 : MILLISECONDS.toNanos(19L * tenth);
+                venue.frontEnd(number).downlink.delayMillis = onTheirLinks ? 19L * tenth : 0;
+            }
             trade(crowd, 100);
         }
         venue.frontEnd(1).frozen = frozen;
         venue.frontEnd(1).cutFromSequencers = true;
         trade(crowd, 4_000);
+        venue.runMillis(500);
 
-        assertThat(crowd)
-                .allMatch(
-                        client -> client.frontEnd() != venue.frontEnd(1) && client.longestWaitMillis < 1_500 + 2 * 380);
+        assertThat(crowd).allMatch(client -> client.frontEnd() != venue.frontEnd(1) && client.session.unanswered() == 0);
+        assertThat(LibraryClient.longestWaitMillis(crowd)).isLessThan(1_500 + (onTheirLinks ? 4 : 2) * 380);
     }
 
     @Test

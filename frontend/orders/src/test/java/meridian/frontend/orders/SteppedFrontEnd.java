@@ -1,6 +1,7 @@
 package meridian.frontend.orders;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,21 +10,26 @@ import meridian.delivery.DeliveryStatus;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
+import meridian.simulator.Host;
 
 /** A real front end, with a test in place of the process around it. */
 final class SteppedFrontEnd extends SteppedNode {
     final Downlink downlink;
+    final Host host;
+    final List<PlainSequence.Entrance> entrances = new ArrayList<>();
     boolean cutFromSequencers;
 
     private final Map<FrontDesk, Network> desks = new LinkedHashMap<>();
 
     SteppedFrontEnd(SteppedVenue venue, NodeConfig config, int incarnation) {
         super(venue, config, incarnation);
+        host = new Host(config.host());
         downlink = new Downlink(venue);
         Reception reception = new Reception(this, new DeliveryStatus(admin()));
         while (desks.size() < reception.deskCount()) {
-            Network network = downlink.before(venue.newNetwork(config.host()));
+            Network network = downlink.before(venue.newNetwork(host));
             var ingress = venue.sequence.new Entrance(config.id(), () -> venue.quorum && !cutFromSequencers);
+            entrances.add(ingress);
             desks.put(reception.openDesk(network, ingress), network);
         }
     }

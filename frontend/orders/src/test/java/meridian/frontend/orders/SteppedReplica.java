@@ -22,6 +22,7 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
+import meridian.simulator.Host;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -37,6 +38,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     private static final Set<RejectReason> CHEAP =
             EnumSet.of(RejectReason.Overloaded, RejectReason.DeadlinePassed, RejectReason.UnknownOrder);
 
+    final Host host;
     boolean cutFromStream;
     long lagNanos;
     /** How many it can apply, if all are orders that it accepts. */
@@ -58,7 +60,8 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
 
     SteppedReplica(SteppedVenue venue, NodeConfig config, int incarnation) {
         super(venue, config, incarnation);
-        network = venue.newNetwork(config.host());
+        host = new Host(config.host());
+        network = venue.newNetwork(host);
         ingress = venue.sequence.new Entrance(config.id(), () -> venue.quorum);
         follow();
         openRole();

@@ -138,7 +138,11 @@ final class SteppedVenue implements Clock {
     }
 
     SimulatedNetwork newNetwork(String host) {
-        return new SimulatedNetwork(fabric, new Host(host));
+        return newNetwork(new Host(host));
+    }
+
+    SimulatedNetwork newNetwork(Host host) {
+        return new SimulatedNetwork(fabric, host);
     }
 
     void setSocketBytes(int bytes) {
@@ -207,6 +211,12 @@ final class SteppedVenue implements Clock {
         operate(Messages.of(
                 new DisableSessionEncoder(),
                 change -> change.sessionId(sessionId).disabled(disabled ? Flag.Yes : Flag.No)));
+    }
+
+    void depositGold() {
+        operate(Messages.of(
+                new DepositEncoder(),
+                deposit -> deposit.accountId(1).assetId((short) 2).amount(1_000).reference(2)));
     }
 
     /** The one account, which all traders share. */

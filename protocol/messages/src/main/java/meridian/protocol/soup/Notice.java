@@ -19,8 +19,13 @@ public record Notice(Code code, long number, String text) {
         ALREADY_PENDING,
         /** A request was dropped because its client order ID is ahead of this, the expected one. */
         SKIPPED_ID,
-        /** The venue cannot give outcomes just now. Requests that have none are pending, not rejected. */
+        /**
+         * The venue cannot give outcomes just now. Requests that have none are pending, not rejected. To a scout it says that this
+         * front end is not prompt, and the number is about how many milliseconds its outcomes take, or 0 if it gives none.
+         */
         UNAVAILABLE,
+        /** The trouble may be this front end's alone, and it cannot find out. Stay connected, and ask the others. */
+        ASK_OTHERS,
         AVAILABLE,
         /** Venue time in nanoseconds, once a minute, so that an idle client's estimate cannot drift. */
         TIME,

@@ -1,0 +1,163 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import meridian.platform.Clock;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+
+/**
+ * What the other front ends say of themselves, while this desk has doubts. It scouts them as a client would, at their clients' addresses.
+ * That network may be whole when the cluster's is not, and a front end that is full or draining does not answer there.
+ */
+final class OtherFrontEnds {
+    private static final long ASK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A front end that has frozen leaves its last answer standing, and its connection open. */
+    private static final long STALE_NANOS = MILLISECONDS.toNanos(600);
+
+    /** Only then is a connection given up that brings nothing, since a fresh one may find that the network has been mended. */
+    private static final long DEAD_NANOS = MILLISECONDS.toNanos(5_000);
+
+    private static final long LINGER_NANOS = MILLISECONDS.toNanos(1_000);
+    private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
+
+    private final Network network;
+    private final Clock clock;
+    private final List<Scout> scouts;
+
+    private long nowNanos;
+    private long doubtedNanos;
+
+    OtherFrontEnds(Node node, Network network) {
+        this.network = network;
+        clock = node.clock();
+        nowNanos = clock.nanoTime();
+        doubtedNanos = nowNanos - LINGER_NANOS;
+        scouts = node.cluster().nodes(NodeRole.ORDERS).stream()
+                .filter(other -> other.id() != node.config().id())
+                .map(other -> new Scout(other.serviceAddress(NodeRole.ORDERS)))
+                .toList();
+    }
+
+    void poll(long pollNanos, boolean inDoubt) {
+        nowNanos = pollNanos;
+        doubtedNanos = inDoubt ? nowNanos : doubtedNanos;
+        for (int i = 0; i < scouts.size(); i++) {
+            if (nowNanos - doubtedNanos < LINGER_NANOS) {
+                scouts.get(i).ask();
+            } else {
+                scouts.get(i).hangUp();
+            }
+        }
+    }
+
+    boolean oneIsPrompt() {
+        return scouts.stream().anyMatch(scout -> scout.answers() && scout.prompt);
+    }
+
+    /** Twice as quick, since two front ends that are equally slow never measure quite the same. */
+    boolean oneIsMuchQuickerThan(long delayNanos, boolean mustBePrompt) {
+        return scouts.stream()
+                .anyMatch(scout -> scout.answers()
+                        && scout.offeredNanos > 0
+                        && (scout.prompt || !mustBePrompt)
+                        && 2 * (scout.offeredNanos + nowNanos - scout.answeredNanos) < delayNanos);
+    }
+
+    boolean allAnswer() {
+        return scouts.stream().allMatch(Scout::answers);
+    }
+
+    /** False if there are none. */
+    boolean allAreSilent() {
+        return !scouts.isEmpty() && scouts.stream().noneMatch(Scout::answers);
+    }
+
+    void close() {
+        scouts.forEach(Scout::hangUp);
+    }
+
+    private final class Scout implements LinkHandler {
+        private final InetSocketAddress address;
+
+        private Link link;
+        private boolean awaitsAnswer;
+        private long askedNanos = nowNanos - ASK_INTERVAL_NANOS;
+        private long answeredNanos = nowNanos - STALE_NANOS;
+        private boolean prompt;
+        private long offeredNanos;
+
+        Scout(InetSocketAddress address) {
+            this.address = address;
+        }
+
+        boolean answers() {
+            return nowNanos - answeredNanos < STALE_NANOS;
+        }
+
+        void ask() {
+            if (awaitsAnswer && nowNanos - askedNanos > DEAD_NANOS) {
+                hangUp();
+            }
+            if (awaitsAnswer || nowNanos - askedNanos < ASK_INTERVAL_NANOS) {
+                return;
+            }
+            awaitsAnswer = true;
+            askedNanos = nowNanos;
+            if (link == null) {
+                link = network.connect(address, Wire.SOUP, this);
+            } else {
+                onOpen(link);
+            }
+        }
+
+        void hangUp() {
+            if (link != null) {
+                Link ended = link;
+                link = null;
+                awaitsAnswer = false;
+                ended.close();
+            }
+        }
+
+        @Override
+        public void onOpen(Link opened) {
+            opened.send(HEARTBEAT, 0, HEARTBEAT.capacity());
+            opened.flush();
+        }
+
+        @Override
+        public void onFrame(Link from, DirectBuffer packet, int offset, int length) {
+            if (from != link || length == 0 || packet.getByte(offset) != Soup.DEBUG) {
+                return;
+            }
+            Notice notice = Notice.decode(packet, offset, length);
+            if (notice.code() == Notice.Code.AVAILABLE || notice.code() == Notice.Code.UNAVAILABLE) {
+                awaitsAnswer = false;
+                answeredNanos = clock.nanoTime();
+                prompt = notice.code() == Notice.Code.AVAILABLE;
+                offeredNanos = MILLISECONDS.toNanos(notice.number());
+            }
+        }
+
+        /** It may only have timed the scout out, but it may also be leaving, so nobody is sent there until it has answered again. */
+        @Override
+        public void onClose(Link closed, String reason) {
+            if (closed == link) {
+                hangUp();
+                prompt = false;
+                offeredNanos = 0;
+            }
+        }
+    }
+}
