@@ -120,7 +120,11 @@ final class ResponseRouter implements Role {
         frontEnds.check(
                 question,
                 claim,
-                verdict -> waste.standing(claim.sessionId(), verdict, lostOrders.beforeNewestLogin(claim.sessionId()), replica.venueNanos())
+                verdict -> waste.standing(
+                                claim.sessionId(),
+                                verdict,
+                                lostOrders.beforeNewestLogin(claim.sessionId()),
+                                replica.venueNanos())
                         .answer(question));
     }
 }

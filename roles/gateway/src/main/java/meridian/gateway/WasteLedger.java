@@ -45,6 +45,7 @@ final class WasteLedger {
                 (logins.owedNanos(sessionId, venueNanos) + Waste.PROBATION_NANOS - 1) / Waste.PROBATION_NANOS;
         long owedNanos = wasted.owedNanos(sessionId, venueNanos)
                 + (recentLogins > Waste.QUICK_LOGINS ? overRateLimit.owedNanos(sessionId, venueNanos) : 0);
-        return new Standing(verdict, (int) (Math.min(LARGEST_NANOS, owedNanos) / UNIT_NANOS), (int) recentLogins, ordersLost);
+        return new Standing(
+                verdict, (int) (Math.min(LARGEST_NANOS, owedNanos) / UNIT_NANOS), (int) recentLogins, ordersLost);
     }
 }

@@ -83,7 +83,7 @@ class PlantedBugsTest {
                 "frontend/orders/RequestFlow",
                 "waiting == 0 && mayGoAtOnce",
                 "intake.turns().credits(false).areLeft()",
-                "awaits"),
+                "sent after"),
         CONFLATION_KEEPS_EMPTY_LEVELS(
                 "frontend/feeds", "frontend/feeds/PriceLevels", "remove(index);", "", "Conflated view"),
         SNAPSHOT_MISSES_WHAT_CAME_MEANWHILE(

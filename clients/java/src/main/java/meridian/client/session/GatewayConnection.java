@@ -220,7 +220,8 @@ final class GatewayConnection implements LinkHandler {
             epoch = (int) notice.number();
         }
         if (login != null) {
-            askOthers = notice.code() == Notice.Code.ASK_OTHERS || (askOthers && notice.code() != Notice.Code.AVAILABLE);
+            askOthers =
+                    notice.code() == Notice.Code.ASK_OTHERS || (askOthers && notice.code() != Notice.Code.AVAILABLE);
             session.onNotice(notice, heardNanos);
         } else {
             session.moveIfBetter(heardNanos);

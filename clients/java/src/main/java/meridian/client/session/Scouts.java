@@ -45,7 +45,11 @@ final class Scouts {
     private long openedNanos;
 
     /** @param gateways in the order in which to try them */
-    Scouts(List<InetSocketAddress> gateways, Function<InetSocketAddress, GatewayConnection> dial, int sessionId, long nowNanos) {
+    Scouts(
+            List<InetSocketAddress> gateways,
+            Function<InetSocketAddress, GatewayConnection> dial,
+            int sessionId,
+            long nowNanos) {
         this.dial = dial;
         gateways.forEach(gateway -> posts.add(new Post(gateway, nowNanos)));
         jitter = new SplittableRandom(nowNanos + sessionId);

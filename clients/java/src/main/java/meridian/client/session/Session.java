@@ -186,7 +186,8 @@ public final class Session implements Duty {
             scouts = new Scouts(
                     rota.othersThan(connection.gateway()),
                     gateway -> new GatewayConnection(this, network, clock, gateway),
-                    config.sessionId(), nowNanos);
+                    config.sessionId(),
+                    nowNanos);
         }
         if (!moveIfBetter(nowNanos)) {
             scouts.poll(nowNanos);

@@ -21,7 +21,10 @@ public record Standing(LoginVerdict verdict, int waste, int recentLogins, int or
 
     public static Standing decode(DirectBuffer bytes, int offset) {
         return new Standing(
-                LoginVerdict.decode(bytes, offset), bytes.getInt(offset + WASTE), bytes.getInt(offset + RECENT_LOGINS), bytes.getInt(offset + ORDERS_LOST));
+                LoginVerdict.decode(bytes, offset),
+                bytes.getInt(offset + WASTE),
+                bytes.getInt(offset + RECENT_LOGINS),
+                bytes.getInt(offset + ORDERS_LOST));
     }
 
     public void answer(Question question) {

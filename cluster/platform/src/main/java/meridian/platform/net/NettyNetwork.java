@@ -72,7 +72,8 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
         listeners.add(listener);
         PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop(), inCluster) : PortLimits.forClients(loop());
         int acceptsPerPoll = wire == Wire.PEER ? PortLimits.ACCEPTS_PER_POLL : PortLimits.CLIENT_ACCEPTS_PER_POLL;
-        Acceptor.install(listener, acceptsPerPoll, (accepted, from) -> accept(accepted, address, from, limits, wire, handler));
+        Acceptor.install(
+                listener, acceptsPerPoll, (accepted, from) -> accept(accepted, address, from, limits, wire, handler));
         EventLoopGroup group = loop();
         group.register(listener);
         return () -> {

@@ -74,7 +74,8 @@ final class Connections {
     Connection add(Link link) {
         if (anonymous.size() == MAX_ANONYMOUS) {
             makeWay(anonymous.oldestOfLargest());
-        } else if (newcomers.size() == MAX_NEWCOMERS || (all.size() - closed >= maxConnections && newcomers.size() > 0)) {
+        } else if (newcomers.size() == MAX_NEWCOMERS
+                || (all.size() - closed >= maxConnections && newcomers.size() > 0)) {
             makeWay(newcomers.oldestOfLargest());
         }
         Connection connection = new Connection(link, this);

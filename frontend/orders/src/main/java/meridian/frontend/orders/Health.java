@@ -113,7 +113,9 @@ final class Health {
     /** The usual ping is the link's length, which is no sign that it is narrow. It may grow only while nothing waits. */
     private void reviewLink(long crowdedNanos, long cycleNanos) {
         long stepNanos = cycleNanos / DRIFT;
-        usualPingNanos = Math.max(usualPingNanos - stepNanos, Math.min(usualPingNanos + (works && crowdedNanos == 0 ? stepNanos : 0), pingNanos));
+        usualPingNanos = Math.max(
+                usualPingNanos - stepNanos,
+                Math.min(usualPingNanos + (works && crowdedNanos == 0 ? stepNanos : 0), pingNanos));
         if (!works || crowdedNanos < STALLED_NANOS || pingNanos - usualPingNanos < NARROW_LINK_NANOS + ownWorkNanos()) {
             linkSufficedNanos = nowNanos;
         }

@@ -35,6 +35,7 @@ final class RequestFlow {
     private int waiting;
     private int inFlight;
     private int sent;
+    private long lastSentId;
 
     /** Which of the requests in flight took urgent credits, by their count. None until one has. */
     private BitSet wasUrgent;
@@ -89,7 +90,7 @@ final class RequestFlow {
                 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce());
         if (waiting == 0 && mayGoAtOnce) {
             intake.request(sessionId, epoch, request, offset, length);
-            onSent(false);
+            onSent(Envelope.requestId(request, offset), false);
             if (inFlight < mostInFlight()) {
                 return;
             }
@@ -154,9 +155,9 @@ final class RequestFlow {
         } else {
             intake.request(sessionId, epoch, request, offset, length);
         }
+        onSent(Envelope.requestId(request, offset), urgent);
         backlog.removeOldest();
         waiting--;
-        onSent(urgent);
     }
 
     private boolean hasLateRequest() {
@@ -168,7 +169,13 @@ final class RequestFlow {
         return Math.max(backlog.oldestReadNanos(), heldForWasteNanos);
     }
 
-    private void onSent(boolean urgent) {
+    private void onSent(long clientOrderId, boolean urgent) {
+        // The sequence would drop it in silence, and the desk would take the missing outcome for a fault of its link.
+        if (lastSentId != 0 && clientOrderId != lastSentId + 1) {
+            throw new IllegalStateException(
+                    "session " + sessionId + " has request " + clientOrderId + " sent after " + lastSentId);
+        }
+        lastSentId = clientOrderId;
         wasUrgent = urgent && wasUrgent == null ? new BitSet() : wasUrgent;
         if (wasUrgent != null) {
             wasUrgent.set(sent & (MOST_WITH_LATE - 1), urgent);

@@ -48,8 +48,8 @@ final class LibraryClient implements SessionListener, Clock {
         this.venue = venue;
         host = new Host(address);
         uplink = new Uplink(venue.newNetwork(host), venue);
-        session = new Session(
-                uplink, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
+        session =
+                new Session(uplink, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
         venue.stepAlso(nowNanos -> {
             if (TimeUnit.NANOSECONDS.toMillis(nowNanos) % cycleMillis == 0) {
                 uplink.poll(0);

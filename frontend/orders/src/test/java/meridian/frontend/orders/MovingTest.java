@@ -170,7 +170,9 @@ class MovingTest {
             venue.runMillis(150);
         }
 
-        assertThat(alice.responses).filteredOn(Response.OrderCancelled.class::isInstance).hasSize(19);
+        assertThat(alice.responses)
+                .filteredOn(Response.OrderCancelled.class::isInstance)
+                .hasSize(19);
         assertThat(alice.longestWaitMillis).isLessThan(1_000);
     }
 

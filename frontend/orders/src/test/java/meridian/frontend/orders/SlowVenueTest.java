@@ -137,7 +137,8 @@ class SlowVenueTest {
         trade(crowd, 4_000);
         venue.runMillis(500);
 
-        assertThat(crowd).allMatch(client -> client.frontEnd() != venue.frontEnd(1) && client.session.unanswered() == 0);
+        assertThat(crowd)
+                .allMatch(client -> client.frontEnd() != venue.frontEnd(1) && client.session.unanswered() == 0);
         assertThat(LibraryClient.longestWaitMillis(crowd)).isLessThan(1_500 + (onTheirLinks ? 4 : 2) * 380);
     }
 
