@@ -66,7 +66,7 @@ def leaders_disk_full(trial, cluster, network):
 
 @act("full-disks")
 def machines_disks_full(trial, cluster, network):
-    with may_exit(cluster, victims := cluster.machine("b")):
+    with may_exit(cluster, victims := [node for node in cluster.machine("b") if node.disk.image]):
         keep_full(trial, victims)
 
 
