@@ -134,8 +134,12 @@ public final class SnapshotKeeper {
         try {
             SnapshotStore.verify(store.file(sequence));
         } catch (UncheckedIOException e) {
-            node.admin().event("snapshot_damaged", sequence, e.getCause().toString());
-            store.setAside(sequence);
+            try {
+                store.setAside(sequence);
+            } finally {
+                // Afterwards, so that whoever hears of it and finds a file of that name has found a new copy.
+                node.admin().event("snapshot_damaged", sequence, e.getCause().toString());
+            }
         }
     }
 

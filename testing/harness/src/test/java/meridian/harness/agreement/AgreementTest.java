@@ -150,10 +150,12 @@ class AgreementTest {
         // Only the newcomer can now make up a majority.
         venue.cluster.process("matching-1").kill();
         venue.cluster.process("matching-2").kill();
-        venue.churn(100);
-
-        venue.cluster.start("matching-1");
-        venue.cluster.start("matching-2");
+        try {
+            venue.churn(100);
+        } finally {
+            venue.cluster.start("matching-1");
+            venue.cluster.start("matching-2");
+        }
         venue.awaitReady();
         venue.cluster.venue().request(operator -> operator.setWitness(retiring, true));
         venue.cluster.venue().request(operator -> operator.setWitness(joining, false));

@@ -7,12 +7,15 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Order;
+import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.operator.Main;
@@ -25,6 +28,7 @@ import meridian.operator.venue.Venue;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.Credential;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 
@@ -38,8 +42,8 @@ final class RunningVenue implements AutoCloseable {
     /** A second session of Bob's, which can make history faster than the example's rate limit allows. */
     private static final int BOB_UNLIMITED = 20;
 
-    /** Few enough to be answered within the second after which a desk sheds, even on a slow machine. */
-    private static final int ORDERS_AT_ONCE = 500;
+    private static final Set<RejectReason> FOR_WANT_OF_TIME =
+            Set.of(RejectReason.Overloaded, RejectReason.DeadlinePassed);
 
     final LocalCluster cluster;
 
@@ -71,18 +75,33 @@ final class RunningVenue implements AutoCloseable {
         return 10_000 * tenThousandths;
     }
 
-    /** Places and cancels orders, and returns the number of the last record. */
+    /** Places orders all at once and cancels them, and returns the number of the last record. */
     long churn(int orders) {
         try (TraderClient bob = trader(BOB_UNLIMITED)) {
-            for (int left = orders; left > 0; left -= ORDERS_AT_ONCE) {
-                IntStream.range(0, Math.min(left, ORDERS_AT_ONCE))
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+            for (int left = orders; left > 0; ) {
+                assertThat(deadlineNanos - System.nanoTime())
+                        .as(left + " orders are still refused")
+                        .isPositive();
+                List<CompletableFuture<Response.OrderAccepted>> placed = IntStream.range(0, left)
                         .mapToObj(order -> bob.place(quietBid(10)))
-                        .toList()
-                        .forEach(Venue::outcome);
+                        .toList();
+                left -= (int) placed.stream().filter(RunningVenue::wasAccepted).count();
             }
             Response.MassCancelled done = Venue.outcome(bob.massCancel(BITCOIN));
             assertThat(done.count()).isEqualTo(orders);
             return done.sequence();
+        }
+    }
+
+    /** A slow machine may rightly shed an order. The count of the mass cancel shows that it then never executed. */
+    private static boolean wasAccepted(CompletableFuture<Response.OrderAccepted> order) {
+        try {
+            Venue.outcome(order);
+            return true;
+        } catch (RejectedException e) {
+            assertThat(e.rejection().reason()).isIn(FOR_WANT_OF_TIME);
+            return false;
         }
     }
 

@@ -13,6 +13,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes, real sessions, a dead leader, and the checker's verdict on all of it. */
 class BenchTest {
+    /** Waits say something about the venue only when it has the machine to itself, as in the last step of .ci/run. */
+    private static final boolean TIMED = Boolean.getBoolean("meridian.timed");
+
+    private static final String KINDS_OF_LATENESS =
+            "LATE_OUTCOME|LOAD_LATE|SLOW_RECOVERY|(MARKETDATA|DROPCOPY|RISK)_BEHIND";
+
     private static final String WORKLOAD = """
             name = "smoke"
             seed = 1
@@ -62,9 +68,17 @@ class BenchTest {
                         data.toString());
 
         JsonNode report = new ObjectMapper().readTree(json.toFile());
-        assertThat(report.get("violations")).isEmpty();
+        assertThat(report.get("violation_counts").fieldNames())
+                .toIterable()
+                .as(report.get("violations").toString())
+                .allMatch(kind -> kind.matches(KINDS_OF_LATENESS));
+        if (TIMED || report.get("violation_counts").isEmpty()) {
+            assertThat(report.get("violations")).isEmpty();
+            assertThat(report.get("violation_counts")).isEmpty();
+            assertThat(exitCode).isZero();
+            assertThat(data).isEmptyDirectory();
+        }
         assertThat(report.get("unanswered").asLong()).isZero();
-        assertThat(exitCode).isZero();
         assertThat(report.get("sent").asLong()).isBetween(2_200L, 2_600L);
         assertThat(report.get("fills").asLong()).isPositive();
         assertThat(report.get("sessions_connected").asLong()).isEqualTo(20);
@@ -78,12 +92,10 @@ class BenchTest {
         assertThat(report.get("settings").fieldNames())
                 .toIterable()
                 .containsExactly("jvm_flags", "retain_messages", "warm_up_ms");
-        assertThat(report.get("violation_counts")).isEmpty();
         assertThat(report.get("cpu_us_per_request").asDouble()).isPositive();
         assertThat(report.at("/busiest_threads/sequencer/share").asDouble()).isPositive();
         assertThat(report.at("/phases/0/quiet_half_latency_us/p99").asLong()).isPositive();
         assertThat(directory.resolve("smoke.html")).content().contains("kill leader");
-        assertThat(data).isEmptyDirectory();
         assertThat(ProcessHandle.current().children()).isEmpty();
     }
 }
