@@ -60,7 +60,11 @@ public final class Main {
     public static CommandLine commandLine(String... arguments) {
         CommandLine commandLine = new CommandLine(new Main());
         Commands.addTo(commandLine, arguments.length == 0 ? "" : arguments[0]);
-        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
+        // Otherwise a reference such as @wire would mean whatever a file of that name holds.
+        return commandLine
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler(Main::explain);
     }
 
     @Option(names = SUPERVISED_OPTION, hidden = true, scope = ScopeType.INHERIT)

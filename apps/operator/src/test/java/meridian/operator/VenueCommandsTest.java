@@ -2,6 +2,8 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +69,33 @@ class VenueCommandsTest {
         assertThat(refusal("fund-insurance 100 --reference 7")).contains("nothing was moved");
 
         assertThat(succeed("account --session 20")).contains("400.000000 USD");
+    }
+
+    @Test
+    void aReferenceMeansTheSameInEveryLocaleAndDirectory(@TempDir Path directory) throws IOException {
+        openTrader(24);
+        assertThat(refusal("deposit 24 500 USD --reference M\u00fcller")).contains("printable ASCII");
+        assertThat(refusal("deposit 24 500 USD --reference M\ufffd\ufffdller")).contains("printable ASCII");
+
+        Path namesake = directory.resolve("wire");
+        succeed("deposit 24 500 USD --reference @" + namesake);
+        Files.writeString(namesake, "another");
+        assertThat(refusal("deposit 24 500 USD --reference @" + namesake)).contains("nothing was moved");
+    }
+
+    @Test
+    void aSymbolCannotPassForAnotherListingsId() {
+        assertThat(refusal("list-instrument 3 --price 60 --tick 0.01 --lot 1")).contains("digits");
+        assertThat(refusal("list-asset 2 6")).contains("digits");
+    }
+
+    @Test
+    void anOrderThatItsOwnLogoutCancelsIsNotSaidToRest() {
+        succeed("open-session 25 --account 12 --cancel-on-disconnect");
+
+        assertThat(succeed("order buy 0.01 BTC-USD 59000 --session 25"))
+                .contains("cancelled 0.01000000: Disconnected")
+                .doesNotContain("rests");
     }
 
     @Test

@@ -18,6 +18,10 @@ public final class References {
         if (text.isBlank()) {
             throw new IllegalArgumentException("a transfer's reference cannot be blank");
         }
+        // Other letters reach a program as different text under different locales, or composed in different ways.
+        if (!text.matches("[ -~]+")) {
+            throw new IllegalArgumentException("a transfer's reference must be printable ASCII");
+        }
         if (text.matches("[1-9][0-9]{0,17}")) {
             return Long.parseLong(text);
         }

@@ -148,6 +148,8 @@ class ListingsTest {
 
         listAsset(exchange, "A1");
         exchange.expectOperator("rejected: DuplicateSymbol 0");
+        listAsset(exchange, "12"); // Commands would take it for an ID.
+        exchange.expectOperator("rejected: InvalidField 0");
         listAsset(exchange, "a1");
         exchange.expectOperator("rejected: InvalidField 0");
 

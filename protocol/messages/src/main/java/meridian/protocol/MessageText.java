@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -38,7 +39,26 @@ public final class MessageText {
         decoder.wrap(block, 0, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         String fields = CODEC_DETAILS.matcher(decoder.toString()).replaceFirst("");
         return name + " "
-                + CREDENTIAL.matcher(fields).replaceAll("credential=hidden").replace('|', ' ');
+                + printable(CREDENTIAL
+                        .matcher(fields)
+                        .replaceAll("credential=hidden")
+                        .replace('|', ' '));
+    }
+
+    /** The same for bytes that a session chose, which must not pass for a node's message or the venue's. */
+    public static String describeRequest(DirectBuffer message, int offset, int length) {
+        return length >= Envelope.HEADER_BYTES && Envelope.templateId(message, offset) >= LoginDecoder.TEMPLATE_ID
+                ? length + " bytes that are no known request"
+                : describe(message, offset, length);
+    }
+
+    /** A sender's text must neither begin a line of its own nor steer the reader's terminal. */
+    private static String printable(String text) {
+        StringBuilder shown = new StringBuilder();
+        text.chars()
+                .forEach(each -> shown.append(
+                        each >= ' ' && each <= '~' ? Character.toString(each) : "\\x%02x".formatted(each & 0xff)));
+        return shown.toString();
     }
 
     private static MessageDecoderFlyweight decoderFor(String name) {

@@ -39,7 +39,7 @@ public final class ClusterOption {
     /** For commands that start and stop processes. */
     public LocalCluster localCluster() {
         Path directory = existingFile().getParent();
-        if (!Files.isDirectory(directory.resolve("run"))) {
+        if (!file().endsWith(LocalCluster.CLUSTER_FILE) || !Files.isDirectory(directory.resolve("run"))) {
             throw new OperatorException(
                     file() + " was not started by 'meridian up'; its service manager runs its processes");
         }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import meridian.operator.OperatorException;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
@@ -24,6 +25,7 @@ import meridian.platform.admin.AdminClient;
 /** A running cluster, on this machine or on others, as seen through its admin ports. */
 public final class Cluster {
     private static final Executor QUESTIONS = Executors.newCachedThreadPool(new Daemons("status"));
+    private static final Duration READY_INTERVAL = Duration.ofMillis(100);
 
     private final ClusterConfig config;
     private final AdminClient admin;
@@ -68,6 +70,26 @@ public final class Cluster {
                 .map(node -> CompletableFuture.supplyAsync(() -> status(node, timeout), QUESTIONS))
                 .toList();
         return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    /**
+     * Asks all of them each time: a node's first answer is slow, and one after another those delays would add up.
+     *
+     * @param meanwhile may throw, to end a wait that has become hopeless
+     */
+    public void awaitReady(Collection<NodeConfig> nodes, Duration timeout, Runnable meanwhile) {
+        for (long deadlineNanos = System.nanoTime() + timeout.toNanos(); ; Await.pause(READY_INTERVAL)) {
+            meanwhile.run();
+            String reasons = statuses(nodes).stream()
+                    .flatMap(status -> status.whyNotReady().map(why -> "\n  " + status.name() + ": " + why).stream())
+                    .collect(Collectors.joining());
+            if (reasons.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new OperatorException("not ready after " + timeout.toSeconds() + " s:" + reasons);
+            }
+        }
     }
 
     public Optional<NodeStatus> leader() {

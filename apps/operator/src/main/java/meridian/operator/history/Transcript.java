@@ -39,7 +39,13 @@ public final class Transcript implements RecordHandler, OutputHandler {
             case SERVICE -> "node " + writerId;
             case TICK -> "tick";
         };
-        String what = length == 0 ? "" : "  " + MessageText.describe(payload, offset, length);
+        String what = "";
+        if (length > 0) {
+            what = "  "
+                    + (kind == RecordKind.REQUEST
+                            ? MessageText.describeRequest(payload, offset, length)
+                            : MessageText.describe(payload, offset, length));
+        }
         out.println(sequence + "  " + Instant.EPOCH.plusNanos(timeNanos) + "  " + who + what);
     }
 

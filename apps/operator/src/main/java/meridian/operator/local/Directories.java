@@ -11,6 +11,15 @@ import java.util.stream.Stream;
 public final class Directories {
     private Directories() {}
 
+    /** Without links, so that one directory has one name. */
+    static Path real(Path directory) {
+        try {
+            return directory.toRealPath();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot find " + directory + ": " + e, e);
+        }
+    }
+
     /** Deletes the directory, if it exists, with all that is in it. */
     public static void delete(Path directory) {
         if (!Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {

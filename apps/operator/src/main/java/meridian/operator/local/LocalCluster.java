@@ -10,13 +10,11 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
-import meridian.operator.cluster.NodeStatus;
 import meridian.operator.keys.KeyMaker;
 import meridian.operator.venue.Passwords;
 import meridian.operator.venue.Venue;
@@ -56,7 +54,7 @@ public final class LocalCluster implements AutoCloseable {
         ClusterConfig config = layout.operatorCredential(HexFormat.of().formatHex(Credential.of(password)))
                 .build();
         try {
-            Files.createDirectories(layout.directory());
+            new ClusterFiles(layout.directory(), config).reserve();
             Passwords.beside(file).put(Passwords.FIRST_OPERATOR, password);
             if (config.keys().isPresent()) {
                 KeyMaker.makeMissing(config, List.of(AdminClient.operatorName()));
@@ -70,11 +68,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** An existing cluster, running or not. A node starts as it last did, or else as {@code firstLaunch} says. */
     public static LocalCluster attach(Path directory, Function<NodeConfig, Launch> firstLaunch) {
-        return new LocalCluster(directory.toAbsolutePath().normalize(), firstLaunch);
+        return new LocalCluster(directory, firstLaunch);
     }
 
     private LocalCluster(Path directory, Function<NodeConfig, Launch> firstLaunch) {
-        this.directory = directory;
+        this.directory = Directories.real(directory); // A process is known by the path that it was given.
         this.cluster = new Cluster(ClusterFile.read(clusterFile()));
         this.firstLaunch = firstLaunch;
         String file = clusterFile().toString();
@@ -173,20 +171,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Fails at once, quoting its log, if one of the nodes is not running. */
     public void awaitReady(Collection<NodeConfig> nodes, Duration timeout) {
-        for (long deadlineNanos = System.nanoTime() + timeout.toNanos(); ; ) {
-            requireRunning(nodes);
-            Optional<NodeStatus> lagging = nodes.stream()
-                    .map(cluster::status)
-                    .filter(status -> !status.ready())
-                    .findFirst();
-            if (lagging.isEmpty()) {
-                return;
-            }
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new OperatorException("not ready after " + timeout.toSeconds() + " s:" + reasonsNotReady(nodes));
-            }
-            Await.pause(Duration.ofMillis(50));
-        }
+        cluster.awaitReady(nodes, timeout, () -> requireRunning(nodes));
     }
 
     /** Stops every process: those that serve clients first, the sequencers last. */
@@ -196,17 +181,17 @@ public final class LocalCluster implements AutoCloseable {
         stopTogether(config().frontEnds());
         stopTogether(config().replicas());
         stopTogether(config().nodes());
+        requireStopped();
     }
 
     /** Kills every process and deletes the cluster's files, leaving any others that share its directory. */
     public void erase() {
+        ClusterFiles files = new ClusterFiles(directory, config());
+        files.requireAllInside();
         stopTogether(config().nodes(NodeRole.RELAY)); // Killed, they would leave their shared memory behind.
         kill(processes.values());
-        config().nodes().forEach(node -> Directories.delete(node.directory()));
-        config().keys().ifPresent(keys -> Directories.delete(keys.directory()));
-        List.of(directory.resolve("logs"), directory.resolve("run"), passwords().file(), clusterFile())
-                .forEach(Directories::delete);
-        directory.toFile().delete(); // Only if it is now empty.
+        requireStopped();
+        files.delete();
     }
 
     /** Kills the processes that are not detached. The files stay. */
@@ -258,12 +243,13 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private String reasonsNotReady(Collection<NodeConfig> nodes) {
-        StringBuilder reasons = new StringBuilder();
-        for (NodeStatus status : cluster.statuses(nodes)) {
-            status.whyNotReady().ifPresent(reason -> reasons.append("\n  " + status.name() + ": " + reason));
+    private void requireStopped() {
+        for (NodeConfig node : config().nodes()) {
+            if (DirectoryInUse.isMarked(node.directory())) {
+                throw new OperatorException(node.name() + " is still running in " + node.directory()
+                        + ". It was started by hand, or before that directory was moved; stop its process");
+            }
         }
-        return reasons.toString();
     }
 
     private void stopTogether(List<NodeConfig> nodes) {

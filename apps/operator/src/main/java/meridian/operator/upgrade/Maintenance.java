@@ -3,6 +3,9 @@ package meridian.operator.upgrade;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -15,16 +18,71 @@ public record Maintenance(Cluster cluster, Duration patience) {
     /** Each is a login at another gateway, and orders queue behind logins that come faster (journal/083). */
     private static final long SESSIONS_MOVED_PER_SECOND = 3_000;
 
+    private static final long LONGEST_BACK_OFF_MILLIS = 500;
+
     public StopSafety safety() {
         return new StopSafety(cluster.statuses(cluster.config().nodes()));
     }
 
-    /** Waits until the others can do without the node, then moves its leadership or its sessions to them. */
+    /** As it must be judged by whoever wants to stop this node, who cannot count on any that others are about to stop. */
+    public StopSafety safetyOfStopping(NodeConfig node) {
+        return new StopSafety(StopClaims.besides(node, safety().statuses()));
+    }
+
+    /**
+     * Waits until the others can do without the node, claims it, and moves its leadership or its sessions to them. If that
+     * fails, the node is put back in service.
+     */
     public void drain(NodeConfig node) {
-        Await.until("the cluster to do without " + node.name(), patience, () -> safety().whyNeeded(node));
-        if (!node.has(NodeRole.SEQUENCER) && !node.has(NodeRole.ORDERS)) {
-            return;
+        String claimant = UUID.randomUUID().toString();
+        try {
+            Await.until("the cluster to do without " + node.name(), patience, () -> claimUnlessNeeded(node, claimant));
+            moveWorkFrom(node);
+            Await.until(node.name() + " to be ready to stop", patience, () -> whyNotReadyToStop(node));
+        } catch (OperatorException failure) {
+            try {
+                if (cluster.status(node).answered()) {
+                    withdraw(node, Map.of(StopClaims.BY, claimant));
+                }
+            } catch (OperatorException alsoFailed) {
+                throw new OperatorException(
+                        failure.getMessage() + "; and it may still be drained: " + alsoFailed.getMessage(), failure);
+            }
+            throw failure;
         }
+    }
+
+    /** Puts a drained node back in service, whoever drained it. */
+    public void undrain(NodeConfig node) {
+        withdraw(node, Map.of());
+    }
+
+    /** A drained node that has not restarted is still the process that was to be replaced. */
+    public void awaitReady(NodeConfig node) {
+        Await.until(node.name(), patience, () -> {
+            NodeStatus status = cluster.status(node);
+            return Await.unless(!StopClaims.isClaimed(status), "it " + StopClaims.explanation(status))
+                    .or(status::whyNotReady);
+        });
+    }
+
+    private Optional<String> claimUnlessNeeded(NodeConfig node, String claimant) {
+        Optional<String> needed = safetyOfStopping(node).whyNeeded(node);
+        // A silent node cannot be claimed, but then nobody else counts on it either.
+        if (needed.isPresent() || !cluster.status(node).answered()) {
+            return needed;
+        }
+        cluster.action(node, StopClaims.CLAIM, Map.of(StopClaims.BY, claimant));
+        needed = safetyOfStopping(node).whyNeeded(node);
+        if (needed.isPresent()) {
+            cluster.action(node, StopClaims.WITHDRAW, Map.of(StopClaims.BY, claimant));
+            // Two commands that saw each other's claims must not try again in step.
+            Await.pause(Duration.ofMillis(ThreadLocalRandom.current().nextLong(LONGEST_BACK_OFF_MILLIS)));
+        }
+        return needed;
+    }
+
+    private void moveWorkFrom(NodeConfig node) {
         NodeStatus status = cluster.status(node);
         if (status.leads()) {
             cluster.action(node, "transfer", Map.of());
@@ -32,7 +90,24 @@ public record Maintenance(Cluster cluster, Duration patience) {
             long seconds = 1 + status.number("sessions") / SESSIONS_MOVED_PER_SECOND;
             cluster.action(node, "drain", Map.of("seconds", seconds));
         }
-        Await.until(node.name() + " to be ready to stop", patience, () -> safety().whyNotReadyToStop(node));
+    }
+
+    private Optional<String> whyNotReadyToStop(NodeConfig node) {
+        StopSafety safety = safetyOfStopping(node);
+        for (NodeStatus own : safety.statuses()) {
+            if (own.node().equals(node) && own.answered() && !StopClaims.isClaimed(own)) {
+                throw new OperatorException(
+                        node.name() + " has restarted, woken or been put back in service meanwhile; drain it again");
+            }
+        }
+        return safety.whyNotReadyToStop(node);
+    }
+
+    private void withdraw(NodeConfig node, Map<String, ?> claimant) {
+        NodeStatus after = new NodeStatus(node, cluster.action(node, StopClaims.WITHDRAW, claimant));
+        if (node.has(NodeRole.ORDERS) && !StopClaims.isClaimed(after)) {
+            cluster.action(node, "drain", Map.of("on", false));
+        }
     }
 
     /** Asks for a snapshot and returns the sequence number that it will come after. */

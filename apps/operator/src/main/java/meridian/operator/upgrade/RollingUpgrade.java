@@ -107,6 +107,7 @@ public final class RollingUpgrade {
                         || now.sequencers().contains(status))
                 .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
                 .sorted(Comparator.comparing(NodeStatus::ready)
+                        .thenComparing(status -> !StopClaims.isClaimed(status))
                         .thenComparing(status -> placeInOrder(status.node()))
                         .thenComparing(NodeStatus::leads))
                 .map(NodeStatus::node)

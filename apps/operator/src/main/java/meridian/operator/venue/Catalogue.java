@@ -67,7 +67,7 @@ public record Catalogue(ReferenceData reference) {
         return Decimals.format(quantity, instrument.quantityDecimals());
     }
 
-    private static boolean isId(String text) {
+    public static boolean isId(String text) {
         return text.matches("\\d{1,4}");
     }
 

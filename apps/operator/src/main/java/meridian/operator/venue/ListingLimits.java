@@ -28,6 +28,7 @@ public final class ListingLimits {
         require(
                 symbol.matches("[A-Z0-9.-]{1,16}"),
                 "a symbol is 1 to 16 capital letters, digits, hyphens or full stops");
+        require(!symbol.matches("[0-9]+"), "a symbol of digits alone would pass for an ID");
     }
 
     static void checkUnits(Units units, Asset base, Asset quote) {

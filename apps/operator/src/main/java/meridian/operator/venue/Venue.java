@@ -39,6 +39,10 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
         return TraderClient.connect(session(), PATIENCE, listener);
     }
 
+    public TraderClient trader(long firstResponse, Consumer<Response> listener) {
+        return TraderClient.connect(session().resumingFrom(firstResponse), PATIENCE, listener);
+    }
+
     /** Logs in, makes one operator's request, and returns its sequence number. */
     public long request(Function<OperatorClient, CompletableFuture<Response.Done>> request) {
         try (OperatorClient operator = operator()) {

@@ -99,6 +99,11 @@ public final class ClusterFile {
             nodes.add(node);
         }
         nodes.forEach(node -> refuseUnsuppliedRoles(top, node, nodes));
+        if (nodes.stream().anyMatch(node -> node.has(NodeRole.GATEWAY))
+                && nodes.stream().noneMatch(node -> node.has(NodeRole.ORDERS))) {
+            throw top.refusal(
+                    "node", "has gateway replicas but no front end with the role orders, so nobody could trade");
+        }
         return List.copyOf(nodes);
     }
 
@@ -189,14 +194,13 @@ public final class ClusterFile {
 
     /** Written by hand, because Jackson's TOML writer knows neither [[tables]] nor comments. */
     public static void write(ClusterConfig cluster, Path file) throws IOException {
+        Path base = file.toAbsolutePath().normalize().getParent();
         StringBuilder toml = new StringBuilder();
         toml.append("name = ").append(quote(cluster.name())).append('\n');
         toml.append("operator_credential = ")
                 .append(quote(cluster.operatorCredential()))
                 .append('\n');
-        cluster.keys()
-                .ifPresent(
-                        keys -> toml.append("keys = " + quote(keys.directory().toString()) + "\n"));
+        cluster.keys().ifPresent(keys -> toml.append("keys = " + quote(keys.directory(), base) + "\n"));
         toml.append("\n[settings]\n");
         for (Setting setting : Setting.values()) {
             toml.append(cluster.settings().containsKey(setting) ? "" : "# ");
@@ -213,8 +217,7 @@ public final class ClusterFile {
             if (!node.clientHost().equals(node.host())) {
                 toml.append("\nclient_host = " + quote(node.clientHost()));
             }
-            toml.append("\nport = " + node.port() + "\ndirectory = "
-                    + quote(node.directory().toString()) + "\n");
+            toml.append("\nport = " + node.port() + "\ndirectory = " + quote(node.directory(), base) + "\n");
         }
         Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), toml);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
@@ -223,6 +226,11 @@ public final class ClusterFile {
     /** The setting's spelling in the file. */
     public static String key(Setting setting) {
         return setting.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** What lies beside the file is named from there, so that a copy of the whole never points at the original. */
+    private static String quote(Path path, Path base) {
+        return quote((path.startsWith(base) && !path.equals(base) ? base.relativize(path) : path).toString());
     }
 
     /** A JSON string is also a TOML string. */

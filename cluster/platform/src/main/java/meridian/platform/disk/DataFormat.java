@@ -54,7 +54,7 @@ public final class DataFormat {
         }
     }
 
-    /** Hidden files are a home directory's or a backup tool's: no node writes one. */
+    /** Hidden files are a home directory's or a backup tool's: none holds a node's data. */
     private static Optional<String> anyData(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.map(entry -> entry.getFileName().toString())

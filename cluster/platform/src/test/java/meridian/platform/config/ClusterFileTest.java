@@ -41,6 +41,13 @@ class ClusterFileTest {
     }
 
     @Test
+    void gatewayReplicasAloneWouldServeNobody() throws IOException {
+        Files.writeString(file, Files.readString(file).replace("[\"orders\"]", "[\"relay\"]"));
+
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining("no front end with the role orders");
+    }
+
+    @Test
     void adminAndClientPortsCanHaveAddressesOfTheirOwn() throws IOException {
         Files.writeString(file, Files.readString(file) + "admin_host = \"10.0.1.1\"\nclient_host = \"192.0.2.1\"\n");
         ClusterConfig apart = ClusterFile.read(file);

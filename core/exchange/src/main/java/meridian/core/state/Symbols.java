@@ -5,9 +5,9 @@ import java.nio.charset.StandardCharsets;
 public final class Symbols {
     private Symbols() {}
 
-    /** Narrow, so that no two symbols look alike. */
+    /** Narrow, so that no two symbols look alike, and none looks like an ID. */
     public static boolean isValid(byte[] padded) {
-        return new String(padded, StandardCharsets.US_ASCII).matches("[A-Z0-9.-]+\0*");
+        return new String(padded, StandardCharsets.US_ASCII).matches("[0-9]*[A-Z.-][A-Z0-9.-]*\0*");
     }
 
     /** A symbol on the wire is padded with zero bytes. */

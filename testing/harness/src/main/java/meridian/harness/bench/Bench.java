@@ -53,14 +53,17 @@ public final class Bench {
         LoggerFactory.getILoggerFactory(); // Or the threads that come to start it at once would make it complain.
         try (Workspace workspace = new Workspace(options.data, workload)) {
             progress("running " + workload.name() + "; the logs are in " + workspace.logs());
-            Files.writeString(workspace.logs().resolve("workload.toml"), WorkloadFile.format(workload));
             int shares = options.loadProcesses == 0
                     ? sizing.loadShares()
                     : Math.min(options.loadProcesses, workload.sessions());
             Path clusterFile = options.cluster;
+            // First, since a new cluster is refused where there are logs already.
+            LocalCluster local = clusterFile == null ? makeCluster(workspace) : null;
+            Files.writeString(
+                    Files.createDirectories(workspace.logs()).resolve("workload.toml"), WorkloadFile.format(workload));
             Testbed testbed;
-            if (clusterFile == null) {
-                LocalCluster local = startCluster(workspace);
+            if (local != null) {
+                start(local);
                 clusterFile = local.clusterFile();
                 testbed = new Testbed(local.cluster(), local);
             } else {
@@ -90,7 +93,7 @@ public final class Bench {
         }
     }
 
-    private LocalCluster startCluster(Workspace workspace) {
+    private LocalCluster makeCluster(Workspace workspace) {
         ClusterLayout cluster = sizing.cluster(layout(), workspace.directory()).basePort(options.basePort);
         if (options.gateways != 0) {
             cluster.nodes(NodeRole.ORDERS, options.gateways);
@@ -99,11 +102,13 @@ public final class Bench {
         if (options.tls) {
             cluster.withKeys();
         }
-        LocalCluster local = workspace.hosts(LocalCluster.create(cluster, sizing::launch));
+        return workspace.hosts(LocalCluster.create(cluster, sizing::launch));
+    }
+
+    private void start(LocalCluster local) {
         progress("starting " + local.config().nodes().size() + " nodes");
         local.form(Set.of());
         local.awaitReady(START_PATIENCE);
-        return local;
     }
 
     private Layout layout() {

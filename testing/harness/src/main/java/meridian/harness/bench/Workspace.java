@@ -28,7 +28,6 @@ final class Workspace implements AutoCloseable {
     Workspace(Path parent, Workload workload) throws IOException {
         directory = Files.createTempDirectory(Files.createDirectories(parent.toAbsolutePath()), "bench-");
         evidence = Files.createTempDirectory(fitsInMemory(workload) ? MEMORY : directory, "meridian-evidence-");
-        Files.createDirectories(logs());
         Runtime.getRuntime().addShutdownHook(onInterrupt);
     }
 

@@ -18,7 +18,7 @@ import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 
 /** Operators' requests about assets, instruments and the room on their books (section 9). */
 final class Markets {
-    private static final Pattern SYMBOL = Pattern.compile("[A-Z0-9.-]+\\x00*");
+    private static final Pattern SYMBOL = Pattern.compile("(?![0-9]+\\x00*\\z)[A-Z0-9.-]+\\x00*");
     private static final long MAX_PRICE_OR_QUANTITY = 1_000_000_000_000L;
     private static final long MAX_OPEN_INTEREST = 1_000_000_000_000_000L;
     private static final long MAX_NOTIONAL = 100_000_000_000_000_000L;

@@ -17,8 +17,17 @@ import meridian.protocol.OutputHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "hashes", description = "Show every replica's hash at one sequence number. Exits 1 if any two differ.")
+@Command(
+        name = "hashes",
+        description = "Show every replica's hash at one sequence number.",
+        footer = {
+            "",
+            "Exits 1 if any two differ, and " + HashesCommand.NOT_KNOWN
+                    + " if fewer than a majority of the witnesses gave one."
+        })
 public final class HashesCommand extends ClusterCommand {
+    static final int NOT_KNOWN = 3;
+
     @Option(names = "--at", paramLabel = "N", description = "Default: the newest number that every live replica has.")
     private Long at;
 
@@ -32,13 +41,17 @@ public final class HashesCommand extends ClusterCommand {
     public Integer call() {
         Cluster cluster = target.cluster();
         List<NodeConfig> replicas = cluster.config().replicas();
-        long sequence = at != null ? at : newestCertifiedByAll(cluster.statuses(replicas));
+        List<NodeStatus> statuses = cluster.statuses(replicas);
+        long sequence = at != null ? at : newestCertifiedByAll(statuses);
+        List<Integer> witnesses = NodeStatus.witnessIds(statuses);
+        int witnessesHeard = 0;
         Set<String> hashes = new HashSet<>();
         Table table = new Table("REPLICA", "HASH", "");
         for (NodeConfig replica : replicas) {
             try {
                 JsonNode answer = cluster.action(replica, "hash", Map.of("at", sequence));
                 hashes.add(answer.path("chain").asText());
+                witnessesHeard += witnesses.contains(replica.id()) ? 1 : 0;
                 table.row(
                         replica.name(),
                         answer.path("chain").asText(),
@@ -56,8 +69,18 @@ public final class HashesCommand extends ClusterCommand {
             }
         }
         table.print(out());
-        out().printf("At %d: %s.%n", sequence, verdict(hashes));
-        return hashes.size() == 1 ? 0 : 1;
+        if (hashes.size() > 1) {
+            out().printf("At %d: THEY DIFFER.%n", sequence);
+            return 1;
+        }
+        if (witnessesHeard <= witnesses.size() / 2) {
+            out().printf(
+                            "At %d: not known, since only %d of %d witnesses gave a hash%s.%n",
+                            sequence, witnessesHeard, witnesses.size(), hashes.isEmpty() ? "; try --replay" : "");
+            return NOT_KNOWN;
+        }
+        out().printf("At %d: all that answered agree.%n", sequence);
+        return 0;
     }
 
     private static long newestCertifiedByAll(List<NodeStatus> replicas) {
@@ -66,13 +89,5 @@ public final class HashesCommand extends ClusterCommand {
                 .mapToLong(status -> status.number("certified"))
                 .min()
                 .orElseThrow(() -> new OperatorException("no replica is live"));
-    }
-
-    private static String verdict(Set<String> hashes) {
-        return switch (hashes.size()) {
-            case 0 -> "no replica remembers; try --replay";
-            case 1 -> "all that answered agree";
-            default -> "THEY DIFFER";
-        };
     }
 }

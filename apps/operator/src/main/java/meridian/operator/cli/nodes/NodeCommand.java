@@ -10,7 +10,9 @@ import meridian.operator.Roles;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.console.Console;
+import meridian.operator.local.DirectoryInUse;
 import meridian.operator.local.Distribution;
+import meridian.operator.upgrade.StopClaims;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
@@ -66,6 +68,8 @@ public final class NodeCommand extends ClusterCommand {
             // Only a warning, since most replicas can serve without a disk.
             log.warn("{} cannot write to {}; under systemd, name it in ReadWritePaths", name, config.directory());
         }
+        node.onStop(DirectoryInUse.mark(config.directory()));
+        StopClaims.serve(node.admin());
         node.admin().recordActionsWith(ActionRecorder.start(node)::record);
         Console.serve(cluster, node.admin());
         node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));

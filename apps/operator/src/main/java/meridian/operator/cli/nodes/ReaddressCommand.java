@@ -1,5 +1,6 @@
 package meridian.operator.cli.nodes;
 
+import java.util.List;
 import java.util.Map;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
@@ -8,6 +9,7 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "readdress",
@@ -15,14 +17,27 @@ import picocli.CommandLine.Command;
         footer = {"", "Copy the file to every machine first. Only hosts and ports are taken; the rest needs a restart."
         })
 public final class ReaddressCommand extends ClusterCommand {
+    @Option(
+            names = "--down",
+            split = ",",
+            paramLabel = "NODE",
+            description = "Nodes that you know are not running. They read the file when they start.")
+    private List<String> down = List.of();
+
     @Override
     public Integer call() {
         Cluster cluster = target.cluster();
+        down.forEach(cluster::node);
         int told = 0;
         int refused = 0;
         for (NodeStatus status : cluster.statuses(cluster.config().nodes())) {
             if (!status.answered()) {
-                out().println(status.name() + " does not answer; if it is running, repeat this when it does.");
+                // Silence does not tell a stopped node from a paused one, which would keep the old addresses.
+                if (!down.contains(status.name())) {
+                    out().println(status.name()
+                            + " does not answer; repeat this when it does, or name it with --down.");
+                    refused++;
+                }
                 continue;
             }
             try {

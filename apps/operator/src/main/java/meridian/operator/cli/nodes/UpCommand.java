@@ -136,7 +136,7 @@ public final class UpCommand extends ClusterCommand {
             }
             return cluster;
         } catch (RuntimeException e) {
-            cluster.erase(); // Nobody has traded on it, and half a venue would only puzzle the next 'up'.
+            cluster.erase(); // All of it was made just now, and half a venue would only puzzle the next 'up'.
             throw e;
         }
     }

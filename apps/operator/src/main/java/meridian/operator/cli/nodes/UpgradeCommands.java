@@ -1,10 +1,8 @@
 package meridian.operator.cli.nodes;
 
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import meridian.operator.cli.ClusterCommand;
-import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.LocalCluster;
@@ -63,17 +61,17 @@ public final class UpgradeCommands {
             name = "drain",
             description = "Move a node's leadership or sessions to others, once they can do without it.")
     public static final class Drain extends NodeStep {
-        @Option(names = "--undo", description = "Let a drained gateway take sessions again.")
+        @Option(names = "--undo", description = "Put a drained node back in service.")
         private boolean undo;
 
         @Override
         int step(Maintenance maintenance, NodeConfig node) {
             if (undo) {
-                maintenance.cluster().action(node, "drain", Map.of("on", false));
+                maintenance.undrain(node);
             } else {
                 maintenance.drain(node);
             }
-            out().println(name + (undo ? " takes sessions again." : " is ready to stop."));
+            out().println(name + (undo ? " is back in service." : " is ready to stop."));
             return 0;
         }
     }
@@ -82,10 +80,7 @@ public final class UpgradeCommands {
     public static final class AwaitReady extends NodeStep {
         @Override
         int step(Maintenance maintenance, NodeConfig node) {
-            Await.until(
-                    name,
-                    maintenance.patience(),
-                    () -> maintenance.cluster().status(node).whyNotReady());
+            maintenance.awaitReady(node);
             out().println(name + " is ready.");
             return 0;
         }
@@ -101,8 +96,10 @@ public final class UpgradeCommands {
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
-            Optional<String> whyNot =
-                    new Maintenance(cluster, Duration.ZERO).safety().whyNotReadyToStop(cluster.node(name));
+            NodeConfig node = cluster.node(name);
+            Optional<String> whyNot = new Maintenance(cluster, Duration.ZERO)
+                    .safetyOfStopping(node)
+                    .whyNotReadyToStop(node);
             out().println(name
                     + whyNot.map(reason -> " must not stop: " + reason).orElse(" is ready to stop") + ".");
             return whyNot.isEmpty() ? 0 : 1;

@@ -2,7 +2,9 @@ package meridian.operator.cli.nodes;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cluster.Await;
@@ -24,6 +26,9 @@ public final class WitnessCommand extends OperatorCommand {
     @Option(names = "--remove", paramLabel = "NODE", description = "A witness, running or not.")
     private String removed;
 
+    @Option(names = "--fewer-than-three", description = "Go on although too few would be left to outvote a wrong one.")
+    private boolean fewerThanThree;
+
     @Override
     public Integer call() {
         Cluster cluster = venue().cluster();
@@ -36,12 +41,29 @@ public final class WitnessCommand extends OperatorCommand {
                     witnessIds().size() == MAX_WITNESSES ? 0 : changes.size(),
                     new Change(cluster.node(removed), false));
         }
+        requireEnoughLeft(changes);
         changes.forEach(this::apply);
         List<String> names = witnessIds().stream()
                 .map(id -> cluster.config().node(id).map(NodeConfig::name).orElse("node " + id))
                 .toList();
         out().println("Witnesses: " + String.join(", ", names));
         return 0;
+    }
+
+    private void requireEnoughLeft(List<Change> changes) {
+        Set<Integer> left = new HashSet<>(witnessIds());
+        int before = left.size();
+        for (Change change : changes) {
+            if (change.witness()) {
+                left.add(change.node().id());
+            } else {
+                left.remove(change.node().id());
+            }
+        }
+        if (left.size() < Math.min(before, 3) && !fewerThanThree) {
+            throw new OperatorException("only " + left.size()
+                    + " would be left, too few to outvote a wrong witness; add another, or pass --fewer-than-three");
+        }
     }
 
     /** The core cannot know who is running, and a set without a working majority would stop all output. */

@@ -66,6 +66,13 @@ public final class OrderCommand extends TraderCommand {
                             price == null ? "market" : Catalogue.price(instrument, accepted.price()));
             awaitEarlierResponses(trader);
         }
+        if (openQuantity(accepted, responses) > 0) {
+            // With cancel-on-disconnect our own logout has cancelled it, which only the responses after that can tell.
+            long unread = responses.get(responses.size() - 1).header().number() + 1;
+            try (TraderClient trader = venue.trader(unread, responses::add)) {
+                awaitEarlierResponses(trader);
+            }
+        }
         describeFate(accepted, responses, instrument, catalogue);
         return 0;
     }
@@ -91,10 +98,8 @@ public final class OrderCommand extends TraderCommand {
 
     private void describeFate(
             Response.OrderAccepted order, List<Response> responses, Instrument instrument, Catalogue catalogue) {
-        long open = order.quantity();
         for (Response response : responses) {
             if (response instanceof Response.OrderFilled fill && fill.orderRef() == order.orderRef()) {
-                open = fill.openQuantity();
                 out().printf(
                                 "  filled %s at %s, fee %s (execution %d)%n",
                                 Catalogue.quantity(instrument, fill.quantity()),
@@ -102,15 +107,27 @@ public final class OrderCommand extends TraderCommand {
                                 catalogue.money(instrument.quoteAssetId(), fill.fee()),
                                 fill.executionId());
             } else if (response instanceof Response.OrderCancelled cancel && cancel.orderRef() == order.orderRef()) {
-                open = 0;
                 out().printf(
                                 "  cancelled %s: %s%n",
                                 Catalogue.quantity(instrument, cancel.quantity()), cancel.reason());
             }
         }
+        long open = openQuantity(order, responses);
         if (open > 0) {
             out().printf("  %s rests in the book%n", Catalogue.quantity(instrument, open));
         }
+    }
+
+    private static long openQuantity(Response.OrderAccepted order, List<Response> responses) {
+        long open = order.quantity();
+        for (Response response : responses) {
+            if (response instanceof Response.OrderFilled fill && fill.orderRef() == order.orderRef()) {
+                open = fill.openQuantity();
+            } else if (response instanceof Response.OrderCancelled cancel && cancel.orderRef() == order.orderRef()) {
+                open = 0;
+            }
+        }
+        return open;
     }
 
     private enum Life {

@@ -25,8 +25,9 @@ public final class MarketCommands {
         @Override
         public Integer call() {
             int id = Catalogue.instrumentId(venue(), symbol);
+            String named = Catalogue.isId(symbol) ? "Instrument " + id : symbol;
             return request(
-                    symbol + " is now " + status,
+                    named + " is now " + status,
                     operator -> operator.setInstrumentStatus(id, status),
                     Map.of(
                             RejectReason.StaleIndex,

@@ -24,7 +24,8 @@ public final class MoneyCommands {
                 names = "--reference",
                 required = true,
                 paramLabel = "TEXT",
-                description = "The transfer's own number or text, such as the bank's. A repeat of it moves nothing.")
+                description =
+                        "The transfer's own number or ASCII text, such as the bank's. A repeat of it moves nothing.")
         private String reference;
 
         /** A repeat fails, since the venue cannot tell whether the earlier transfer was this one or a mistake. */

@@ -1,0 +1,49 @@
+package meridian.operator.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.agrona.CloseHelper;
+
+/**
+ * Shows that a node is running on a directory. A lock follows the directory through links and moves, does not follow it
+ * into a copy, and ends with the process, however that was started.
+ */
+public final class DirectoryInUse {
+    private static final String FILE = ".running";
+
+    private DirectoryInUse() {}
+
+    /** Until the result is closed. A node that cannot write there has nothing there to lose, and runs without. */
+    public static AutoCloseable mark(Path directory) {
+        FileChannel file = null;
+        try {
+            file = FileChannel.open(
+                    directory.resolve(FILE),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE);
+            file.lock(0, Long.MAX_VALUE, true);
+            return file;
+        } catch (IOException cannotWrite) {
+            CloseHelper.quietClose(file);
+            return () -> {};
+        }
+    }
+
+    static boolean isMarked(Path directory) {
+        try (FileChannel file = FileChannel.open(directory.resolve(FILE), StandardOpenOption.WRITE)) {
+            return file.tryLock() == null;
+        } catch (OverlappingFileLockException byThisProcess) {
+            return true;
+        } catch (NoSuchFileException neverUsed) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot tell whether a node runs in " + directory + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class MaintenanceTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private LocalCluster cluster;
+
+    @BeforeAll
+    void start(@TempDir Path directory) {
+        ClusterLayout layout = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 3)
+                .nodes(NodeRole.SNAPSHOTTER, 1)
+                .nodes(NodeRole.ORDERS, 2);
+        cluster = LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"));
+        cluster.form(Set.of());
+    }
+
+    @BeforeEach
+    void nothingIsDrained() {
+        for (String name : List.of("orders-1", "orders-2")) {
+            eventually("drain --undo " + name);
+        }
+        cluster.awaitReady(PATIENCE);
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aWitnessThatWasToldItMayStopIsNotCountedOn() {
+        succeed("drain matching-1");
+
+        assertThat(refusal("ready-to-stop matching-2")).contains("matching-1: has been drained");
+        assertThat(refusal("drain matching-2 --timeout 1")).contains("matching-1: has been drained");
+        assertThat(refusal("await-ready matching-1 --timeout 1")).contains("has been drained");
+
+        cluster.process("matching-1").stop();
+        cluster.start("matching-1");
+        succeed("await-ready matching-1");
+        succeed("drain matching-2");
+        succeed("drain --undo matching-2");
+    }
+
+    @Test
+    void ofTwoFrontEndsDrainedAtOnceOneStaysOpen() {
+        List<CompletableFuture<Shell.Result>> drains = Stream.of("orders-1", "orders-2")
+                .map(name -> CompletableFuture.supplyAsync(
+                        () -> Shell.on(cluster.directory(), "drain " + name + " --timeout 5"),
+                        task -> new Thread(task).start()))
+                .toList();
+
+        assertThat(drains.stream().map(CompletableFuture::join).filter(drain -> drain.status() == 0))
+                .hasSizeLessThan(2);
+        cluster.venue().operator().close();
+    }
+
+    @Test
+    void readdressCountsANodeThatItCouldNotAsk() {
+        cluster.process("snapshotter-1").pause();
+        try {
+            assertThat(refusal("readdress"))
+                    .contains("snapshotter-1 does not answer")
+                    .doesNotContain(" 0 have not");
+            assertThat(eventually("readdress --down snapshotter-1")).contains(" 0 have not");
+        } finally {
+            cluster.process("snapshotter-1").resume();
+        }
+    }
+
+    @Test
+    void oneWitnessesHashIsNoAgreement() throws IOException {
+        String text = Files.readString(cluster.clusterFile());
+        int unusedPort = 1;
+        for (String name : List.of("matching-1", "matching-2")) {
+            text = text.replace("port = " + cluster.cluster().node(name).port() + "\n", "port = " + unusedPort + "\n");
+            unusedPort += 10;
+        }
+        Path outOfReach = Files.writeString(cluster.directory().resolve("other.toml"), text);
+
+        Shell.Result hashes = Shell.on(outOfReach, "hashes");
+
+        assertThat(hashes.status()).as(hashes.output()).isNotZero();
+        assertThat(hashes.output()).doesNotContain("agree");
+        assertThat(eventually("hashes")).contains("all that answered agree");
+    }
+
+    @Test
+    void goingBelowThreeWitnessesMustBeAskedFor() {
+        assertThat(refusal("witness --remove matching-3")).contains("--fewer-than-three");
+    }
+
+    private String succeed(String command) {
+        return Shell.succeed(cluster.directory(), command);
+    }
+
+    /** For a command that a node's slow answer may rightly fail. */
+    private String eventually(String command) {
+        return Await.found(
+                command,
+                PATIENCE,
+                "it fails",
+                () -> Stream.of(Shell.on(cluster.directory(), command))
+                        .filter(result -> result.status() == 0)
+                        .map(Shell.Result::output)
+                        .findAny());
+    }
+
+    private String refusal(String command) {
+        Shell.Result result = Shell.on(cluster.directory(), command);
+        assertThat(result.status()).as(result.output()).isNotZero();
+        return result.output();
+    }
+}

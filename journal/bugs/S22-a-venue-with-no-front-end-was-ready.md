@@ -1,0 +1,23 @@
+# S22: An upgrade from a build without front ends left a venue that was ready and served nobody
+
+Status: fixed.
+
+## How it showed
+
+With the old cluster file edited just enough to be read, every node was replaced and said that it was ready. No node took clients.
+
+## Cause
+
+Nothing required a front end for orders.
+
+## Fix
+
+A cluster file with `gateway` replicas and no `orders` is refused, so `upgrade` stops before it replaces anything. The changelog says that there is no upgrade from those builds.
+
+## Test
+
+`ClusterFileTest.gatewayReplicasAloneWouldServeNobody`, seen to fail first. There is no reproduction, and the old build was not run again.
+
+## Cost
+
+None.
