@@ -22,6 +22,7 @@ final class Stubs {
             case "clock" -> clock;
             case "admin" -> admin;
             case "incarnation" -> incarnation;
+            case "tickets" -> InvocationHandler.invokeDefault(proxy, method, arguments);
             default -> throw new UnsupportedOperationException(method.getName());
         });
     }
