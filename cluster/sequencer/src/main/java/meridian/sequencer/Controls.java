@@ -32,10 +32,11 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.gauge(
                 "clock_error_ms",
                 "How far this machine's clock is ahead of venue time",
-                () -> TimeUnit.NANOSECONDS.toMillis(consensus.clockErrorNanos()));
+                () -> TimeUnit.NANOSECONDS.toMillis(consensus.time().venueClock().ownErrorNanos()));
         admin.counter("rebuilds", "How often it has replayed after disagreeing with its peers", applier::rebuilds);
         admin.gauge("voters", "How many sequencers vote", () -> memberNames().size());
         admin.fact("fences", applier::fences);
+        admin.fact("log_ends_at", () -> consensus.logEndSequence().orElse(-1L));
         admin.fact("members", this::memberNames);
         admin.readiness("consensus", consensus::whyNotServing);
         admin.readiness("stream", applier::whyNotReady);
@@ -43,6 +44,8 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.action("transfer", this::transfer);
         admin.action("members", this::changeMembers);
         admin.action("override", this::override);
+        admin.action("put-back", this::putBack);
+        admin.action("accept-time", this::acceptTime);
         admin.fault("corrupt", parameters -> {
             applier.corrupt();
             return Map.of("corrupted", "session table and time", "sequence", applier.sequence());
@@ -54,7 +57,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         });
         admin.fault("clock", parameters -> {
             long offsetSeconds = Long.parseLong(required(parameters, "offset_s"));
-            consensus.skewClock(TimeUnit.SECONDS.toNanos(offsetSeconds));
+            consensus.time().skew(TimeUnit.SECONDS.toNanos(offsetSeconds));
             return Map.of("offset_s", offsetSeconds);
         });
     }
@@ -78,9 +81,25 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         return Map.of("members", memberNames(), "done", awaited.isEmpty(), "waiting_for", awaited.orElse("nothing"));
     }
 
-    /** The record is on disk before the override takes effect, since the sequence cannot take it while it is down. */
-    private Object override(Map<String, String> parameters) throws IOException {
+    private Object acceptTime(Map<String, String> parameters) throws IOException {
+        if (!isTakingInput()) {
+            throw new IOException("this sequencer is not the leader");
+        }
+        long seconds = TimeUnit.NANOSECONDS.toSeconds(consensus.time().venueClock().acceptStep());
+        node.admin().event("clock", applier.sequence(), "an operator has moved venue time " + seconds + " s forward");
+        return Map.of("step_s", seconds);
+    }
+
+    private Object putBack(Map<String, String> parameters) throws IOException {
         String reason = required(parameters, "reason");
+        logDecision("put-back, " + reason);
+        long sequence = consensus.putBack();
+        node.admin().event("override", sequence, "a relay's records have been put back: " + reason);
+        return Map.of("sequence", sequence);
+    }
+
+    /** The record is on disk before the decision takes effect, since the sequence cannot take it while it is down. */
+    private void logDecision(String reason) throws IOException {
         String waiting = consensus.whyNotServing().orElse("serving");
         Files.writeString(
                 node.config().directory().resolve("overrides.log"),
@@ -88,6 +107,11 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 StandardOpenOption.CREATE,
                 StandardOpenOption.APPEND,
                 StandardOpenOption.DSYNC);
+    }
+
+    private Object override(Map<String, String> parameters) throws IOException {
+        String reason = required(parameters, "reason");
+        logDecision(reason);
         Position end = consensus.overrideGuard();
         node.admin().event("override", applier.sequence(), "history is taken to end at " + end + ": " + reason);
         return Map.of(

@@ -54,6 +54,7 @@ final class Cluster implements AutoCloseable {
                 .nodes(NodeRole.SEQUENCER, sequencers)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(NodeRole.GATEWAY, 2)
+                .nodes(NodeRole.ORDERS, 2)
                 .set(Setting.SEGMENT_MB, 1);
         settings.forEach(layout::set);
         ClusterConfig full = layout.build();
@@ -115,10 +116,15 @@ final class Cluster implements AutoCloseable {
 
     /** A gateway that reaches every sequencer but one. The caller closes it. */
     LiveNode gatewayCutOffFrom(String name) {
+        return cutOff("gateway-2", List.of(name));
+    }
+
+    /** The caller closes it. */
+    LiveNode cutOff(String name, List<String> unreachable) {
         List<NodeConfig> others = config.nodes().stream()
-                .filter(node -> !node.name().equals(name))
+                .filter(node -> !unreachable.contains(node.name()))
                 .toList();
-        return LiveNode.embedded(new ClusterConfig(config.name(), "", others, config.settings()), "gateway-2");
+        return LiveNode.embedded(new ClusterConfig(config.name(), "", others, config.settings()), name);
     }
 
     /** How many sequencers vote, by what this one tells relays; 0 if it claims no vote. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import meridian.platform.node.LiveNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,6 +72,55 @@ class FailoverTest {
                 cluster.await("their requests", () -> stranded.stream().allMatch(Trader::isAcknowledged));
             }
             assertThat(cluster.status(unreachable).get("events").toString()).contains("cannot reach it");
+        }
+    }
+
+    @Test
+    void aLeaderThatNoDeskReachesHandsOverHoweverManyOthersDo() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode frontEnd = cluster.cutOff("orders-1", List.of(cluster.leader()))) {
+            Trader desk = new Trader(frontEnd, 3);
+
+            desk.send(100);
+
+            cluster.await("its requests", desk::isAcknowledged);
+        }
+    }
+
+    @Test
+    void aSubmitterThatReachesOneSequencerDoesNotPullTheLeadFromMore() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String leader = cluster.leader();
+            List<String> followers = cluster.followers();
+            try (LiveNode most = cluster.cutOff("orders-1", followers.subList(0, 1));
+                    LiveNode few = cluster.cutOff("orders-2", List.of(leader, followers.get(1)))) {
+                List<Trader> reached = IntStream.range(3, 8).mapToObj(session -> new Trader(most, session)).toList();
+                reached.forEach(trader -> trader.send(10));
+                cluster.await("their requests", () -> reached.stream().allMatch(Trader::isAcknowledged));
+
+                IntStream.range(8, 11).forEach(session -> new Trader(few, session).send(10));
+                Cluster.pause(3_000);
+            }
+
+            assertThat(cluster.status(leader).get("events").toString()).doesNotContain("cannot reach it");
+        }
+    }
+
+    @Test
+    void aMisledMajorityMovesVenueTimeOnlyAtAnOperatorsWord() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            String leader = cluster.leader();
+            for (String member : cluster.names()) {
+                cluster.post(member, "/fault/clock", Map.of("offset_s", "3600"));
+            }
+            cluster.await("it to refuse", () -> cluster.status(leader).get("events").toString().contains("accept-time"));
+            assertThat(cluster.gauge(leader, "clock_error_ms")).isGreaterThan(3_500_000);
+
+            cluster.post(cluster.leader(), "/admin/accept-time", Map.of());
+
+            cluster.await(
+                    "all to follow",
+                    () -> cluster.names().stream().allMatch(name -> Math.abs(cluster.gauge(name, "clock_error_ms")) < 1_000));
         }
     }
 

@@ -87,7 +87,9 @@ public final class Commands {
                             WitnessCommand.class,
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
-                            SequencerCommands.OverrideGuard.class)),
+                            SequencerCommands.AcceptTime.class,
+ SequencerCommands.PutBack.class,
+ SequencerCommands.OverrideGuard.class)),
             new Group("Look back", List.of(HashesCommand.class, ReplayCommand.class)),
             new Group("Measure and check", fromOtherModules()));
 

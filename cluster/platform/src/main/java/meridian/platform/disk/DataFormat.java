@@ -18,6 +18,7 @@ public final class DataFormat {
     private static final String CURRENT = "2";
 
     private static final String MARKER = "format";
+    private static final String SET_ASIDE = "damaged-";
     /** What a fresh file system holds, and what a crash while marking leaves. */
     private static final Set<String> NOT_DATA = Set.of("lost+found", MARKER + ".new");
 
@@ -26,13 +27,13 @@ public final class DataFormat {
     /**
      * Changes nothing.
      *
-     * @throws ConfigException unless the directory is missing, empty or in the current format
+     * @throws ConfigException unless the directory is missing, empty, in the current format or {@link #isDamaged}
      */
     public static void check(Path directory) throws IOException {
         Path marker = directory.resolve(MARKER);
         if (Files.exists(marker)) {
-            String format = new String(Files.readAllBytes(marker), StandardCharsets.UTF_8).strip();
-            if (!format.equals(CURRENT)) {
+            String format = read(marker);
+            if (!format.equals(CURRENT) && !isDamaged(directory)) {
                 throw refusal(directory, "is in data format '" + format + "', and this release reads only " + CURRENT);
             }
         } else if (Files.isDirectory(directory)) {
@@ -46,19 +47,57 @@ public final class DataFormat {
         }
     }
 
+    /** Whether the marker is there but names no format at all, as after a power cut in the middle of a restore. */
+    public static boolean isDamaged(Path directory) throws IOException {
+        Path marker = directory.resolve(MARKER);
+        return Files.exists(marker) && !read(marker).matches("[1-9][0-9]*");
+    }
+
+    /**
+     * Nothing says which release wrote the files beside a damaged marker, so they are moved out of the way, and the node starts
+     * as it would on an empty disk. The marker is mended last, so that a crash leaves the rest to be moved. Returns where.
+     */
+    public static Path setAside(Path directory, long epochMillis) throws IOException {
+        Path aside = Files.createDirectories(directory.resolve(SET_ASIDE + epochMillis));
+        try (Stream<Path> entries = Files.list(directory)) {
+            for (Path entry : entries.toList()) {
+                String name = entry.getFileName().toString();
+                if (isData(name) && !name.equals(MARKER) && !name.startsWith(SET_ASIDE)) {
+                    Files.move(entry, aside.resolve(name));
+                }
+            }
+        }
+        SharedDisk.forceDirectory(aside);
+        SharedDisk.forceDirectory(directory);
+        writeMarker(directory);
+        return aside;
+    }
+
     /** Call after {@link #check}, and before anything else is written there. A new node on a full disk waits here. */
     public static void mark(Path directory, DiskRoom room) throws IOException {
         if (!Files.exists(directory.resolve(MARKER))) {
             room.await();
-            SharedDisk.replace(directory.resolve(MARKER), (CURRENT + "\n").getBytes(StandardCharsets.UTF_8));
+            writeMarker(directory);
         }
     }
 
+    private static void writeMarker(Path directory) throws IOException {
+        SharedDisk.replace(directory.resolve(MARKER), (CURRENT + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String read(Path marker) throws IOException {
+        return new String(Files.readAllBytes(marker), StandardCharsets.UTF_8).strip();
+    }
+
     /** Hidden files are a home directory's or a backup tool's: none holds a node's data. */
+    private static boolean isData(String name) {
+        return !name.startsWith(".") && !NOT_DATA.contains(name);
+    }
+
     private static Optional<String> anyData(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.startsWith(".") && !NOT_DATA.contains(name))
+                    .filter(DataFormat::isData)
                     .sorted()
                     .findFirst();
         }

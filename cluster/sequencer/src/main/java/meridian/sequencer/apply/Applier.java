@@ -4,9 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
+import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.raft.Committed;
 import meridian.sequencer.raft.CommittedLog;
@@ -60,6 +62,8 @@ public final class Applier implements Duty, Standing {
     private volatile long outvotedAtIndex = Fingerprints.NO_INDEX;
     private volatile boolean suspect;
     private volatile long rebuilds;
+    private volatile long stampNanos;
+    private volatile Checkpoint putBack;
     private volatile boolean corruptionOrdered;
 
     public Applier(
@@ -122,6 +126,7 @@ public final class Applier implements Duty, Standing {
         if (bytes != null) {
             input.wrap(bytes, bytes.position(), length);
             Block block = numbering.apply(input);
+            stampNanos = Math.max(stampNanos, Entry.timeNanos(input));
             if (block != null) {
                 log.append(block);
             }
@@ -169,7 +174,12 @@ public final class Applier implements Duty, Standing {
             return;
         }
         Fingerprints.Doubt doubt = fingerprints.doubt();
-        if (exchange.neededIndex() > applied.index()) {
+        if (putBack != null) {
+            Optional<Checkpoint> rebuilt = Optional.of(putBack);
+            putBack = null;
+            stopRefill();
+            restore = new Restore(node, network, log, file, () -> CompletableFuture.completedFuture(rebuilt));
+        } else if (exchange.neededIndex() > applied.index()) {
             beginRestore(exchange.neededIndex(), "the leader's log no longer reaches back to this member's");
         } else if (doubt != null) {
             onDoubt(doubt);
@@ -235,6 +245,7 @@ public final class Applier implements Duty, Standing {
         Checkpoint checkpoint = file.newest();
         numbering = new Numbering(checkpoint.state());
         applied = checkpoint.position();
+        stampNanos = checkpoint.state().timeNanos();
         membership = checkpoint.membership();
         fingerprints.restartAt(applied.index(), numbering.fingerprint(), numbering.sequence());
         checkpointer.reset();
@@ -294,6 +305,21 @@ public final class Applier implements Duty, Standing {
     /** A member whose memory has just proved unreliable should not lead. */
     public Optional<String> whyUnfitToLead() {
         return suspect ? Optional.of("it disagreed with its peers") : Optional.empty();
+    }
+
+    /** The latest time in the entries so far, or 0. */
+    public long stampNanos() {
+        return stampNanos;
+    }
+
+    public CheckpointFile checkpoints() {
+        return file;
+    }
+
+    /** Has the stream and the log carry on from this checkpoint, as if it were a peer's. */
+    void carryOnFrom(Checkpoint rebuilt) {
+        putBack = rebuilt;
+        network.wakeUp();
     }
 
     public long sequence() {

@@ -1,5 +1,6 @@
 package meridian.sequencer.consensus;
 
+import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +13,10 @@ import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.sequencer.apply.Applier;
+import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.Fingerprints;
+import meridian.sequencer.apply.PutBack;
+import meridian.sequencer.apply.RelayCheck;
 import meridian.sequencer.intake.InputRights;
 import meridian.sequencer.intake.Intake;
 import meridian.sequencer.intake.ReplicatedLog;
@@ -48,7 +52,8 @@ public final class Consensus implements Duty {
     private final LeaderWatch watch;
     private final LinkWatch links;
     private final Leadership leadership;
-    private final VenueClock venueClock;
+    private final Timekeeper time;
+    private final RelayCheck relays;
     private final Intake intake;
 
     private RatisServer surveyedServer;
@@ -57,7 +62,7 @@ public final class Consensus implements Duty {
     private long auditedIndex = Fingerprints.NO_INDEX;
     private long announcedTerm;
     private volatile boolean betterReached;
-    private volatile long clockFaultNanos;
+    private volatile long reach;
 
     public Consensus(
             Node node,
@@ -80,8 +85,9 @@ public final class Consensus implements Duty {
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
         leadership = new Leadership(node, raft, guard, survey, links);
-        venueClock = new VenueClock(ownClockOffsetNanos());
-        intake = new Intake(leadership, venueClock::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
+        time = new Timekeeper(node);
+        relays = new RelayCheck(node, network, applier.checkpoints());
+        intake = new Intake(leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
     }
@@ -109,7 +115,8 @@ public final class Consensus implements Duty {
     }
 
     private void survey(long nowNanos) {
-        betterReached = intake.mostAreStranded();
+        betterReached = intake.aRoleIsStranded();
+        reach = intake.reach();
         RatisServer ratis = raft.server();
         if (ratis != surveyedServer) {
             surveyedServer = ratis;
@@ -117,7 +124,11 @@ public final class Consensus implements Duty {
         }
         if (ratis != null) {
             raft.watchDisk(ratis, nowNanos);
-            adjustVenueClock(ratis);
+            time.review(
+                    survey.since(openedNanos),
+                    ratis.membership().voters(),
+                    Math.max(raft.stampAtOpeningNanos(), applier.stampNanos()));
+            relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             guard.consider(own, survey.reportsSince(openedNanos));
             watch.standIfFittest(own, survey::reportsSince, nowNanos);
@@ -135,21 +146,17 @@ public final class Consensus implements Duty {
             announcedTerm = ratis.term();
             node.admin().event("election", applier.sequence(), "leads in term " + announcedTerm);
         }
-        leadership.review(ratis, applier.whyUnfitToLead(), nowNanos);
+        leadership.review(ratis, applier.whyUnfitToLead(), reach, nowNanos);
     }
 
-    private void adjustVenueClock(RatisServer ratis) {
-        List<Integer> voters = ratis.membership().voters();
-        // An offset does not age, and a slow answer can only make a clock seem behind.
-        long[] offsetsNanos = survey.since(openedNanos).stream()
-                .filter(heard -> voters.contains(heard.report().id()))
-                .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
-                .toArray();
-        venueClock.adjust(ownClockOffsetNanos(), offsetsNanos, voters.size());
-    }
-
-    private long ownClockOffsetNanos() {
-        return clock.epochNanos() + clockFaultNanos - clock.nanoTime();
+    /** Whether nobody leads and some member waits to be vouched for, which is when history could be cut short unnoticed. */
+    private boolean isStartingAgain(long nowNanos) {
+        if (!watch.isLeaderless()) {
+            return false;
+        }
+        List<Report> heard = survey.reportsSince(nowNanos - FRESH_NANOS);
+        return heard.stream().noneMatch(peer -> peer.is(Flag.LEADS))
+                && (!guard.isTrusted() || heard.stream().anyMatch(peer -> !peer.is(Flag.TRUSTED)));
     }
 
     private void onSurvey(Link link, PeerFrame question) {
@@ -175,13 +182,20 @@ public final class Consensus implements Duty {
         set(flags, Flag.WELL_LINKED, links.isWellLinked(ratis.membership(), clock.nanoTime()));
         set(flags, Flag.LED_SLOWLY, links.ledSlowly(clock.nanoTime()));
         set(flags, Flag.DISK_STUCK, raft.isDiskStuck());
+        set(flags, Flag.TIME_AGREED, time.venueClock().basis() == VenueClock.Basis.AGREEMENT);
+        set(flags, Flag.TIME_FROM_LOG, time.venueClock().basis() == VenueClock.Basis.LOG);
+        Optional<RelayCheck.Finding> finding = relays.findingFor(last);
+        set(flags, Flag.RELAYS_UNCHECKED, finding.isEmpty());
+        set(flags, Flag.RELAY_AHEAD, finding.flatMap(RelayCheck.Finding::relay).isPresent());
         return new Report(
                 node.config().id(),
-                Math.max(ratis.term(), guard.floorTerm()),
+                Math.max(Math.max(ratis.term(), last.term()), guard.floorTerm()),
                 last,
                 ratis.membership(),
                 flags,
-                clock.epochNanos() + clockFaultNanos,
+                time.wallNanos(),
+                time.venueClock().timeNanos(clock.nanoTime()),
+                reach,
                 fingerprints.at(fingerprintIndex),
                 lives);
     }
@@ -199,6 +213,14 @@ public final class Consensus implements Duty {
     }
 
     public Optional<String> whyNotServing() {
+        String shortfall = relays.findingFor(raft.last())
+                .flatMap(RelayCheck.Finding::shortfall)
+                .map(text -> "; " + text)
+                .orElse("");
+        return whatItWaitsFor().map(reason -> reason + shortfall);
+    }
+
+    private Optional<String> whatItWaitsFor() {
         RatisServer ratis = raft.server();
         if (ratis == null) {
             return Optional.of("opening its Raft log");
@@ -219,7 +241,7 @@ public final class Consensus implements Duty {
         if (leader.isEmpty() || watch.isLeaderless()) {
             return Optional.of("there is no leader");
         }
-        long behind = leader.get().last().index() - ratis.flushedIndex();
+        long behind = leader.get().last().index() - ratis.last().index();
         return behind > CLOSE_BEHIND_ENTRIES || !ratis.membership().contains(self)
                 ? Optional.of("catching up with the leader; " + Math.max(behind, 0) + " entries to go")
                 : Optional.empty();
@@ -236,12 +258,40 @@ public final class Consensus implements Duty {
                 survey.reportsSince(clock.nanoTime() - FRESH_NANOS));
     }
 
-    public long clockErrorNanos() {
-        return venueClock.ownErrorNanos();
+    /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */
+    public Optional<Long> logEndSequence() {
+        return relays.findingFor(raft.last()).map(finding -> finding.end().state().sequence());
     }
 
-    /** For fault injection: this member's wall clock reads that much ahead. */
-    public void skewClock(long offsetNanos) {
-        clockFaultNanos = offsetNanos;
+    /** Blocks until this member's history is that of the relay which is ahead of it. Returns the last number. */
+    public long putBack() throws IOException {
+        RelayCheck.Finding finding = requireBestLogShortOfARelay();
+        Checkpoint rebuilt = PutBack.rebuild(node, finding, applier.checkpoints().newest());
+        if (!requireBestLogShortOfARelay().end().position().equals(finding.end().position())) {
+            throw new IOException("its log has changed meanwhile");
+        }
+        PutBack.install(node, applier, raft, rebuilt);
+        return rebuilt.state().sequence();
+    }
+
+    private RelayCheck.Finding requireBestLogShortOfARelay() throws IOException {
+        Position last = raft.last();
+        RelayCheck.Finding finding = relays.findingFor(last)
+                .filter(found -> found.relay().isPresent())
+                .orElseThrow(() -> new IOException("no relay is known to hold records that this sequencer lacks"));
+        List<Report> heard = survey.reportsSince(clock.nanoTime() - FRESH_NANOS);
+        for (int member : finding.end().membership().voters()) {
+            Optional<Report> report = heard.stream().filter(peer -> peer.id() == member).findFirst();
+            if (member != node.config().id() && report.isEmpty()) {
+                throw new IOException("sequencer " + member + " does not answer. Start it, if need be with an empty directory");
+            } else if (report.isPresent() && last.isBefore(report.get().last())) {
+                throw new IOException("sequencer " + member + " has a better log than this one");
+            }
+        }
+        return finding;
+    }
+
+    public Timekeeper time() {
+        return time;
     }
 }

@@ -28,10 +28,8 @@ public final class Leadership implements ReplicatedLog {
     /** Complaints from before it could serve, which after a restart is well after its election, are about the outage. */
     private static final long SETTLING_NANOS = 500_000_000;
 
-    private static final Comparator<Report> FITNESS = Comparator.comparing(
-                    (Report peer) -> peer.is(Flag.BETTER_REACHED))
-            .thenComparing(peer -> peer.is(Flag.WELL_LINKED))
-            .thenComparing(Report::last);
+    private static final Comparator<Report> FITNESS =
+            Comparator.comparing((Report peer) -> peer.is(Flag.WELL_LINKED)).thenComparing(Report::last);
 
     private final Node node;
     private final RaftMember raft;
@@ -119,15 +117,18 @@ public final class Leadership implements ReplicatedLog {
      * Ratis commits nothing that the leader has not written itself, so a leader with a slow disk has to go, even one that has
      * yet to write its first entry.
      */
-    void review(RatisServer ratis, Optional<String> unfit, long nowNanos) {
+    void review(RatisServer ratis, Optional<String> unfit, long reach, long nowNanos) {
         int majority = ratis.membership().voters().size() / 2 + 1;
         boolean holdingUp = ratis.flushedIndex() == flushedIndex && ratis.followersAheadOfDisk() >= majority;
         flushedIndex = ratis.flushedIndex();
         slowDiskScore = holdingUp ? slowDiskScore + 1 : Math.max(0, slowDiskScore - 1);
         List<Report> successors = successors(ratis);
+        List<Report> betterReached = successors.stream()
+                .filter(peer -> peer.is(Flag.BETTER_REACHED) && peer.reach() > reach)
+                .toList();
         Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE
                 ? Optional.of("its disk is slow")
-                : unfit.or(() -> whyOutOfReach(successors, nowNanos)).or(() -> whyTooSlow(successors));
+                : unfit.or(() -> whyOutOfReach(betterReached, nowNanos)).or(() -> whyTooSlow(successors));
         if (reason.isPresent()
                 && (leadingTerm() != NOT_LEADING || (slowDiskScore >= SLOW_DISK_SCORE && !handingOver.get()))
                 && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
@@ -137,20 +138,22 @@ public final class Leadership implements ReplicatedLog {
             if (whyTooSlow(successors).isPresent()) {
                 links.onHandover();
             }
-            Report successor = Collections.max(successors, FITNESS);
+            Report successor = betterReached.isEmpty()
+                    ? Collections.max(successors, FITNESS)
+                    : Collections.max(betterReached, Comparator.comparingLong(Report::reach).thenComparing(FITNESS));
             node.background().execute(() -> stepAside(reason.get(), () -> handOver(ratis, successor)));
         }
     }
 
-    private Optional<String> whyOutOfReach(List<Report> successors, long nowNanos) {
+    private Optional<String> whyOutOfReach(List<Report> betterReached, long nowNanos) {
         long term = leadingTerm();
         if (term != reviewedTerm) {
             reviewedTerm = term;
             leadsSinceNanos = nowNanos;
         }
         boolean outOfReach = nowNanos - leadsSinceNanos > SETTLING_NANOS
-                && successors.stream().anyMatch(peer -> peer.is(Flag.BETTER_REACHED));
-        return outOfReach ? Optional.of("most submitters cannot reach it") : Optional.empty();
+                && !betterReached.isEmpty();
+        return outOfReach ? Optional.of("most submitters of a role cannot reach it") : Optional.empty();
     }
 
     private Optional<String> whyTooSlow(List<Report> successors) {

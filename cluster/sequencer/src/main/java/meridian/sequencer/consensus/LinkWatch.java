@@ -1,5 +1,6 @@
 package meridian.sequencer.consensus;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -16,8 +17,11 @@ final class LinkWatch {
     /** A peer is prompt if it has answered a question that was put within this time. */
     private static final long PROMPT_NANOS = 125_000_000;
 
-    /** Surveys at which no majority was prompt, less those at which one was. A pause counts as only one. */
+    /** Surveys at which no majority was prompt, less those at which one was. */
     private static final int SLOW_SCORE = 8;
+
+    /** A question also counts as prompt for this many surveys, however long they take. */
+    private static final int PROMPT_SURVEYS = 4;
 
     /** So that followers which have just woken from a pause do not blame the leader for it. */
     private static final long STEADY_NANOS = 500_000_000;
@@ -32,6 +36,8 @@ final class LinkWatch {
     private final LongFunction<List<Report>> askedSince;
 
     private int score;
+    private final long[] reviewedNanos = new long[PROMPT_SURVEYS];
+    private int oldestReview;
     private volatile long slowNanos;
     private volatile long unsteadyNanos;
     private volatile boolean handedOver;
@@ -43,14 +49,18 @@ final class LinkWatch {
         this.askedSince = askedSince;
         slowNanos = nowNanos - SAME_CAUSE_NANOS;
         unsteadyNanos = nowNanos;
+        Arrays.fill(reviewedNanos, nowNanos);
     }
 
     /** Once for each survey. */
     void review(boolean leads, Membership membership, long nowNanos) {
-        boolean prompt = followersArePrompt(membership, nowNanos);
-        if (!prompt) {
+        if (!followersAnswered(membership, nowNanos - PROMPT_NANOS)) {
             unsteadyNanos = nowNanos;
         }
+        // A member that is short of processor time surveys less often, and finds its answers late through no fault of its link.
+        boolean prompt = followersAnswered(membership, Math.min(nowNanos - PROMPT_NANOS, reviewedNanos[oldestReview]));
+        reviewedNanos[oldestReview] = nowNanos;
+        oldestReview = (oldestReview + 1) % PROMPT_SURVEYS;
         score = leads ? Math.max(0, Math.min(SLOW_SCORE, score + (prompt ? -1 : 1))) : 0;
         if (score == SLOW_SCORE) {
             if (nowNanos - slowNanos >= SAME_CAUSE_NANOS) {
@@ -77,12 +87,12 @@ final class LinkWatch {
     }
 
     boolean isWellLinked(Membership membership, long nowNanos) {
-        return nowNanos - unsteadyNanos >= STEADY_NANOS && followersArePrompt(membership, nowNanos);
+        return nowNanos - unsteadyNanos >= STEADY_NANOS && followersAnswered(membership, nowNanos - PROMPT_NANOS);
     }
 
-    /** Whether this member makes a majority with the peers that answer promptly and do not lead. */
-    private boolean followersArePrompt(Membership membership, long nowNanos) {
-        Stream<Integer> prompt = askedSince.apply(nowNanos - PROMPT_NANOS).stream()
+    /** Whether this member makes a majority with the peers that do not lead and have answered a question put since then. */
+    private boolean followersAnswered(Membership membership, long askedNanos) {
+        Stream<Integer> prompt = askedSince.apply(askedNanos).stream()
                 .filter(peer -> !peer.is(Flag.LEADS))
                 .map(Report::id);
         return membership.isMajority(Stream.concat(prompt, Stream.of(self)).toList());

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.sequencer.numbering.Entry;
@@ -28,6 +29,8 @@ public final class Intake implements LinkHandler {
 
     /** The next entry takes no more batches from here on. */
     private static final int FULL_BYTES = Entry.MAX_BYTES - Batch.MAX_BYTES;
+
+    private static final NodeRole[] ROLES = NodeRole.values();
 
     private final ReplicatedLog log;
     private final LongUnaryOperator venueTime;
@@ -113,13 +116,37 @@ public final class Intake implements LinkHandler {
         }
     }
 
-    /** Whether most of those who reach this sequencer say that they reach no leader. */
-    public boolean mostAreStranded() {
-        int stranded = 0;
-        for (int i = 0; i < submitters.size(); i++) {
-            stranded += submitters.get(i).isStranded(cycleNanos) ? 1 : 0;
+    /** Whether, of some role, most of those who reach this sequencer say that they reach no leader. */
+    public boolean aRoleIsStranded() {
+        for (NodeRole role : ROLES) {
+            if (count(role, true) > count(role, false) / 2) {
+                return true;
+            }
         }
-        return stranded > submitters.size() / 2;
+        return false;
+    }
+
+    /**
+     * Ranks sequencers by who reaches them: first whether orders and liquidations both do, then the desks, then everybody. The
+     * lead moves only up this ranking, so it cannot pass back and forth.
+     */
+    public long reach() {
+        long desks = count(NodeRole.ORDERS, false);
+        long needs = Long.signum(desks) + Long.signum(count(NodeRole.RISK, false));
+        long all = 0;
+        for (NodeRole role : ROLES) {
+            all += count(role, false);
+        }
+        return needs << 48 | desks << 24 | all;
+    }
+
+    private int count(NodeRole role, boolean onlyStranded) {
+        int count = 0;
+        for (int i = 0; i < submitters.size(); i++) {
+            Submitter submitter = submitters.get(i);
+            count += submitter.isPresentAs(role, cycleNanos) && (!onlyStranded || submitter.isStranded(cycleNanos)) ? 1 : 0;
+        }
+        return count;
     }
 
     private void appendNext(boolean tick, long nowNanos) {
@@ -189,7 +216,10 @@ public final class Intake implements LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Submitter submitter = (Submitter) link.attachment();
-        if (IngressFrames.isOpen(length) && IngressFrames.reign(frame, offset) == IngressFrames.NO_REIGN) {
+        submitter.onHeard(cycleNanos);
+        if (IngressFrames.isPresent(length)) {
+            submitter.onPresent(IngressFrames.roles(frame, offset));
+        } else if (IngressFrames.isOpen(length) && IngressFrames.reign(frame, offset) == IngressFrames.NO_REIGN) {
             submitter.onStranded(cycleNanos);
         } else if (IngressFrames.isOpen(length)) {
             boolean current = IngressFrames.reign(frame, offset) == reign;

@@ -1,5 +1,6 @@
 package meridian.sequencer.intake;
 
+import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.stream.ingress.IngressFrames;
 import org.agrona.collections.LongArrayQueue;
@@ -9,6 +10,7 @@ final class Submitter {
     /** A status costs both sides a system call, and all that waits for it is room in a window. */
     private static final long REPORT_NANOS = 2_000_000;
 
+    private static final long PRESENT_NANOS = 4 * IngressFrames.STATUS_PERIOD_NANOS;
     private static final long NONE = 0;
 
     private final Link link;
@@ -23,6 +25,9 @@ final class Submitter {
     private long reportedNanos;
     private boolean complained;
     private long complainedNanos;
+    private long strandedSinceNanos;
+    private int roles;
+    private long heardNanos;
 
     Submitter(Link link) {
         this.link = link;
@@ -47,12 +52,33 @@ final class Submitter {
         return open;
     }
 
+    void onPresent(int newRoles) {
+        roles = newRoles;
+    }
+
+    void onHeard(long nowNanos) {
+        heardNanos = nowNanos;
+    }
+
+    /** Whether it runs on a node with this role, and is in touch. A link that has been cut may stay open for long. */
+    boolean isPresentAs(NodeRole role, long nowNanos) {
+        return (roles & 1 << role.ordinal()) != 0 && nowNanos - heardNanos < PRESENT_NANOS;
+    }
+
     void onStranded(long nowNanos) {
+        if (!isComplaining(nowNanos)) {
+            strandedSinceNanos = nowNanos;
+        }
         complained = true;
         complainedNanos = nowNanos;
     }
 
+    /** One that is back from a partition complains for a moment, until it has found the leader too. */
     boolean isStranded(long nowNanos) {
+        return isComplaining(nowNanos) && complainedNanos - strandedSinceNanos >= 2 * IngressFrames.STRANDED_PERIOD_NANOS;
+    }
+
+    private boolean isComplaining(long nowNanos) {
         return complained && nowNanos - complainedNanos < 3 * IngressFrames.STRANDED_PERIOD_NANOS;
     }
 

@@ -1,21 +1,40 @@
 package meridian.sequencer.intake;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The time that a leader stamps: its monotonic clock, set by a majority of the members' wall clocks. One wild clock is
- * outvoted; with no majority, time runs on from the last agreement. Every member keeps one, ready to lead.
+ * outvoted; with no majority, time runs on. Every member keeps one, ready to lead.
  *
- * <p>A clock is given as its <em>offset</em>: its wall time less this member's monotonic time.
+ * <p>Venue time never goes back, so after a wrong step forward it would stand still until the world had caught up. A shared
+ * time server can mislead a majority, so a long step is not taken until an operator accepts it.
+ *
+ * <p>A clock is given as its <em>offset</em>: its time less this member's monotonic time. Any thread may call.
  */
 public final class VenueClock {
     /** Clocks this close together agree. */
     static final long TOLERANCE_NANOS = 250_000_000;
 
-    private long offsetNanos;
-    private volatile long ownErrorNanos;
+    static final long LONGEST_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** The own clock stands in until the first agreement, which comes with the survey that any leader needs. */
+    /** When every member has restarted, no monotonic clock has measured the outage. */
+    static final long LONGEST_OUTAGE_NANOS = TimeUnit.DAYS.toNanos(1);
+
+    /** What the time rests on, weakest first. */
+    public enum Basis {
+        OWN_CLOCK,
+        /** It runs on from the newest entry, so it is behind by any outage since. */
+        LOG,
+        AGREEMENT
+    }
+
+    private volatile long offsetNanos;
+    private volatile Basis basis = Basis.OWN_CLOCK;
+    private volatile long ownErrorNanos;
+    private volatile long refusedStepNanos;
+
+    /** The own clock stands in only until there is anything better. */
     public VenueClock(long ownOffsetNanos) {
         offsetNanos = ownOffsetNanos;
     }
@@ -24,22 +43,82 @@ public final class VenueClock {
         return monotonicNanos + offsetNanos;
     }
 
-    /** @param peerOffsetsNanos of the other members, as last heard */
-    public void adjust(long ownOffsetNanos, long[] peerOffsetsNanos, int members) {
+    public Basis basis() {
+        return basis;
+    }
+
+    /** An entry has been stamped with this time, so it is no earlier now. */
+    public synchronized void onStamped(long stampOffsetNanos) {
+        if (basis == Basis.OWN_CLOCK) {
+            offsetNanos = stampOffsetNanos;
+            basis = Basis.LOG;
+        } else if (stampOffsetNanos > offsetNanos) {
+            offsetNanos = stampOffsetNanos;
+        }
+    }
+
+    /** A member that has seen no agreement since its start goes by the venue time of a peer that knows better. */
+    public synchronized void onPeer(long venueOffsetNanos, Basis peerBasis) {
+        if (peerBasis == Basis.LOG && basis != Basis.AGREEMENT) {
+            onStamped(venueOffsetNanos);
+        } else if (peerBasis.compareTo(basis) > 0) {
+            offsetNanos = venueOffsetNanos;
+            basis = peerBasis;
+        }
+    }
+
+    /** @param peerOffsetsNanos the wall clocks of the other members, as last heard */
+    public synchronized void adjust(long ownOffsetNanos, long[] peerOffsetsNanos, int members) {
         long[] offsets = Arrays.copyOf(peerOffsetsNanos, peerOffsetsNanos.length + 1);
         offsets[peerOffsetsNanos.length] = ownOffsetNanos;
         Arrays.sort(offsets);
         long median = offsets[(offsets.length - 1) / 2];
         int majority = members / 2 + 1;
         if (agreeing(offsets, ownOffsetNanos) >= majority) {
-            offsetNanos = ownOffsetNanos;
-        } else if (agreeing(offsets, median) >= majority || offsets.length >= Math.max(members, 3)) {
-            offsetNanos = median;
+            stepTo(ownOffsetNanos);
+        } else if (agreeing(offsets, median) >= majority) {
+            stepTo(median);
+        } else {
+            refusedStepNanos = 0;
+            if (basis == Basis.OWN_CLOCK && offsets.length >= Math.max(members, 3)) {
+                offsetNanos = median; // A new cluster has to begin somewhere.
+            }
         }
         ownErrorNanos = ownOffsetNanos - offsetNanos;
     }
 
-    /** How far this member's wall clock is ahead of venue time. Any thread may ask. */
+    private void stepTo(long agreedOffsetNanos) {
+        long stepNanos = agreedOffsetNanos - offsetNanos;
+        long longestNanos = basis == Basis.LOG ? LONGEST_OUTAGE_NANOS : LONGEST_STEP_NANOS;
+        boolean credible = basis == Basis.OWN_CLOCK || (-LONGEST_STEP_NANOS <= stepNanos && stepNanos <= longestNanos);
+        refusedStepNanos = credible ? 0 : stepNanos;
+        if (credible) {
+            offsetNanos = agreedOffsetNanos;
+            basis = Basis.AGREEMENT;
+        }
+    }
+
+    /** How far a majority of clocks is ahead of venue time, if that is too far to follow; otherwise 0. */
+    public long refusedStepNanos() {
+        return refusedStepNanos;
+    }
+
+    /** An operator says that the clocks are right. Returns the step. The other members learn of it from the stamps. */
+    public synchronized long acceptStep() {
+        long stepNanos = refusedStepNanos;
+        if (stepNanos <= 0) {
+            throw new IllegalStateException(
+                    stepNanos == 0
+                            ? "no majority of clocks is waiting to be followed"
+                            : "the clocks are behind venue time, which never goes back");
+        }
+        offsetNanos += stepNanos;
+        basis = Basis.AGREEMENT;
+        refusedStepNanos = 0;
+        return stepNanos;
+    }
+
+    /** How far this member's wall clock is ahead of venue time. */
     public long ownErrorNanos() {
         return ownErrorNanos;
     }

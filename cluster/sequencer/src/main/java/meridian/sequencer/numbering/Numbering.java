@@ -4,6 +4,7 @@ import meridian.platform.LoginTickets;
 import meridian.protocol.RecordKind;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
+import meridian.stream.block.RecordCursor;
 import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 
@@ -12,8 +13,11 @@ import org.agrona.DirectBuffer;
  * depends on nothing but the entries, so every sequencer makes the same blocks.
  */
 public final class Numbering {
-    /** The longest-silent submitter is forgotten for a new one. It would have to sleep through this many starts. */
-    static final int MAX_SUBMITTERS = 4096;
+    /**
+     * For each node. Its longest-silent submitter is forgotten for a new one of its own, so that nothing which other nodes do
+     * while it sleeps can have a batch numbered twice.
+     */
+    static final int MAX_SUBMITTERS = 8192;
 
     private static final long LOGGED_IN = 1;
     private static final int HOLDER_SHIFT = 40;
@@ -67,6 +71,38 @@ public final class Numbering {
         return finished;
     }
 
+    /**
+     * Goes on with a block whose entry is lost. Its records say what it did to the sessions, but not from which batches they
+     * came. False if it does not follow the last.
+     */
+    public boolean adopt(Block next) {
+        if (next.firstSequence() != sequence + 1 || next.previousDigest() != digest) {
+            return false;
+        }
+        new RecordCursor()
+                .open(next, next.firstSequence())
+                .deliver((number, time, kind, writerId, payload, offset, length) -> redo(kind, writerId), Long.MAX_VALUE);
+        sequence = next.lastSequence();
+        digest = next.digest();
+        timeNanos = Math.max(timeNanos, next.timeNanos());
+        retainFrom = Math.max(retainFrom, next.retainFrom());
+        fingerprint = Table.mix(fingerprint, digest);
+        return true;
+    }
+
+    private void redo(RecordKind kind, int sessionId) {
+        if (kind == RecordKind.TICK || kind == RecordKind.SERVICE) {
+            return;
+        }
+        int row = sessions.find(sessionId) == Table.ABSENT ? sessions.add(sessionId) : sessions.find(sessionId);
+        long epoch = (int) (sessions.first(row) >> 1);
+        switch (kind) {
+            case REQUEST -> sessions.set(row, sessions.first(row), sessions.second(row) + 1);
+            case LOGIN -> sessions.set(row, (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
+            default -> sessions.set(row, epoch << 1, sessions.second(row));
+        }
+    }
+
     private boolean isFirstCopy(long submitter, long number) {
         int row = submitters.find(submitter);
         if (row == Table.ABSENT) {
@@ -79,14 +115,18 @@ public final class Numbering {
     }
 
     private int rowForNew(long submitter) {
-        if (submitters.rows() < MAX_SUBMITTERS) {
-            return submitters.add(submitter);
-        }
-        int quietest = 0;
-        for (int row = 1; row < MAX_SUBMITTERS; row++) {
-            if (submitters.second(row) < submitters.second(quietest)) {
-                quietest = row;
+        int ofNode = 0;
+        int quietest = Table.ABSENT;
+        for (int row = 0; row < submitters.rows(); row++) {
+            if (Batch.nodeOf(submitters.key(row)) == Batch.nodeOf(submitter)) {
+                ofNode++;
+                if (quietest == Table.ABSENT || submitters.second(row) < submitters.second(quietest)) {
+                    quietest = row;
+                }
             }
+        }
+        if (ofNode < MAX_SUBMITTERS) {
+            return submitters.add(submitter);
         }
         submitters.rekey(quietest, submitter);
         return quietest;

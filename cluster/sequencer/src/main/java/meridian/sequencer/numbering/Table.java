@@ -59,6 +59,10 @@ final class Table {
         return rows;
     }
 
+    long key(int row) {
+        return cells[row * CELLS_PER_ROW];
+    }
+
     long first(int row) {
         return cells[row * CELLS_PER_ROW + 1];
     }

@@ -2,6 +2,7 @@ package meridian.sequencer.raft;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -12,7 +13,7 @@ final class LogReads {
     private LogReads() {}
 
     /** Looks from the newest entry back. */
-    static boolean holdsInput(RaftLog log, Predicate<ByteBuffer> wanted) {
+    static Optional<ByteBuffer> newestInput(RaftLog log, Predicate<ByteBuffer> wanted) {
         for (long index = log.getNextIndex() - 1; index >= Math.max(0, log.getStartIndex()); index--) {
             LogEntryProto entry = entry(log, index);
             if (entry == null) {
@@ -20,10 +21,10 @@ final class LogReads {
             }
             ByteBuffer input = Committed.of(entry).input();
             if (input != null && wanted.test(input)) {
-                return true;
+                return Optional.of(input);
             }
         }
-        return false;
+        return Optional.empty();
     }
 
     /** Null if the entry or the log has gone. Throws if the disk has damaged it, which a restart repairs. */

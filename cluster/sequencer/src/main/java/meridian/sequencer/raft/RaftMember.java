@@ -9,12 +9,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.platform.Node;
+import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 
@@ -48,6 +50,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private volatile RatisServer server;
     private volatile boolean markedLost;
     private volatile boolean closed;
+    private volatile long stampAtOpeningNanos;
     private long announcedIndex;
     private long caughtUpIndex = Long.MAX_VALUE;
     private long markForcedNanos;
@@ -147,7 +150,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         Opener.Opened result = opener.open(base.get(), synced.index());
         opened = result.server();
         files.forceDirectories();
-        if (old == null && remembered.isPresent() && !LogReads.holdsInput(opened.log(), remembered.get())) {
+        if (old == null && remembered.isPresent() && LogReads.newestInput(opened.log(), remembered.get()).isEmpty()) {
             // After a power cut, a busy stream may remember more than the mark does.
             files.markLost();
             node.admin().event("damage", 0, "the Raft log ends at " + opened.last() + ", short of its own stream");
@@ -158,6 +161,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
         RaftLog log = opened.log();
+        stampAtOpeningNanos = LogReads.newestInput(log, input -> input.remaining() >= Entry.HEADER_BYTES)
+                .map(input -> Entry.timeNanos(new UnsafeBuffer(input, input.position(), input.remaining())))
+                .orElse(0L);
         synced.set(log.getFlushIndex());
         RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(log, wakeCommitThread));
         opened.beforeFlush(() -> {
@@ -303,6 +309,11 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     /** For the consensus thread, at each survey. */
     public void watchDisk(RatisServer open, long nowNanos) {
         disk.review(open.last().index(), open.flushedIndex(), nowNanos);
+    }
+
+    /** The time in the newest entry that the log held when it was opened, or 0. */
+    public long stampAtOpeningNanos() {
+        return stampAtOpeningNanos;
     }
 
     public boolean isDiskStuck() {

@@ -14,6 +14,7 @@ import org.agrona.CloseHelper;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -142,6 +143,12 @@ public final class RatisServer implements AutoCloseable {
             }
         }
         return last;
+    }
+
+    /** An entry as it would be if it were committed; null if the log does not hold it. May read the disk. */
+    public Committed asIfCommitted(long index) {
+        LogEntryProto entry = LogReads.entry(log(), index);
+        return entry == null ? null : Committed.of(entry);
     }
 
     public Membership membership() {

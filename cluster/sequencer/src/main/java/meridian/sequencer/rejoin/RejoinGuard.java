@@ -98,6 +98,9 @@ public final class RejoinGuard {
             waitingFor = "sequencers " + silent + ": without them nobody can show that its disk is not an old one";
             return false;
         }
+        if (!leaderHeard && !relaysHoldNothingMore(reports)) {
+            return false;
+        }
         // Beside a log with entries, an empty disk that has not yet taken part is no founder, whatever it was told.
         boolean isNew = mostAdvanced(reports).last().equals(Position.NONE);
         List<Integer> intact = ids(
@@ -107,6 +110,22 @@ public final class RejoinGuard {
         if (!membership.isMajority(intact)) {
             waitingFor = "an operator: only sequencers " + intact + " have their data, so acknowledged orders may be"
                     + " missing. A new cluster has to be started as one";
+            return false;
+        }
+        return true;
+    }
+
+    /** Old disks, and damage that passes for a torn tail, show only in that a relay has seen more. */
+    private boolean relaysHoldNothingMore(List<Report> reports) {
+        Position best = mostAdvanced(reports).last();
+        List<Integer> behind = ids(reports, report -> report.last().equals(best) && report.is(Flag.RELAY_AHEAD));
+        if (!behind.isEmpty()) {
+            waitingFor = "an operator: a relay holds records beyond the best log, which is that of sequencer "
+                    + behind.get(0) + ". `meridian put-back` on that one restores them";
+            return false;
+        }
+        if (ids(reports, report -> report.last().equals(best) && !report.is(Flag.RELAYS_UNCHECKED)).isEmpty()) {
+            waitingFor = "the relays to say how far the stream went";
             return false;
         }
         return true;

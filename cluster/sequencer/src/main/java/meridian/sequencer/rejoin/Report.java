@@ -10,6 +10,8 @@ import meridian.sequencer.peer.Lives;
  *
  * @param last the end of the log that it really holds
  * @param epochNanos its wall clock
+ * @param venueNanos the time that it would stamp
+ * @param reach how well submitters reach it. More is better
  * @param fingerprint its fingerprint at the index that the question named, or {@link #NO_FINGERPRINT}
  * @param lives nothing that an earlier life than these has sent can change its term or log any more
  */
@@ -20,6 +22,8 @@ public record Report(
         Membership membership,
         Set<Flag> flags,
         long epochNanos,
+        long venueNanos,
+        long reach,
         long fingerprint,
         Lives lives) {
     public static final long NO_FINGERPRINT = 0;
@@ -37,14 +41,22 @@ public record Report(
         LEADERLESS,
         /** Its stream is up to date and undisputed, so it would make a good leader. */
         CURRENT,
-        /** Most of the submitters that reach it say that they reach no leader. */
+        /** Of some role, most of the submitters that reach it say that they reach no leader. */
         BETTER_REACHED,
         /** It could do without the leader: it makes a majority with the followers that answer it promptly. */
         WELL_LINKED,
         /** In the last few seconds it has given up the lead because its link was slow. */
         LED_SLOWLY,
         /** Entries have waited for its disk for a second, and none has been written. */
-        DISK_STUCK
+        DISK_STUCK,
+        /** A majority of clocks has set its venue time, or that of the peer from which it took it. */
+        TIME_AGREED,
+        /** Its venue time runs on from a log's newest entry. */
+        TIME_FROM_LOG,
+        /** It has not compared the present end of its log with the relays, which it does only while nobody leads. */
+        RELAYS_UNCHECKED,
+        /** A relay holds records that its log would not give. */
+        RELAY_AHEAD
     }
 
     public boolean is(Flag flag) {
@@ -58,12 +70,13 @@ public record Report(
 
     public byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(
-                2 * Integer.BYTES + 5 * Long.BYTES + membership.encodedBytes() + lives.encodedBytes());
+                2 * Integer.BYTES + 7 * Long.BYTES + membership.encodedBytes() + lives.encodedBytes());
         out.putInt(id).putLong(term);
         last.encode(out);
         membership.encode(out);
         out.putInt(flags.stream().mapToInt(flag -> 1 << flag.ordinal()).sum());
-        return lives.encode(out.putLong(epochNanos).putLong(fingerprint)).array();
+        out.putLong(epochNanos).putLong(venueNanos).putLong(reach);
+        return lives.encode(out.putLong(fingerprint)).array();
     }
 
     public static Report decode(byte[] bytes) {
@@ -74,6 +87,8 @@ public record Report(
                 Position.decode(in),
                 Membership.decode(in),
                 decodeFlags(in.getInt()),
+                in.getLong(),
+                in.getLong(),
                 in.getLong(),
                 in.getLong(),
                 Lives.decode(in));

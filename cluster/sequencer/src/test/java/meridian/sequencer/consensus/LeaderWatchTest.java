@@ -67,6 +67,8 @@ class LeaderWatchTest implements Candidacy {
                 new Membership(List.of(1, 2, 3), List.of()),
                 Set.of(Flag.SURVEYED, Flag.TRUSTED, flag),
                 0,
+                0,
+                0,
                 Report.NO_FINGERPRINT,
                 Lives.UNKNOWN);
     }

@@ -68,6 +68,14 @@ class LinkWatchTest {
     }
 
     @Test
+    void aLeaderThatIsShortOfProcessorTimeDoesNotBlameItsLink() {
+        for (int turns = 0; turns < 50; turns++) {
+            nowMillis += 150;
+            assertThat(blamesWithin(SURVEY_MILLIS, PROMPTLY, PROMPTLY)).isFalse();
+        }
+    }
+
+    @Test
     void aLeaderWithItsPredecessorsTroubleStaysUntilThatHasPassed() {
         peers.get(2).flags.add(Flag.LED_SLOWLY);
         assertThat(blamesWithin(2_000, SLOWLY, SLOWLY)).isFalse();
@@ -129,7 +137,7 @@ class LinkWatchTest {
     private List<Report> askedSince(long nanos) {
         return peers.keySet().stream()
                 .filter(id -> peers.get(id).answeredQuestionMillis * MILLI >= nanos)
-                .map(id -> new Report(id, 1, Position.NONE, THREE, peers.get(id).flags, 0, 0, null))
+                .map(id -> new Report(id, 1, Position.NONE, THREE, peers.get(id).flags, 0, 0, 0, 0, null))
                 .toList();
     }
 }

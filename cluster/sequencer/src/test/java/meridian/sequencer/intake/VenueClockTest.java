@@ -6,6 +6,8 @@ import org.junit.jupiter.api.Test;
 
 class VenueClockTest {
     private static final long HOUR = 3_600_000_000_000L;
+    private static final long SECOND = HOUR / 3_600;
+    private static final long DAY = 24 * HOUR;
     private static final long RIGHT = 1_000;
 
     @Test
@@ -27,5 +29,58 @@ class VenueClockTest {
         VenueClock clock = new VenueClock(RIGHT);
         clock.adjust(RIGHT + HOUR, new long[] {RIGHT + HOUR + 9}, 3);
         assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + HOUR + 5);
+    }
+
+    @Test
+    void whenNoTwoClocksAgreeTimeRunsOn() {
+        VenueClock clock = agreed();
+
+        clock.adjust(RIGHT, new long[] {RIGHT + 5 * SECOND, RIGHT + 400 * DAY}, 3);
+
+        assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + 5);
+    }
+
+    @Test
+    void aMisledMajorityNeitherThrowsTimeAheadNorStopsIt() {
+        VenueClock clock = agreed();
+
+        for (long error : new long[] {30 * DAY, -30 * DAY, HOUR}) {
+            clock.adjust(RIGHT, new long[] {RIGHT + error, RIGHT + error}, 3);
+            assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + 5);
+        }
+
+        assertThat(clock.acceptStep()).isEqualTo(HOUR);
+        assertThat(clock.timeNanos(5)).isEqualTo(RIGHT + HOUR + 5);
+    }
+
+    @Test
+    void aRestartedMemberWithAWildClockGoesByTheLogAndThenByAPeer() {
+        VenueClock clock = new VenueClock(RIGHT + 30 * DAY);
+
+        clock.onStamped(RIGHT - HOUR);
+        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - HOUR);
+
+        clock.onPeer(RIGHT, VenueClock.Basis.AGREEMENT);
+        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
+    }
+
+    @Test
+    void afterAColdStartAnOutageOfHoursIsBelievedAndOneOfAMonthIsNot() {
+        VenueClock clock = new VenueClock(RIGHT);
+        clock.onStamped(RIGHT - 5 * HOUR);
+
+        clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT + 30 * DAY}, 3);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - 5 * HOUR);
+
+        clock.adjust(RIGHT, new long[] {RIGHT}, 3);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
+    }
+
+    private static VenueClock agreed() {
+        VenueClock clock = new VenueClock(RIGHT);
+        clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
+        return clock;
     }
 }

@@ -62,12 +62,25 @@ class NumberingTest {
         for (long submitter = 1; submitter <= Numbering.MAX_SUBMITTERS; submitter++) {
             apply(false, 0, batch(submitter, 1, service));
         }
-        apply(false, 0, batch(1, 2, service), batch(-1, 1, service));
+        apply(false, 0, batch(1, 2, service), batch(Numbering.MAX_SUBMITTERS + 1, 1, service));
 
-        assertThat(apply(false, 0, batch(1, 2, service), batch(3, 1, service), batch(-1, 1, service)))
+        assertThat(apply(false, 0, batch(1, 2, service), batch(3, 1, service), batch(Numbering.MAX_SUBMITTERS + 1, 1, service)))
                 .isEmpty();
         assertThat(numbering.state().submitters()).hasSize(Numbering.MAX_SUBMITTERS * Table.CELLS_PER_ROW);
         assertThat(numbering.state().isIntact()).isTrue();
+    }
+
+    @Test
+    void aSleepingNodesBatchIsNumberedOnceHoweverManySubmittersOtherNodesStart() {
+        Input service = new Input(RecordKind.SERVICE, 7, 0, 0);
+        long sleeper = 7L << 54;
+        assertThat(apply(false, 0, batch(sleeper, 1, service))).hasSize(1);
+
+        for (long submitter = 1; submitter <= 2 * Numbering.MAX_SUBMITTERS; submitter++) {
+            apply(false, 0, batch(8L << 54 | submitter, 1, service));
+        }
+
+        assertThat(apply(false, 0, batch(sleeper, 1, service))).isEmpty();
     }
 
     @Test

@@ -123,6 +123,11 @@ public final class Batch {
         return buffer.getLong(batch + NUMBER);
     }
 
+    /** The ID of the node on which a submitter runs. */
+    public static int nodeOf(long submitter) {
+        return (int) (submitter >>> SUBMITTER_NODE_SHIFT);
+    }
+
     public static long releaseBefore(DirectBuffer buffer, int batch) {
         return buffer.getLong(batch + RELEASE_BEFORE);
     }

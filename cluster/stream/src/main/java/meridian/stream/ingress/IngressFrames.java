@@ -21,6 +21,7 @@ public final class IngressFrames {
     /** A submitter that hears no leader says so at least this often. */
     public static final long STRANDED_PERIOD_NANOS = 50_000_000;
 
+    private static final int PRESENT_BYTES = 4;
     private static final int OPEN_BYTES = 8;
     private static final int STATUS_BYTES = 24;
 
@@ -34,6 +35,24 @@ public final class IngressFrames {
     /** Tells a sequencer that does not lead that the submitter can hear it, but no leader. */
     public void sendStranded(Link link) {
         sendOpen(link, NO_REIGN);
+    }
+
+    /**
+     * Answers a status, so that each sequencer knows who could use it as a leader.
+     *
+     * @param roles a bit for each of the node's roles, by ordinal
+     */
+    public void sendPresent(Link link, int roles) {
+        frame.putInt(0, roles);
+        link.send(frame, 0, PRESENT_BYTES);
+    }
+
+    public static boolean isPresent(int length) {
+        return length == PRESENT_BYTES;
+    }
+
+    public static int roles(DirectBuffer present, int offset) {
+        return present.getInt(offset);
     }
 
     /** @param committedBatch the link's batches up to this one are on a majority of disks */

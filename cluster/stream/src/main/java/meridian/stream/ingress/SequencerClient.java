@@ -35,6 +35,7 @@ public final class SequencerClient implements Ingress {
     private final Clock clock;
     private final int nodeId;
     private final boolean frontEnd;
+    private final int roles;
     private final Outbox outbox;
     private final Connection[] connections;
     private final IngressFrames frames = new IngressFrames();
@@ -51,6 +52,7 @@ public final class SequencerClient implements Ingress {
         clock = node.clock();
         nodeId = node.config().id();
         frontEnd = node.config().isFrontEnd();
+        roles = node.config().roles().stream().mapToInt(role -> 1 << role.ordinal()).sum();
         long instance = INSTANCES.incrementAndGet() & 0x3F_FFFF;
         outbox = new Outbox((long) nodeId << Batch.SUBMITTER_NODE_SHIFT
                 | instance << 32
@@ -194,12 +196,14 @@ public final class SequencerClient implements Ingress {
         private Link link;
         private long heardNanos;
         private long dialNanos;
+        private long answeredNanos;
         /** Whether it has said on this link that it does not lead. */
         private boolean follows;
 
         Connection(InetSocketAddress address, long nowNanos) {
             this.address = address;
             dialNanos = nowNanos;
+            answeredNanos = nowNanos - PATIENCE_NANOS;
         }
 
         void maintain(long nowNanos) {
@@ -228,6 +232,7 @@ public final class SequencerClient implements Ingress {
         public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
             heardNanos = clock.nanoTime();
             if (IngressFrames.isStatus(length)) {
+                sayPresent(from);
                 onStatus(
                         this,
                         IngressFrames.reign(frame, offset),
@@ -235,6 +240,14 @@ public final class SequencerClient implements Ingress {
                         IngressFrames.committedBatch(frame, offset));
             } else {
                 hangUp(heardNanos);
+            }
+        }
+
+        private void sayPresent(Link on) {
+            if (heardNanos - answeredNanos >= IngressFrames.STATUS_PERIOD_NANOS * 3 / 4) {
+                answeredNanos = heardNanos;
+                frames.sendPresent(on, roles);
+                on.flush();
             }
         }
 

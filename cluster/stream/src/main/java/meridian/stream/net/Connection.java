@@ -19,6 +19,7 @@ public abstract class Connection implements LinkHandler, AutoCloseable {
     private final InetSocketAddress address;
     private Link link;
     private boolean open;
+    private boolean turnedAway;
     private long heardNanos;
 
     protected Connection(Clock clock, Network network, InetSocketAddress address) {
@@ -58,6 +59,11 @@ public abstract class Connection implements LinkHandler, AutoCloseable {
         return open;
     }
 
+    /** Whether the last attempt was refused, as it is where nothing listens. */
+    public final boolean wasTurnedAway() {
+        return turnedAway;
+    }
+
     /** Only while open. */
     protected final Link link() {
         return link;
@@ -67,6 +73,7 @@ public abstract class Connection implements LinkHandler, AutoCloseable {
     public final void onOpen(Link opened) {
         if (opened == link) {
             open = true;
+            turnedAway = false;
             heardNanos = clock.nanoTime();
             opened(heardNanos);
         }
@@ -83,6 +90,7 @@ public abstract class Connection implements LinkHandler, AutoCloseable {
     @Override
     public final void onClose(Link closed, String reason) {
         if (closed == link) {
+            turnedAway = !open;
             close();
         }
     }

@@ -119,6 +119,8 @@ public final class SimulatedConsensus implements Duty {
                 seat.membership(),
                 Set.of(),
                 epochNanos,
+                0,
+                0,
                 fingerprint,
                 peers.roll().lives());
         question.answer(report.encode()).sendOn(link);

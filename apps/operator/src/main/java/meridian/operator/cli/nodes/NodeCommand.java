@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import meridian.operator.OperatorException;
 import meridian.operator.Roles;
@@ -62,6 +63,11 @@ public final class NodeCommand extends ClusterCommand {
         node.admin().fact("build", () -> build);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("{} starts: build {} on Java {}", name, build, Runtime.version());
+        if (DataFormat.isDamaged(config.directory())) {
+            node.diskRoom().await();
+            Path aside = DataFormat.setAside(config.directory(), System.currentTimeMillis());
+            node.admin().event("damage", 0, "its 'format' file is damaged, so it starts empty. Its files are in " + aside);
+        }
         if (Files.isWritable(config.directory())) {
             DataFormat.mark(config.directory(), node.diskRoom());
         } else {

@@ -134,4 +134,38 @@ public final class SequencerCommands {
             return 0;
         }
     }
+
+    @Command(
+            name = "put-back",
+            description = "Restore to the sequencers the records that they have lost and a relay still holds.",
+            footer = {"", "'meridian status' names the sequencer. Follow the runbook for a lost quorum."})
+    public static final class PutBack extends ClusterCommand {
+        @Parameters(paramLabel = "SEQUENCER", description = "The one with the best log.")
+        private String name;
+
+        @Option(names = "--reason", required = true, description = "For the audit trail.")
+        private String reason;
+
+        @Override
+        public Integer call() {
+            Cluster cluster = target.cluster();
+            JsonNode result = cluster.action(cluster.node(name), "put-back", Map.of("reason", reason));
+            out().printf("%s holds every record up to %d again.%n", name, result.path("sequence").asLong());
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "accept-time",
+            description = "Move venue time forward to the sequencers' clocks, when they are too far ahead for it to follow.",
+            footer = {"", "This cannot be undone. Check the clocks against the real time first."})
+    public static final class AcceptTime extends ClusterCommand {
+        @Override
+        public Integer call() {
+            Cluster cluster = target.cluster();
+            JsonNode result = cluster.action(cluster.awaitLeader(ELECTION_PATIENCE).node(), "accept-time", Map.of());
+            out().printf("Venue time has moved %d s forward.%n", result.path("step_s").asLong());
+            return 0;
+        }
+    }
 }

@@ -1,0 +1,86 @@
+package meridian.sequencer.apply;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.net.Network;
+import meridian.sequencer.numbering.Numbering;
+import meridian.sequencer.numbering.NumberingState;
+import meridian.sequencer.raft.CommittedLog;
+import meridian.sequencer.rejoin.Position;
+import meridian.stream.block.Block;
+import meridian.stream.net.StreamReader;
+
+/**
+ * Takes a relay's stream for history, at an operator's word. The records give the session table, and with it a checkpoint
+ * that lies beyond every member's log. So this member wins the next election, and the others fetch that checkpoint as they
+ * would after any long absence. Every method blocks.
+ */
+public final class PutBack {
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long INSTALLING_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long POLL_NANOS = 1_000_000;
+
+    private final Numbering numbering;
+    private boolean broken;
+
+    private PutBack(NumberingState start) {
+        numbering = new Numbering(start);
+    }
+
+    /** Changes nothing. */
+    public static Checkpoint rebuild(Node node, RelayCheck.Finding finding, Checkpoint own) throws IOException {
+        LogEnd end = finding.end();
+        NodeConfig relay = finding.relay().orElseThrow();
+        // The log's end knows more batches than the checkpoint, but may hold entries that were never committed.
+        for (NumberingState start : List.of(end.state(), own.state())) {
+            Optional<NumberingState> state = new PutBack(start).follow(node, relay, finding.relaySequence());
+            if (state.isPresent()) {
+                Position beyond = new Position(Math.max(1, end.position().term()), end.position().index() + 2);
+                return new Checkpoint(beyond, end.membership(), state.get());
+            }
+        }
+        throw new IOException(relay.name() + " does not hold the records that follow " + own.state().sequence()
+                + ", where this sequencer's checkpoint is, or holds another history");
+    }
+
+    private Optional<NumberingState> follow(Node node, NodeConfig relay, long lastSequence) throws IOException {
+        if (numbering.sequence() >= lastSequence) {
+            return Optional.empty();
+        }
+        try (Network network = node.newNetwork();
+                StreamReader reader = new StreamReader(
+                        node.clock(), network, List.of(relay.peerAddress()), numbering.sequence() + 1, this::onBlock)) {
+            long heardNanos = node.clock().nanoTime();
+            while (numbering.sequence() < lastSequence && !broken && !reader.gone()) {
+                long nowNanos = node.clock().nanoTime();
+                if (reader.doWork(nowNanos) > 0) {
+                    heardNanos = nowNanos;
+                } else if (nowNanos - heardNanos > SILENCE_NANOS) {
+                    throw new IOException(relay.name() + " does not send record " + reader.nextSequence());
+                }
+                network.poll(heardNanos == nowNanos ? 0 : POLL_NANOS);
+            }
+        }
+        return numbering.sequence() >= lastSequence ? Optional.of(numbering.state()) : Optional.empty();
+    }
+
+    private void onBlock(Block block) {
+        broken = broken || !numbering.adopt(block);
+    }
+
+    public static void install(Node node, Applier applier, CommittedLog raft, Checkpoint rebuilt) throws IOException {
+        applier.carryOnFrom(rebuilt);
+        long startNanos = node.clock().nanoTime();
+        while (raft.last().isBefore(rebuilt.position())) {
+            if (node.clock().nanoTime() - startNanos > INSTALLING_NANOS) {
+                throw new IOException("not done yet: it goes on fetching the stream, and its status says how far it is");
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+    }
+}

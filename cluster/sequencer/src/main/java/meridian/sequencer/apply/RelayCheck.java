@@ -1,0 +1,129 @@
+package meridian.sequencer.apply;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
+import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.rejoin.Position;
+import meridian.stream.block.Block;
+import meridian.stream.net.Feed;
+import meridian.stream.net.Source;
+
+/**
+ * Asks the relays how far the stream went, while no leader has survived to say so. A relay holds only what was committed, so
+ * one that is beyond the best log proves a loss that the sequencers' disks may not show. No relay has to be up. The consensus
+ * thread reviews; any thread may ask for the finding.
+ */
+public final class RelayCheck {
+    /** An ordinary election, or a restart beside a leader, is over before anything is done. */
+    private static final long QUIET_NANOS = 100_000_000;
+
+    /** For a relay that neither answers nor refuses the connection. */
+    private static final long PATIENCE_NANOS = 3_000_000_000L;
+
+    private final Node node;
+    private final Network network;
+    private final CheckpointFile checkpoints;
+    private final List<NodeConfig> relays;
+    private final List<Source> sources = new ArrayList<>();
+    private long neededSinceNanos;
+    private volatile Position checked;
+    private CompletableFuture<Optional<LogEnd>> numbered;
+    private volatile Finding finding;
+
+    /** @param relay the one that is furthest beyond the log, if any is, with {@code relaySequence} its last number */
+    public record Finding(LogEnd end, Optional<NodeConfig> relay, long relaySequence) {
+        public Optional<String> shortfall() {
+            return relay.map(ahead -> ahead.name() + " holds records that this sequencer lacks, up to " + relaySequence
+                    + ", and its own log would end at " + end.state().sequence());
+        }
+    }
+
+    public RelayCheck(Node node, Network network, CheckpointFile checkpoints) {
+        this.node = node;
+        this.network = network;
+        this.checkpoints = checkpoints;
+        relays = node.cluster().nodes(NodeRole.RELAY);
+    }
+
+    /** Empty until every relay has answered or had its time, and again whenever the log's end moves. */
+    public Optional<Finding> findingFor(Position last) {
+        return Optional.ofNullable(finding).filter(found -> found.end().position().equals(last));
+    }
+
+    public void review(RatisServer log, boolean needed, long nowNanos) {
+        Position last = needed ? log.last() : null;
+        if (last == null || !last.equals(checked)) {
+            startOver(last, nowNanos);
+        } else if (nowNanos - neededSinceNanos >= QUIET_NANOS) {
+            number(log, last).ifPresent(end -> compare(end, nowNanos));
+        }
+    }
+
+    private void startOver(Position last, long nowNanos) {
+        checked = last;
+        neededSinceNanos = nowNanos;
+        numbered = null;
+        finding = null;
+        sources.forEach(Source::close);
+        sources.clear();
+    }
+
+    private Optional<LogEnd> number(RatisServer log, Position last) {
+        if (numbered == null || (numbered.isDone() && numbered.join().isEmpty())) {
+            numbered = CompletableFuture.supplyAsync(
+                    () -> LogEnd.of(log, last, checkpoints.newest(), () -> last.equals(checked)), node.background());
+        }
+        return numbered.getNow(Optional.empty());
+    }
+
+    private void compare(LogEnd end, long nowNanos) {
+        if (sources.size() < relays.size()) {
+            neededSinceNanos = nowNanos - QUIET_NANOS;
+            relays.forEach(relay -> sources.add(new Source(node.clock(), network, relay.peerAddress())));
+        }
+        // A relay that was once seen ahead has proved the loss, even if it then dies.
+        Finding worst = finding != null ? finding : new Finding(end, Optional.empty(), 0);
+        boolean allHeard = true;
+        for (int i = 0; i < sources.size(); i++) {
+            Source source = sources.get(i);
+            Comparison comparison = compare(source, end, nowNanos);
+            allHeard &= comparison != Comparison.AWAITED;
+            if (comparison == Comparison.AHEAD && source.lastSequence() > worst.relaySequence()) {
+                worst = new Finding(end, Optional.of(relays.get(i)), source.lastSequence());
+            }
+        }
+        if (allHeard || nowNanos - neededSinceNanos > PATIENCE_NANOS) {
+            finding = worst;
+        }
+    }
+
+    private enum Comparison {
+        AWAITED,
+        NOTHING_MORE,
+        AHEAD
+    }
+
+    private static Comparison compare(Source relay, LogEnd end, long nowNanos) {
+        long sequence = relay.lastSequence();
+        boolean alive = relay.isAlive(nowNanos);
+        // The log may end with entries that were never committed, under numbers that others then took.
+        boolean needsDigest = alive && sequence <= end.state().sequence() && !end.settles(sequence);
+        relay.follow(needsDigest ? Feed.HEADERS : Feed.STATUS, Math.max(1, sequence), nowNanos);
+        if (!alive) {
+            return relay.wasTurnedAway() ? Comparison.NOTHING_MORE : Comparison.AWAITED;
+        } else if (!needsDigest) {
+            return end.settles(sequence) ? Comparison.NOTHING_MORE : Comparison.AHEAD;
+        }
+        Block last = relay.advanceTo(sequence);
+        if (last == null) {
+            return Comparison.AWAITED;
+        }
+        return end.gives(last) ? Comparison.NOTHING_MORE : Comparison.AHEAD;
+    }
+}

@@ -1,0 +1,88 @@
+package meridian.sequencer.consensus;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
+import meridian.platform.Node;
+import meridian.sequencer.intake.VenueClock;
+import meridian.sequencer.intake.VenueClock.Basis;
+import meridian.sequencer.rejoin.Report;
+import meridian.sequencer.rejoin.Report.Flag;
+
+/** Sets the {@link VenueClock} from the survey and the log. The consensus thread reviews; any thread may call the rest. */
+public final class Timekeeper {
+    /** A slow answer makes a clock seem behind by as long as it took. */
+    private static final long SLOWEST_ANSWER_NANOS = 1_000_000_000;
+
+    private final Node node;
+    private final Clock clock;
+    private final VenueClock venueClock;
+    private volatile long faultNanos;
+    private boolean refusing;
+
+    Timekeeper(Node node) {
+        this.node = node;
+        clock = node.clock();
+        venueClock = new VenueClock(ownOffsetNanos());
+    }
+
+    public VenueClock venueClock() {
+        return venueClock;
+    }
+
+    /**
+     * @param answers since the log was opened. An offset does not age
+     * @param stampNanos the latest time known to be in the log, or 0
+     */
+    void review(List<Survey.Heard> answers, List<Integer> voters, long stampNanos) {
+        List<Survey.Heard> usable = answers.stream()
+                .filter(heard -> heard.answeredNanos() - heard.askedNanos() <= SLOWEST_ANSWER_NANOS)
+                .filter(heard -> voters.contains(heard.report().id()))
+                .toList();
+        usable.forEach(heard ->
+                venueClock.onPeer(heard.report().venueNanos() - heard.answeredNanos(), basisOf(heard.report())));
+        if (stampNanos > 0) {
+            venueClock.onStamped(stampNanos - clock.nanoTime());
+        }
+        if (!voters.isEmpty()) {
+            venueClock.adjust(
+                    ownOffsetNanos(),
+                    usable.stream()
+                            .mapToLong(heard -> heard.report().epochNanos() - heard.answeredNanos())
+                            .toArray(),
+                    voters.size());
+        }
+        announceRefusal();
+    }
+
+    private void announceRefusal() {
+        long seconds = TimeUnit.NANOSECONDS.toSeconds(venueClock.refusedStepNanos());
+        if (seconds != 0 && !refusing) {
+            String way = seconds > 0
+                    ? " s ahead of venue time, which runs on. If they are right, `meridian accept-time`"
+                    : " s behind venue time, which runs on";
+            node.admin().event("clock", 0, "a majority of the clocks is " + Math.abs(seconds) + way);
+        }
+        refusing = seconds != 0;
+    }
+
+    private static Basis basisOf(Report peer) {
+        if (peer.is(Flag.TIME_AGREED)) {
+            return Basis.AGREEMENT;
+        }
+        return peer.is(Flag.TIME_FROM_LOG) ? Basis.LOG : Basis.OWN_CLOCK;
+    }
+
+    long wallNanos() {
+        return clock.epochNanos() + faultNanos;
+    }
+
+    private long ownOffsetNanos() {
+        return wallNanos() - clock.nanoTime();
+    }
+
+    /** For fault injection: this member's wall clock reads that much ahead. */
+    public void skew(long offsetNanos) {
+        faultNanos = offsetNanos;
+    }
+}

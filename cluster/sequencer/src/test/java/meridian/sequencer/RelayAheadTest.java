@@ -1,0 +1,152 @@
+package meridian.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import meridian.platform.node.LiveNode;
+import meridian.stream.log.StreamLog;
+import meridian.stream.relay.Relay;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every sequencer that held some acknowledged requests has lost them, and a relay has not. */
+@Timeout(180)
+class RelayAheadTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void anOldDiskAndALostOneAreNoticedAndTheRecordsPutBack() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode relay = startRelay(cluster)) {
+            cluster.trade(100);
+            List<String> members = cluster.names();
+            Path earlier = cluster.copyDisk("sequencer-2");
+            cluster.crash("sequencer-3");
+            tradeAndCrashAll(cluster, relay);
+            cluster.wipe("sequencer-1");
+            cluster.restoreDisk("sequencer-2", earlier);
+
+            startAllAndPutBack(cluster, members);
+
+            goOn(cluster, relay);
+        }
+    }
+
+    @Test
+    void recordsArePutBackInPlaceOfEntriesThatWereNeverCommitted() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode relay = startRelay(cluster)) {
+            cluster.trade(100);
+            List<String> members = cluster.names();
+            List<String> lost = cluster.followers();
+            String survivor = cluster.leader();
+            cluster.isolate(survivor, true);
+            Cluster.pause(1_200); // It logs ticks until it steps down.
+            cluster.crash(survivor);
+            tradeAndCrashAll(cluster, relay);
+            for (String member : lost) {
+                cluster.wipe(member);
+            }
+
+            startAllAndPutBack(cluster, members);
+            overrideAll(cluster);
+
+            goOn(cluster, relay);
+        }
+    }
+
+    @Test
+    void aRelayAloneCanBringBackAllThree() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode relay = startRelay(cluster)) {
+            List<String> members = cluster.names();
+            tradeAndCrashAll(cluster, relay);
+            for (String member : members) {
+                cluster.wipe(member);
+            }
+
+            startAllAndPutBack(cluster, members);
+            overrideAll(cluster);
+
+            goOn(cluster, relay);
+        }
+    }
+
+    @Test
+    void whatTheSurvivorsLogHoldsIsNotSaidToBeLostAlthoughItsStreamLacksIt() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3);
+                LiveNode relay = startRelay(cluster)) {
+            List<String> members = cluster.names();
+            cluster.crash("sequencer-3");
+            tradeAndCrashAll(cluster, relay);
+            FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory("sequencer-1")));
+            cluster.wipe("sequencer-2");
+            cluster.wipe("sequencer-3");
+
+            for (String member : members) {
+                cluster.start(member);
+            }
+            cluster.await("it to say why", () -> cluster.whyNotReady("sequencer-1").contains("an operator"));
+
+            assertThat(cluster.gauge("sequencer-1", "sequence")).isZero();
+            assertThat(cluster.status("sequencer-1")).containsKey("log_ends_at");
+            assertThat(cluster.gauge("sequencer-1", "log_ends_at")).isGreaterThanOrEqualTo(relay.admin().sequence());
+            assertThat(cluster.whyNotReady("sequencer-1")).doesNotContain("relay");
+            overrideAll(cluster);
+            goOn(cluster, relay);
+        }
+    }
+
+    private static LiveNode startRelay(Cluster cluster) throws IOException {
+        LiveNode relay = LiveNode.embedded(cluster.file(), "relay-1");
+        Relay.start(relay);
+        return relay;
+    }
+
+    private static void tradeAndCrashAll(Cluster cluster, LiveNode relay) {
+        cluster.trade(500);
+        cluster.awaitAllApplied();
+        awaitRelay(cluster, relay);
+        cluster.names().forEach(cluster::crash);
+    }
+
+    private static void startAllAndPutBack(Cluster cluster, List<String> members) throws Exception {
+        for (String member : members) {
+            cluster.start(member);
+        }
+        cluster.await("all to wait", () -> {
+            assertThat(cluster.leaders()).isEmpty();
+            return members.stream().allMatch(member -> cluster.whyNotReady(member).contains("put-back"));
+        });
+        String best = "sequencer-" + cluster.whyNotReady(members.get(0)).replaceAll(".*that of sequencer (\\d+).*", "$1");
+        cluster.post(best, "/admin/put-back", Map.of("reason", "disks lost"));
+    }
+
+    private static void overrideAll(Cluster cluster) throws Exception {
+        for (String member : cluster.names()) {
+            cluster.await("it to say why", () -> cluster.whyNotReady(member).contains("have their data"));
+        }
+        for (String member : cluster.names()) {
+            cluster.post(member, "/admin/override", Map.of("reason", "disks lost"));
+        }
+    }
+
+    /** The sessions go on from their last IDs, and the relay takes the new blocks as its own history's. */
+    private static void goOn(Cluster cluster, LiveNode relay) {
+        cluster.trade(500);
+        awaitRelay(cluster, relay);
+        assertThat(relay.haltReason()).isNotDone();
+        cluster.stopAndCheckStreams();
+    }
+
+    private static void awaitRelay(Cluster cluster, LiveNode relay) {
+        long sequence = cluster.gauge(cluster.leader(), "sequence");
+        cluster.await("the relay", () -> relay.admin().sequence() >= sequence);
+    }
+}
