@@ -67,4 +67,4 @@ although two are up, says for whom, and offers `override`. Five members need onl
   and one that arrives *after* the survey.
 - That the survey alone covers votes. R can vote, forget and survey three members that the candidate has not reached yet.
 - That a member could be told "the cluster is new" and skip the survey. The flag now only says that empty disks have
-  lost nothing, so passing it by mistake to a wiped member does no harm.
+  lost nothing, and it ends as soon as the member sees any log (`journal/bugs/D18-new-cluster-on-a-wiped-member.md`).
