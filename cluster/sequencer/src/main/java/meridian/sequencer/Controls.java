@@ -32,7 +32,8 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.gauge(
                 "clock_error_ms",
                 "How far this machine's clock is ahead of venue time",
-                () -> TimeUnit.NANOSECONDS.toMillis(consensus.time().venueClock().ownErrorNanos()));
+                () -> TimeUnit.NANOSECONDS.toMillis(
+                        consensus.time().venueClock().ownErrorNanos()));
         admin.counter("rebuilds", "How often it has replayed after disagreeing with its peers", applier::rebuilds);
         admin.gauge("voters", "How many sequencers vote", () -> memberNames().size());
         admin.fact("fences", applier::fences);
@@ -85,7 +86,8 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         if (!isTakingInput()) {
             throw new IOException("this sequencer is not the leader");
         }
-        long seconds = TimeUnit.NANOSECONDS.toSeconds(consensus.time().venueClock().acceptStep());
+        long seconds =
+                TimeUnit.NANOSECONDS.toSeconds(consensus.time().venueClock().acceptStep());
         node.admin().event("clock", applier.sequence(), "an operator has moved venue time " + seconds + " s forward");
         return Map.of("step_s", seconds);
     }

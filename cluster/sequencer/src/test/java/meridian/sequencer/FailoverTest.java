@@ -94,7 +94,9 @@ class FailoverTest {
             List<String> followers = cluster.followers();
             try (LiveNode most = cluster.cutOff("orders-1", followers.subList(0, 1));
                     LiveNode few = cluster.cutOff("orders-2", List.of(leader, followers.get(1)))) {
-                List<Trader> reached = IntStream.range(3, 8).mapToObj(session -> new Trader(most, session)).toList();
+                List<Trader> reached = IntStream.range(3, 8)
+                        .mapToObj(session -> new Trader(most, session))
+                        .toList();
                 reached.forEach(trader -> trader.send(10));
                 cluster.await("their requests", () -> reached.stream().allMatch(Trader::isAcknowledged));
 
@@ -113,14 +115,17 @@ class FailoverTest {
             for (String member : cluster.names()) {
                 cluster.post(member, "/fault/clock", Map.of("offset_s", "3600"));
             }
-            cluster.await("it to refuse", () -> cluster.status(leader).get("events").toString().contains("accept-time"));
+            cluster.await(
+                    "it to refuse",
+                    () -> cluster.status(leader).get("events").toString().contains("accept-time"));
             assertThat(cluster.gauge(leader, "clock_error_ms")).isGreaterThan(3_500_000);
 
             cluster.post(cluster.leader(), "/admin/accept-time", Map.of());
 
             cluster.await(
                     "all to follow",
-                    () -> cluster.names().stream().allMatch(name -> Math.abs(cluster.gauge(name, "clock_error_ms")) < 1_000));
+                    () -> cluster.names().stream()
+                            .allMatch(name -> Math.abs(cluster.gauge(name, "clock_error_ms")) < 1_000));
         }
     }
 

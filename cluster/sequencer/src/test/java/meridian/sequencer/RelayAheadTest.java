@@ -92,11 +92,13 @@ class RelayAheadTest {
             for (String member : members) {
                 cluster.start(member);
             }
-            cluster.await("it to say why", () -> cluster.whyNotReady("sequencer-1").contains("an operator"));
+            cluster.await(
+                    "it to say why", () -> cluster.whyNotReady("sequencer-1").contains("an operator"));
 
             assertThat(cluster.gauge("sequencer-1", "sequence")).isZero();
             assertThat(cluster.status("sequencer-1")).containsKey("log_ends_at");
-            assertThat(cluster.gauge("sequencer-1", "log_ends_at")).isGreaterThanOrEqualTo(relay.admin().sequence());
+            assertThat(cluster.gauge("sequencer-1", "log_ends_at"))
+                    .isGreaterThanOrEqualTo(relay.admin().sequence());
             assertThat(cluster.whyNotReady("sequencer-1")).doesNotContain("relay");
             overrideAll(cluster);
             goOn(cluster, relay);
@@ -122,9 +124,11 @@ class RelayAheadTest {
         }
         cluster.await("all to wait", () -> {
             assertThat(cluster.leaders()).isEmpty();
-            return members.stream().allMatch(member -> cluster.whyNotReady(member).contains("put-back"));
+            return members.stream()
+                    .allMatch(member -> cluster.whyNotReady(member).contains("put-back"));
         });
-        String best = "sequencer-" + cluster.whyNotReady(members.get(0)).replaceAll(".*that of sequencer (\\d+).*", "$1");
+        String best =
+                "sequencer-" + cluster.whyNotReady(members.get(0)).replaceAll(".*that of sequencer (\\d+).*", "$1");
         cluster.post(best, "/admin/put-back", Map.of("reason", "disks lost"));
     }
 

@@ -61,6 +61,9 @@ class PowerCutTest {
                     .forEach(node -> ports.add(node.peerAddress().getPort()));
             long requests = tradeUntilThePowerIsCut(venue);
 
+            // A witness that still had its snapshot in reserve might fetch nothing.
+            venue.machines(node -> node.config().isReplica() && !node.is(NodeRole.SNAPSHOTTER))
+                    .forEach(Machine::wipe);
             garbling.set(true);
             venue.machines.forEach(Machine::start);
             venue.scheduler.runFor(2 * DELAY_NANOS);

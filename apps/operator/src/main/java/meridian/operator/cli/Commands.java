@@ -88,8 +88,8 @@ public final class Commands {
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
                             SequencerCommands.AcceptTime.class,
- SequencerCommands.PutBack.class,
- SequencerCommands.OverrideGuard.class)),
+                            SequencerCommands.PutBack.class,
+                            SequencerCommands.OverrideGuard.class)),
             new Group("Look back", List.of(HashesCommand.class, ReplayCommand.class)),
             new Group("Measure and check", fromOtherModules()));
 

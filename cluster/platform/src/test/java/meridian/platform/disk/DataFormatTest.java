@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataFormatTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    void aMarkerOfZerosIsDamageAndTheFilesBesideItAreKeptButNotRead(int bytes, @TempDir Path directory) throws IOException {
+    void aMarkerOfZerosIsDamageAndTheFilesBesideItAreKeptButNotRead(int bytes, @TempDir Path directory)
+            throws IOException {
         Files.write(directory.resolve("format"), new byte[bytes]);
         Files.writeString(directory.resolve("checkpoint"), "of some release");
 

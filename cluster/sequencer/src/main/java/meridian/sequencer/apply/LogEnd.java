@@ -34,7 +34,9 @@ public record LogEnd(Position position, Membership membership, NumberingState st
                 return Optional.empty();
             }
             ByteBuffer input = entry.input();
-            Block block = input == null ? null : numbering.apply(new UnsafeBuffer(input, input.position(), input.remaining()));
+            Block block = input == null
+                    ? null
+                    : numbering.apply(new UnsafeBuffer(input, input.position(), input.remaining()));
             if (block != null) {
                 digests.put(block.lastSequence(), block.digest());
             }

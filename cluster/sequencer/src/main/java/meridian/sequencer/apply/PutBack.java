@@ -40,12 +40,13 @@ public final class PutBack {
         for (NumberingState start : List.of(end.state(), own.state())) {
             Optional<NumberingState> state = new PutBack(start).follow(node, relay, finding.relaySequence());
             if (state.isPresent()) {
-                Position beyond = new Position(Math.max(1, end.position().term()), end.position().index() + 2);
+                Position beyond = new Position(
+                        Math.max(1, end.position().term()), end.position().index() + 2);
                 return new Checkpoint(beyond, end.membership(), state.get());
             }
         }
-        throw new IOException(relay.name() + " does not hold the records that follow " + own.state().sequence()
-                + ", where this sequencer's checkpoint is, or holds another history");
+        throw new IOException(relay.name() + " does not hold the records that follow "
+                + own.state().sequence() + ", where this sequencer's checkpoint is, or holds another history");
     }
 
     private Optional<NumberingState> follow(Node node, NodeConfig relay, long lastSequence) throws IOException {
@@ -78,7 +79,8 @@ public final class PutBack {
         long startNanos = node.clock().nanoTime();
         while (raft.last().isBefore(rebuilt.position())) {
             if (node.clock().nanoTime() - startNanos > INSTALLING_NANOS) {
-                throw new IOException("not done yet: it goes on fetching the stream, and its status says how far it is");
+                throw new IOException(
+                        "not done yet: it goes on fetching the stream, and its status says how far it is");
             }
             LockSupport.parkNanos(POLL_NANOS);
         }

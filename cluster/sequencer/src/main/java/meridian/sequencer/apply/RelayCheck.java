@@ -53,7 +53,8 @@ public final class RelayCheck {
 
     /** Empty until every relay has answered or had its time, and again whenever the log's end moves. */
     public Optional<Finding> findingFor(Position last) {
-        return Optional.ofNullable(finding).filter(found -> found.end().position().equals(last));
+        return Optional.ofNullable(finding)
+                .filter(found -> found.end().position().equals(last));
     }
 
     public void review(RatisServer log, boolean needed, long nowNanos) {

@@ -87,7 +87,8 @@ public final class Consensus implements Duty {
         leadership = new Leadership(node, raft, guard, survey, links);
         time = new Timekeeper(node);
         relays = new RelayCheck(node, network, applier.checkpoints());
-        intake = new Intake(leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
+        intake = new Intake(
+                leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);
         network.listen(node.config().serviceAddress(), Wire.PEER, new InputRights(node, intake));
         peers.handle(PeerFrame.Type.SURVEY, this::onSurvey);
     }
@@ -260,13 +261,15 @@ public final class Consensus implements Duty {
 
     /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */
     public Optional<Long> logEndSequence() {
-        return relays.findingFor(raft.last()).map(finding -> finding.end().state().sequence());
+        return relays.findingFor(raft.last())
+                .map(finding -> finding.end().state().sequence());
     }
 
     /** Blocks until this member's history is that of the relay which is ahead of it. Returns the last number. */
     public long putBack() throws IOException {
         RelayCheck.Finding finding = requireBestLogShortOfARelay();
-        Checkpoint rebuilt = PutBack.rebuild(node, finding, applier.checkpoints().newest());
+        Checkpoint rebuilt =
+                PutBack.rebuild(node, finding, applier.checkpoints().newest());
         if (!requireBestLogShortOfARelay().end().position().equals(finding.end().position())) {
             throw new IOException("its log has changed meanwhile");
         }
@@ -281,9 +284,11 @@ public final class Consensus implements Duty {
                 .orElseThrow(() -> new IOException("no relay is known to hold records that this sequencer lacks"));
         List<Report> heard = survey.reportsSince(clock.nanoTime() - FRESH_NANOS);
         for (int member : finding.end().membership().voters()) {
-            Optional<Report> report = heard.stream().filter(peer -> peer.id() == member).findFirst();
+            Optional<Report> report =
+                    heard.stream().filter(peer -> peer.id() == member).findFirst();
             if (member != node.config().id() && report.isEmpty()) {
-                throw new IOException("sequencer " + member + " does not answer. Start it, if need be with an empty directory");
+                throw new IOException(
+                        "sequencer " + member + " does not answer. Start it, if need be with an empty directory");
             } else if (report.isPresent() && last.isBefore(report.get().last())) {
                 throw new IOException("sequencer " + member + " has a better log than this one");
             }

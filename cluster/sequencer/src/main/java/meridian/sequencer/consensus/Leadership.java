@@ -140,7 +140,9 @@ public final class Leadership implements ReplicatedLog {
             }
             Report successor = betterReached.isEmpty()
                     ? Collections.max(successors, FITNESS)
-                    : Collections.max(betterReached, Comparator.comparingLong(Report::reach).thenComparing(FITNESS));
+                    : Collections.max(
+                            betterReached,
+                            Comparator.comparingLong(Report::reach).thenComparing(FITNESS));
             node.background().execute(() -> stepAside(reason.get(), () -> handOver(ratis, successor)));
         }
     }
@@ -151,8 +153,7 @@ public final class Leadership implements ReplicatedLog {
             reviewedTerm = term;
             leadsSinceNanos = nowNanos;
         }
-        boolean outOfReach = nowNanos - leadsSinceNanos > SETTLING_NANOS
-                && !betterReached.isEmpty();
+        boolean outOfReach = nowNanos - leadsSinceNanos > SETTLING_NANOS && !betterReached.isEmpty();
         return outOfReach ? Optional.of("most submitters of a role cannot reach it") : Optional.empty();
     }
 

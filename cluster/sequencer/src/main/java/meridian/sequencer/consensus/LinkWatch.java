@@ -57,7 +57,8 @@ final class LinkWatch {
         if (!followersAnswered(membership, nowNanos - PROMPT_NANOS)) {
             unsteadyNanos = nowNanos;
         }
-        // A member that is short of processor time surveys less often, and finds its answers late through no fault of its link.
+        // A member that is short of processor time surveys less often, and finds its answers late through no fault of
+        // its link.
         boolean prompt = followersAnswered(membership, Math.min(nowNanos - PROMPT_NANOS, reviewedNanos[oldestReview]));
         reviewedNanos[oldestReview] = nowNanos;
         oldestReview = (oldestReview + 1) % PROMPT_SURVEYS;

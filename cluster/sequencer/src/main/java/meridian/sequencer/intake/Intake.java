@@ -144,7 +144,9 @@ public final class Intake implements LinkHandler {
         int count = 0;
         for (int i = 0; i < submitters.size(); i++) {
             Submitter submitter = submitters.get(i);
-            count += submitter.isPresentAs(role, cycleNanos) && (!onlyStranded || submitter.isStranded(cycleNanos)) ? 1 : 0;
+            count += submitter.isPresentAs(role, cycleNanos) && (!onlyStranded || submitter.isStranded(cycleNanos))
+                    ? 1
+                    : 0;
         }
         return count;
     }

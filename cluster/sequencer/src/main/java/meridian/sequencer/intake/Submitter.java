@@ -75,7 +75,8 @@ final class Submitter {
 
     /** One that is back from a partition complains for a moment, until it has found the leader too. */
     boolean isStranded(long nowNanos) {
-        return isComplaining(nowNanos) && complainedNanos - strandedSinceNanos >= 2 * IngressFrames.STRANDED_PERIOD_NANOS;
+        return isComplaining(nowNanos)
+                && complainedNanos - strandedSinceNanos >= 2 * IngressFrames.STRANDED_PERIOD_NANOS;
     }
 
     private boolean isComplaining(long nowNanos) {

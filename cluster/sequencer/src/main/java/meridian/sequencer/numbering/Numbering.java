@@ -81,7 +81,9 @@ public final class Numbering {
         }
         new RecordCursor()
                 .open(next, next.firstSequence())
-                .deliver((number, time, kind, writerId, payload, offset, length) -> redo(kind, writerId), Long.MAX_VALUE);
+                .deliver(
+                        (number, time, kind, writerId, payload, offset, length) -> redo(kind, writerId),
+                        Long.MAX_VALUE);
         sequence = next.lastSequence();
         digest = next.digest();
         timeNanos = Math.max(timeNanos, next.timeNanos());

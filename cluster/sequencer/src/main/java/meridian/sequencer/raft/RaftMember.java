@@ -150,7 +150,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         Opener.Opened result = opener.open(base.get(), synced.index());
         opened = result.server();
         files.forceDirectories();
-        if (old == null && remembered.isPresent() && LogReads.newestInput(opened.log(), remembered.get()).isEmpty()) {
+        if (old == null
+                && remembered.isPresent()
+                && LogReads.newestInput(opened.log(), remembered.get()).isEmpty()) {
             // After a power cut, a busy stream may remember more than the mark does.
             files.markLost();
             node.admin().event("damage", 0, "the Raft log ends at " + opened.last() + ", short of its own stream");

@@ -124,7 +124,8 @@ public final class RejoinGuard {
                     + behind.get(0) + ". `meridian put-back` on that one restores them";
             return false;
         }
-        if (ids(reports, report -> report.last().equals(best) && !report.is(Flag.RELAYS_UNCHECKED)).isEmpty()) {
+        if (ids(reports, report -> report.last().equals(best) && !report.is(Flag.RELAYS_UNCHECKED))
+                .isEmpty()) {
             waitingFor = "the relays to say how far the stream went";
             return false;
         }

@@ -64,7 +64,12 @@ class NumberingTest {
         }
         apply(false, 0, batch(1, 2, service), batch(Numbering.MAX_SUBMITTERS + 1, 1, service));
 
-        assertThat(apply(false, 0, batch(1, 2, service), batch(3, 1, service), batch(Numbering.MAX_SUBMITTERS + 1, 1, service)))
+        assertThat(apply(
+                        false,
+                        0,
+                        batch(1, 2, service),
+                        batch(3, 1, service),
+                        batch(Numbering.MAX_SUBMITTERS + 1, 1, service)))
                 .isEmpty();
         assertThat(numbering.state().submitters()).hasSize(Numbering.MAX_SUBMITTERS * Table.CELLS_PER_ROW);
         assertThat(numbering.state().isIntact()).isTrue();

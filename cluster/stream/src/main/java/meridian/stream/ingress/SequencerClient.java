@@ -52,7 +52,9 @@ public final class SequencerClient implements Ingress {
         clock = node.clock();
         nodeId = node.config().id();
         frontEnd = node.config().isFrontEnd();
-        roles = node.config().roles().stream().mapToInt(role -> 1 << role.ordinal()).sum();
+        roles = node.config().roles().stream()
+                .mapToInt(role -> 1 << role.ordinal())
+                .sum();
         long instance = INSTANCES.incrementAndGet() & 0x3F_FFFF;
         outbox = new Outbox((long) nodeId << Batch.SUBMITTER_NODE_SHIFT
                 | instance << 32

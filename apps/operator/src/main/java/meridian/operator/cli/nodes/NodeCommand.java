@@ -66,7 +66,8 @@ public final class NodeCommand extends ClusterCommand {
         if (DataFormat.isDamaged(config.directory())) {
             node.diskRoom().await();
             Path aside = DataFormat.setAside(config.directory(), System.currentTimeMillis());
-            node.admin().event("damage", 0, "its 'format' file is damaged, so it starts empty. Its files are in " + aside);
+            node.admin()
+                    .event("damage", 0, "its 'format' file is damaged, so it starts empty. Its files are in " + aside);
         }
         if (Files.isWritable(config.directory())) {
             DataFormat.mark(config.directory(), node.diskRoom());

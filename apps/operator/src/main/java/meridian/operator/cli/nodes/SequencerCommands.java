@@ -150,21 +150,27 @@ public final class SequencerCommands {
         public Integer call() {
             Cluster cluster = target.cluster();
             JsonNode result = cluster.action(cluster.node(name), "put-back", Map.of("reason", reason));
-            out().printf("%s holds every record up to %d again.%n", name, result.path("sequence").asLong());
+            out().printf(
+                            "%s holds every record up to %d again.%n",
+                            name, result.path("sequence").asLong());
             return 0;
         }
     }
 
     @Command(
             name = "accept-time",
-            description = "Move venue time forward to the sequencers' clocks, when they are too far ahead for it to follow.",
+            description =
+                    "Move venue time forward to the sequencers' clocks, when they are too far ahead for it to follow.",
             footer = {"", "This cannot be undone. Check the clocks against the real time first."})
     public static final class AcceptTime extends ClusterCommand {
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
-            JsonNode result = cluster.action(cluster.awaitLeader(ELECTION_PATIENCE).node(), "accept-time", Map.of());
-            out().printf("Venue time has moved %d s forward.%n", result.path("step_s").asLong());
+            JsonNode result =
+                    cluster.action(cluster.awaitLeader(ELECTION_PATIENCE).node(), "accept-time", Map.of());
+            out().printf(
+                            "Venue time has moved %d s forward.%n",
+                            result.path("step_s").asLong());
             return 0;
         }
     }

@@ -1,0 +1,23 @@
+# D15: A node whose `format` file was damaged stopped for good, and said to start a new cluster
+
+Status: fixed.
+
+## How it showed
+
+With that file zeroed or empty, a sequencer exited with the status that is not restarted.
+
+## Cause
+
+Anything but the current number was taken for another release.
+
+## Fix
+
+A file that holds no number is damage. Nothing then says which release wrote the rest, so the node moves it to `damaged-TIME/`, reports `damage`, and starts as on an empty disk. Damage that turns the number into another still needs an operator.
+
+## Test
+
+`DataFormatTest`, whose first call is the one that refused. The reproduction says that the node comes back by itself.
+
+## Cost
+
+The node fetches everything again, and counts as having lost its data until then.

@@ -1,0 +1,23 @@
+# D17, K7: A node that slept while others started 4,096 submitters could have a message numbered twice
+
+Status: fixed.
+
+## How it showed
+
+Each operator's action on any node is a new submitter, so it took no restarts.
+
+## Cause
+
+One table served all nodes, and forgot whoever had been silent longest.
+
+## Fix
+
+Each node has its own 8,192 places, and only its own new submitters take them. A process that sleeps starts none. What is left needs a second process under the same node ID to start thousands while the first sleeps. No table of bounded size can exclude that, since a forgotten submitter's first batch looks like a new one's.
+
+## Test
+
+`NumberingTest.aSleepingNodesBatchIsNumberedOnceHoweverManySubmittersOtherNodesStart`, which failed before. The reproduction says that the bug is gone, but it uses one node ID for all its 4,200 submitters, so it shows only the larger table.
+
+## Cost
+
+Up to 200 kB of checkpoint for each node. Numbering differs from earlier builds', under Raft entries' format 3.

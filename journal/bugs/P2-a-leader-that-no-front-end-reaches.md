@@ -1,0 +1,23 @@
+# P2, D13: A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
+
+Status: fixed.
+
+## How it showed
+
+With the leader parted from the front ends, nobody could trade until the network was mended. Parted from the replicas, it kept the lead and nobody was liquidated. And a front end that reached only one sequencer caused an election every second.
+
+## Cause
+
+A follower asked for the lead when over half of all its own submitters heard no leader. Desks are a minority of those, and one of one outweighed all the leader's.
+
+## Fix
+
+Submitters answer each status with their node's roles. A follower asks when most of any one role are stranded. The leader hands over only if that follower ranks higher: by whether both desks and risk reach it, then by desks, then by everybody.
+
+## Test
+
+Two cases in `FailoverTest`, both of which failed before. Both reproductions say that the bugs are gone.
+
+## Cost
+
+Protocol: four bytes from each submitter to each sequencer every 100 ms. A handover for this reason comes 100 ms later than it did.
