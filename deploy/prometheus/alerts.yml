@@ -171,6 +171,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}"
           runbook: monitoring.md
+      - alert: StreamNotArchived
+        expr: meridian_stream_unarchived == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot move old stream files into its archive, so they pile up on its own disk"
+          runbook: runbooks/full-disk.md
       - alert: NodeRunsTwice
         expr: |
           meridian_events_total{kind="twin"} unless meridian_events_total == meridian_events_total offset 15m

@@ -1,7 +1,5 @@
 package meridian.stream.log;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,7 +13,7 @@ import meridian.stream.block.Block;
 /** The files of one log. Every method may block on the disk, and the caller keeps them from overlapping. */
 final class SegmentWriter implements AutoCloseable {
     private final Path directory;
-    private final Path archiveDirectory;
+    private final StreamArchive archive;
     private final long segmentBytes;
     private final NavigableSet<Long> firsts;
     private final SpareFiles spares;
@@ -25,9 +23,10 @@ final class SegmentWriter implements AutoCloseable {
     private long lastDigest;
     private long droppedBytes;
 
-    SegmentWriter(Path directory, long segmentBytes, int mostSpares, Path archiveDirectory) throws IOException {
+    /** @param archive null if there is none */
+    SegmentWriter(Path directory, long segmentBytes, int mostSpares, StreamArchive archive) throws IOException {
         this.directory = Files.createDirectories(directory);
-        this.archiveDirectory = archiveDirectory == null ? null : Files.createDirectories(archiveDirectory);
+        this.archive = archive;
         this.segmentBytes = segmentBytes;
         this.spares = new SpareFiles(directory.resolve("spare"), mostSpares);
         this.firsts = Segment.list(directory);
@@ -73,8 +72,10 @@ final class SegmentWriter implements AutoCloseable {
     /** Retires every file. Oldest first, so that a crash on the way leaves no hole. */
     void restartAfter(long sequence, long digest) throws IOException {
         close();
+        // A log goes back only if its blocks are in doubt, or will come again.
+        boolean isHistory = sequence > lastSequence;
         while (!firsts.isEmpty()) {
-            retire(firsts.pollFirst());
+            retire(firsts.pollFirst(), isHistory);
         }
         begin(new Segment(sequence + 1, digest));
     }
@@ -112,15 +113,15 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     void retireOldest() throws IOException {
-        retire(firsts.pollFirst());
+        retire(firsts.pollFirst(), true);
     }
 
-    private void retire(long first) throws IOException {
+    private void retire(long first, boolean isHistory) throws IOException {
         Path path = Segment.path(directory, first);
-        if (archiveDirectory == null || !Files.exists(path)) {
+        if (archive == null || !Files.exists(path) || Files.size(path) <= Segment.HEADER_BYTES) {
             spares.retire(path);
         } else {
-            Files.move(path, Segment.path(archiveDirectory, first), REPLACE_EXISTING);
+            archive.take(path, isHistory);
         }
     }
 

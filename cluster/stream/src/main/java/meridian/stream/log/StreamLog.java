@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,6 +33,7 @@ public final class StreamLog implements AutoCloseable {
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final Runnable backgroundWrite = this::writeInBackground;
     private final long droppedBytes;
+    private final StreamArchive archive; // Null if there is none.
 
     // Guarded by this.
     private final SegmentWriter files;
@@ -89,8 +91,11 @@ public final class StreamLog implements AutoCloseable {
         this.directory = directory;
         this.ring = ring;
         this.background = background;
+        archive = archiveDirectory == null
+                ? null
+                : new StreamArchive(archiveDirectory, directory.resolve("unarchived"), background);
         try {
-            files = new SegmentWriter(directory, segmentBytes, mostSpares, archiveDirectory);
+            files = new SegmentWriter(directory, segmentBytes, mostSpares, archive);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the stream in " + directory, e);
         }
@@ -187,6 +192,11 @@ public final class StreamLog implements AutoCloseable {
         return droppedBytes;
     }
 
+    /** Present while segments wait because the archive will not take them. */
+    public Optional<String> archiveTrouble() {
+        return Optional.ofNullable(archive == null ? null : archive.trouble());
+    }
+
     /** The newest blocks. */
     public BlockRing ring() {
         return ring;
@@ -226,6 +236,9 @@ public final class StreamLog implements AutoCloseable {
                 writeAll();
                 retireOneSegment();
             });
+            if (archive != null) {
+                archive.upkeep(lastUpkeepNanos);
+            }
         }
         writeScheduled.set(false);
     }

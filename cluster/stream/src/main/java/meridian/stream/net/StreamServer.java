@@ -57,6 +57,12 @@ public final class StreamServer implements Duty {
         this.historyBytesPerSecond = node.cluster().get(Setting.HISTORY_MB_PER_S) << 20;
         this.listener = network.listen(node.config().peerAddress(), Wire.PEER, new Clients());
         node.admin().gauge("stream_oldest", "The oldest number in this node's stream files", log::oldestSequence);
+        node.admin()
+                .gauge(
+                        "stream_unarchived",
+                        "1 while old stream files wait because stream-archive will not take them",
+                        () -> log.archiveTrouble().isPresent() ? 1 : 0);
+        node.admin().fact("stream_archive_trouble", () -> log.archiveTrouble().orElse(""));
         if (log.droppedBytes() > 0) {
             node.admin().event("stream_torn", log.lastSequence(), log.droppedBytes() + " bad bytes dropped after it");
         }
