@@ -23,3 +23,5 @@ likely rather than certain; every case seen in a benchmark was also in a build t
 **Found later.** [JDK-8380060](https://github.com/openjdk/jdk/pull/30775) fits. With that flag, the optimising compiler can zero the first
 four bytes of a copied array, and `String.getBytes` on a string that was just built is [a reported way](https://github.com/corretto/corretto-25/issues/73)
 to meet it. `Credential.of` calls that on the password. We have not checked that our wrong credentials are those of a password so zeroed.
+
+**Shown later.** They are, and the place is `Passwords.of`: see [K6](bugs/K6-compact-headers-zeroed-passwords.md).

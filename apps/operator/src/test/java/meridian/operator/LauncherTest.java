@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import meridian.operator.local.Jvm;
 import meridian.operator.local.JvmKind;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
@@ -16,6 +19,24 @@ import org.junit.jupiter.api.io.TempDir;
 /** The launcher reads the cluster file by itself, before there is a JVM to ask. */
 class LauncherTest {
     private static final Path ROOT = Path.of("../..").toAbsolutePath();
+
+    /** A JDK that has them on by default is stood in for by an option that comes before ours. */
+    @Test
+    void noJvmOfOursHasCompactObjectHeaders() throws IOException {
+        assertThat(Jvm.options("common")).contains("-XX:-UseCompactObjectHeaders");
+        for (JvmKind kind : JvmKind.values()) {
+            List<String> command = new ArrayList<>(List.of(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:+UseCompactObjectHeaders"));
+            command.addAll(Jvm.options("common"));
+            command.addAll(kind.flags());
+            command.addAll(List.of("-XX:+PrintFlagsFinal", "-version"));
+            Process java = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+            assertThat(new String(java.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .contains("UseCompressedOops")
+                    .doesNotContainPattern("UseCompactObjectHeaders += true");
+        }
+    }
 
     @Test
     void everyNodeOfTheExampleGetsTheOptionsOfItsKind(@TempDir Path release) throws IOException {
