@@ -70,6 +70,10 @@ final class Frame {
         }
         length = 0;
         append(received, offset, receivedLength);
+        return isIntact();
+    }
+
+    boolean isIntact() {
         return bytes.getInt(0) == checksum() && Integer.compareUnsigned(bytes.getInt(KIND), KINDS.length) < 0;
     }
 

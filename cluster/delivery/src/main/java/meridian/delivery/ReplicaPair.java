@@ -34,6 +34,11 @@ public final class ReplicaPair {
     /** For the link that is bringing what a new one lacks, while it makes progress. */
     private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(1_500);
 
+    private static final long SILENT_NANOS = 2 * STALLED_NANOS;
+
+    /** Two pings' worth. It must be well under the slip, or a stall could be blamed on the link that still answers. */
+    private static final long QUIETER_NANOS = MILLISECONDS.toNanos(100);
+
     private static final long REDIAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
@@ -250,10 +255,11 @@ public final class ReplicaPair {
         for (int place = 0; place < sources.length; place++) {
             Source source = sources[place];
             boolean behind = source.behindNanos(nowNanos, venueNanos - BEHIND_NANOS) > BEHIND_NANOS;
-            boolean silent = source.silentNanos(nowNanos) > 2 * STALLED_NANOS;
+            boolean silent = source.silentNanos(nowNanos) > SILENT_NANOS;
+            boolean twin = source.replica == kept.replica && kept.silentNanos(nowNanos) < SILENT_NANOS;
             boolean worthReplacing = source == kept
                     ? stalled && silent && sources.length == 1
-                    : behind || (stalled && !source.isEarly() && (silent || replicas.size() > sources.length));
+                    : behind || (twin && kept.isServing() && !kept.isEarly()) || (stalled && !source.isEarly() && (silent || replicas.size() > sources.length));
             if (source.isClosed() ? source.silentNanos(nowNanos) >= REDIAL_NANOS : worthReplacing) {
                 slippedNanos = source.isClosed() ? slippedNanos : 0;
                 source.close();
@@ -268,7 +274,7 @@ public final class ReplicaPair {
         for (Source source : sources) {
             if (source.isServing()
                     && !source.isEarly()
-                    && foremost.silentNanos(nowNanos) - source.silentNanos(nowNanos) > STALLED_NANOS) {
+                    && foremost.silentNanos(nowNanos) - source.silentNanos(nowNanos) > QUIETER_NANOS) {
                 return source;
             }
         }
@@ -285,13 +291,17 @@ public final class ReplicaPair {
         return !source.isServing() ? -2 : source.isEarly() ? -1 : source.through();
     }
 
+    /**
+     * The two links go to different replicas, unless the other has fallen silent. Its replica may have been reset without a word, and
+     * be back. It may also be merely paused, so that link stays until the new one shows which.
+     */
     private void dial(int place) {
         Source other = sources[sources.length - 1 - place];
         NodeConfig replica;
         do {
             replica = replicas.get(nextReplica++);
             nextReplica %= replicas.size();
-        } while (sources.length > 1 && other != null && other.replica == replica);
+        } while (sources.length > 1 && other != null && other.replica == replica && other.silentNanos(clock.nanoTime()) < SILENT_NANOS);
         Source source = new Source(this, replica, audience, firstCopies.new Cursor(), clock);
         source.use(network.connect(replica.serviceAddress(role), Wire.PEER, source));
         sources[place] = source;
@@ -304,10 +314,12 @@ public final class ReplicaPair {
             serving += source.isServing() ? 1 : 0;
             known &= !source.isServing() || served.contains(source.replica.name());
         }
+        serving = sources[0].replica == sources[sources.length - 1].replica ? Math.min(serving, 1) : serving;
         if (!known || serving != served.size()) {
             served = Arrays.stream(sources)
                     .filter(Source::isServing)
                     .map(source -> source.replica.name())
+                    .distinct()
                     .toList();
         }
     }

@@ -92,7 +92,13 @@ final class Source implements LinkHandler {
 
     void takeEarlyFrames() {
         while (!early.isEmpty() && pair.joinsUp(early.element())) {
-            pair.take(this, early.remove());
+            Frame frame = early.remove();
+            if (frame.isIntact()) {
+                pair.take(this, frame);
+            } else {
+                pair.onDamage(this); // While it waited here.
+                close();
+            }
         }
     }
 

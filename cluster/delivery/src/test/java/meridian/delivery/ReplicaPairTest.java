@@ -3,9 +3,11 @@ package meridian.delivery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
@@ -24,6 +26,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The sequence here has one record each millisecond, and each record has one message. */
 class ReplicaPairTest {
@@ -44,6 +48,7 @@ class ReplicaPairTest {
     private ReplicaPair pair;
     private long longestWaitMillis;
     private boolean damageNextFrame;
+    private boolean sequencing = true;
 
     @BeforeEach
     void start() {
@@ -118,6 +123,79 @@ class ReplicaPairTest {
     }
 
     @Test
+    void theOnlyReplicaIsFoundAgainAfterAResetThatClosedNoConnection() {
+        FakeReplica last = killAllButOne();
+        last.node.process().host().isolate();
+        runMillis(1_000);
+        last.node.process().kill();
+        new FakeReplica(node(last.node.config()));
+        runMillis(4_000);
+
+        assertThat(pair.position()).isGreaterThan(nowMillis() - 10);
+        assertThat(pair.served()).containsExactly(last.node.config().name());
+    }
+
+    @Test
+    void aLongPauseOfTheOnlyReplicaCostsNoOutput() {
+        FakeReplica last = killAllButOne();
+        Runnable resume = last.node.process().pause();
+        runMillis(5_000);
+        resume.run();
+        runMillis(2_000);
+
+        assertThat(starts).hasSize(1);
+        assertComplete();
+        replicas.stream().filter(dead -> dead != last).forEach(dead -> new FakeReplica(node(dead.node.config())));
+        runMillis(1_000);
+        assertThat(pair.served()).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    static IntStream electionMillis() {
+        return IntStream.range(0, 30).map(step -> 280 + 2 * step);
+    }
+
+    /** The leader and a replica freeze together, as they do on one machine. */
+    @ParameterizedTest
+    @MethodSource("electionMillis")
+    void theWorkingLinkIsKeptThroughAnElection(int millis) {
+        frontEnd.process().host().setLatency(() -> MILLISECONDS.toNanos(8));
+        serving(0).node.process().pause();
+        sequencing = false;
+        runMillis(millis);
+        sequencing = true;
+        runMillis(2_000);
+
+        assertThat(starts).hasSize(1);
+        assertComplete();
+    }
+
+    @Test
+    void aFrameThatIsDamagedWhileItWaitsIsNotPassedOn() throws ReflectiveOperationException {
+        FakeReplica old = serving(0);
+        old.lagMillis = 200;
+        runMillis(300);
+        serving(1).node.process().kill();
+        runMillis(100);
+
+        int damaged = 0;
+        for (Source source : (Source[]) field(pair, "sources")) {
+            for (Object waiting : (Iterable<?>) field(source, "early")) {
+                Frame frame = (Frame) waiting;
+                frame.bytes().byteArray()[frame.length() - 1] ^= 1;
+                damaged++;
+            }
+        }
+        runMillis(200);
+        old.lagMillis = 0;
+        runMillis(1_000);
+
+        assertThat(damaged).isPositive();
+        assertThat(starts).hasSize(1);
+        assertThat(frontEnd.admin().number("copies_differed")).isZero();
+        assertComplete();
+    }
+
+    @Test
     void copiesThatDifferRaiseAnAlarm() {
         serving(0).lagMillis = 5;
         serving(0).wrongAt = pair.position() + 50;
@@ -151,6 +229,21 @@ class ReplicaPairTest {
             runMillis(100);
             assertThat(answers).hasSize(1);
         }
+    }
+
+    private FakeReplica killAllButOne() {
+        FakeReplica last = serving(0);
+        replicas.stream()
+                .filter(replica -> replica != last)
+                .forEach(replica -> replica.node.process().kill());
+        runMillis(200);
+        return last;
+    }
+
+    private static Object field(Object owner, String name) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     private void assertNothingWasNoticed() {
@@ -231,7 +324,7 @@ class ReplicaPairTest {
 
         @Override
         public int doWork(long nowNanos) {
-            while (certified < nowMillis() - lagMillis) {
+            while (sequencing && certified < nowMillis() - lagMillis) {
                 UnsafeBuffer message = new UnsafeBuffer(new byte[Envelope.MIN_RESPONSE_BYTES]);
                 message.putLong(Envelope.HEADER_BYTES, ++certified);
                 message.putByte(message.capacity() - 1, (byte) (certified == wrongAt ? 1 : 0));
