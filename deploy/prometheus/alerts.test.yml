@@ -199,6 +199,27 @@ tests:
           - {labels: '{alertname="RevocationMissing",node="a"}', value: 1}
           - {labels: '{alertname="KeyTrouble",node="b"}', value: 1}
 
+  - name: one archive cannot be written, and another runs out of room
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_stream_unarchived{node="a"}', values: 0x4 1x25}
+      - {series: 'meridian_undelivered_at_risk{node="b"}', values: 0x9 1x20}
+      - {series: 'meridian_undelivered_chunks_dropped_total{node="b"}', values: 0x19 1+1x10}
+    promql_expr_test:
+      - {eval_time: 6m, expr: *firing, exp_samples: []}
+      - eval_time: 11m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="StreamNotArchived",node="a"}', value: 1}
+          - {labels: '{alertname="UndeliveredOutputAtRisk",node="b"}', value: 1}
+      - eval_time: 22m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="StreamNotArchived",node="a"}', value: 1}
+          - {labels: '{alertname="UndeliveredOutputAtRisk",node="b"}', value: 1}
+          - {labels: '{alertname="UndeliveredOutputDropped",node="b"}', value: 1}
+
   - name: one machine is neglected
     interval: 1m
     input_series:

@@ -171,6 +171,18 @@ groups:
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}"
           runbook: monitoring.md
+      - alert: UndeliveredOutputAtRisk
+        expr: meridian_undelivered_at_risk == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} will soon drop responses or reports that their owners have not been sent"
+          runbook: runbooks/undelivered-output.md
+      - alert: UndeliveredOutputDropped
+        expr: increase(meridian_undelivered_chunks_dropped_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has dropped responses or reports that their owners had not been sent"
+          runbook: runbooks/undelivered-output.md
       - alert: StreamNotArchived
         expr: meridian_stream_unarchived == 1
         for: 2m

@@ -12,6 +12,9 @@ public interface History {
      */
     void read(Channel channel, int key, long from, int limit, Reader reader);
 
+    /** These messages have reached their owner, so the archive may drop them before others. */
+    default void onDelivered(Channel channel, int key, long from, long through) {}
+
     interface Reader extends OutputHandler {
         /** This read is over. If it brought nothing, the output cannot be had just now; ask again shortly. */
         void onEnd();

@@ -96,6 +96,7 @@ final class Snapshotting {
     }
 
     void poll(long nowNanos, Follower follower, Progress progress, long oldestRecord) {
+        archive.onVenueTime(follower.summary().timeNanos());
         refill.poll(nowNanos, coreStart);
         CoreSummary core = follower.summary();
         long marker = core.lastMarker();

@@ -5,57 +5,74 @@ import meridian.platform.net.Link;
 import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** A frame from the server: its kind (1), a number (8), and for {@link #MESSAGES} each one's length (2) and bytes. */
+/**
+ * A frame from the server: its kind (1), a number (8), a checksum (8), and for {@link #MESSAGES} each one's length (2) and bytes.
+ * The checksum covers the stream and number that were asked for, and each message as it was when its page had just been verified.
+ */
 final class ArchiveAnswer {
     static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
-    static final int HEADER_BYTES = 9;
+    static final int NUMBER = 1;
+    static final int HEADER_BYTES = 17;
 
-    /** Answers no question. */
+    /** Answers no question. The number grows for as long as a search for this client gets on. */
     static final byte HEARTBEAT = 0;
     /** Consecutive, from the number asked for. */
     static final byte MESSAGES = 1;
-    /** This server will never have it. The number is the next that it has, or {@code Long.MAX_VALUE}. */
+    /** This server does not have it, and will not make it. The number is the next that it has, or {@code Long.MAX_VALUE}. */
     static final byte GONE = 2;
     /** This server cannot say yet. */
     static final byte LATER = 3;
 
+    static final ArchiveQuestion NO_QUESTION = new ArchiveQuestion(0, 0, 0, 0);
+
+    private static final int CHECKSUM = 9;
     private static final int FULL_BYTES = 256 << 10;
     private static final int SHORT_BYTES = 4 << 10;
 
     private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
-    private int length = HEADER_BYTES;
+    private final UnsafeBuffer page = new UnsafeBuffer(0, 0);
+    private int length;
 
-    ArchiveAnswer(byte kind, long number) {
-        frame.putByte(0, kind);
-        frame.putLong(1, number, ORDER);
+    ArchiveAnswer(byte kind, long number, ArchiveQuestion question) {
+        begin(kind, number, question);
     }
 
-    static boolean isWellFormed(DirectBuffer frame, int offset, int length) {
+    static boolean isIntact(DirectBuffer frame, int offset, int length, ArchiveQuestion question) {
+        long sum = headerSum(frame.getByte(offset), frame.getLong(offset + NUMBER, ORDER), question);
         int at = HEADER_BYTES;
         while (at + Character.BYTES <= length) {
             int messageBytes = frame.getChar(offset + at, ORDER);
-            if (messageBytes < Envelope.HEADER_BYTES) {
+            at += Character.BYTES;
+            if (messageBytes < Envelope.HEADER_BYTES || at + messageBytes > length) {
                 return false;
             }
-            at += Character.BYTES + messageBytes;
+            sum = MessageSum.of(sum, 0, frame, offset + at, messageBytes);
+            at += messageBytes;
         }
-        return at == length;
+        return at == length && sum == frame.getLong(offset + CHECKSUM, ORDER);
     }
 
-    /** Empties it, for messages from this number on. */
-    ArchiveAnswer restartAt(long number) {
-        frame.putLong(1, number, ORDER);
+    /** Empties it, for the messages that this asks for. */
+    ArchiveAnswer restartFor(ArchiveQuestion question) {
+        return begin(MESSAGES, question.fromNumber(), question);
+    }
+
+    ArchiveAnswer begin(byte kind, long number, ArchiveQuestion question) {
+        frame.putByte(0, kind);
+        frame.putLong(NUMBER, number, ORDER);
+        frame.putLong(CHECKSUM, headerSum(kind, number, question), ORDER);
         length = HEADER_BYTES;
         return this;
     }
 
-    /** A copy that outlasts {@link #restartAt}, unless it would be large enough to burden the collector. */
+    /** A copy that outlasts {@link #restartFor}, unless it would be large enough to burden the collector. */
     ArchiveAnswer copyIfShort() {
         if (length > SHORT_BYTES) {
             return this;
         }
-        ArchiveAnswer copy = new ArchiveAnswer(kind(), 0);
+        ArchiveAnswer copy = new ArchiveAnswer(kind(), 0, NO_QUESTION);
         copy.frame.putBytes(0, frame, 0, length);
         copy.length = length;
         return copy;
@@ -66,6 +83,8 @@ final class ArchiveAnswer {
     }
 
     void add(byte[] message, int offset, int messageLength) {
+        page.wrap(message);
+        frame.putLong(CHECKSUM, MessageSum.of(frame.getLong(CHECKSUM, ORDER), 0, page, offset, messageLength), ORDER);
         frame.putChar(length, (char) messageLength, ORDER);
         frame.putBytes(length + Character.BYTES, message, offset, messageLength);
         length += Character.BYTES + messageLength;
@@ -78,5 +97,10 @@ final class ArchiveAnswer {
     void sendTo(Link link) {
         link.send(frame, 0, length);
         link.flush();
+    }
+
+    private static long headerSum(byte kind, long number, ArchiveQuestion question) {
+        long asked = MessageSum.mix(MessageSum.mix(1, question.stream()), question.fromNumber());
+        return MessageSum.mix(MessageSum.mix(asked, kind), number);
     }
 }

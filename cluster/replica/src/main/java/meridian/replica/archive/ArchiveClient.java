@@ -14,18 +14,20 @@ import org.agrona.DirectBuffer;
 
 /**
  * Reads output that has left a replica's memory, asking the snapshotters in turn. It is gone only when each of them has
- * said so, or has been out of reach for a minute.
+ * said so. One that is out of reach may have it, however long it has been away.
  */
 public final class ArchiveClient implements AutoCloseable {
     static final int MAX_IN_FLIGHT = 32;
 
     private static final int MAX_WAITING = 1 << 17;
-    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long WRITTEN_OFF_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /** A search may take any time, but one that opens no chunk for this long has a stuck disk. */
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Snapshotter[] snapshotters;
     /** Reads that need a snapshotter. Readers are called from {@link #poll} and the network, never from a read. */
     private final Queue<Read> waiting = new ArrayDeque<>();
+
+    private final DeliveryNotes notes = new DeliveryNotes();
 
     private int preferred;
     private boolean closed;
@@ -59,10 +61,28 @@ public final class ArchiveClient implements AutoCloseable {
         waiting.add(new Read(channel, key, question, reader, oldestInMemory));
     }
 
+    /** As {@link History#onDelivered}. */
+    public void onDelivered(Channel channel, int key, long from, long through) {
+        notes.add(StreamId.of(channel, key), from, through);
+        if (notes.isFull()) {
+            sendNotes();
+        }
+    }
+
+    private void sendNotes() {
+        for (Snapshotter snapshotter : snapshotters) {
+            snapshotter.tell(notes);
+        }
+        notes.clear();
+    }
+
     /** Call it in every duty cycle. Returns the work done. */
     public int poll(long nowNanos) {
         for (int i = 0; i < snapshotters.length && !closed; i++) {
             snapshotters[i].upkeep(nowNanos);
+        }
+        if (!notes.isEmpty()) {
+            sendNotes();
         }
         int work = 0;
         for (int left = Math.min(waiting.size(), MAX_IN_FLIGHT); left > 0 && !closed && dispatch(nowNanos); left--) {
@@ -84,7 +104,7 @@ public final class ArchiveClient implements AutoCloseable {
         for (; read.asked < snapshotters.length; read.asked++) {
             Snapshotter snapshotter = snapshotters[(read.first + read.asked) % snapshotters.length];
             if (!snapshotter.answering) {
-                read.uncertain |= nowNanos - snapshotter.answeringNanos < WRITTEN_OFF_NANOS;
+                read.uncertain = true;
             } else if (snapshotter.inFlight.size() == MAX_IN_FLIGHT) {
                 return false;
             } else {
@@ -135,17 +155,16 @@ public final class ArchiveClient implements AutoCloseable {
         /** A frozen process still accepts connections, so only a frame shows that it is there. */
         private boolean answering;
 
-        private long answeringNanos;
+        private long chunksOpened;
         private long owingSinceNanos;
 
         Snapshotter(Node node, Network network, NodeConfig config) {
             super(node.clock(), network, config.extraAddress());
-            answeringNanos = node.clock().nanoTime();
         }
 
         void upkeep(long nowNanos) {
             keepOpen(nowNanos);
-            if (!inFlight.isEmpty() && nowNanos - owingSinceNanos > ANSWER_NANOS) {
+            if (!inFlight.isEmpty() && nowNanos - owingSinceNanos > STUCK_NANOS) {
                 close();
             }
         }
@@ -159,20 +178,27 @@ public final class ArchiveClient implements AutoCloseable {
             read.question.sendTo(link());
         }
 
+        void tell(DeliveryNotes delivered) {
+            if (answering) {
+                delivered.sendTo(link());
+            }
+        }
+
         @Override
         protected void opened(long nowNanos) {}
 
         @Override
         protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
-            if (!ArchiveAnswer.isWellFormed(frame, offset, length)
-                    || (frame.getByte(offset) != ArchiveAnswer.HEARTBEAT && inFlight.isEmpty())) {
+            if (!isIntact(frame, offset, length)) {
                 close();
                 return;
             }
             answering = true;
-            answeringNanos = nowNanos;
             byte kind = frame.getByte(offset);
+            long number = frame.getLong(offset + ArchiveAnswer.NUMBER, ArchiveAnswer.ORDER);
             if (kind == ArchiveAnswer.HEARTBEAT) {
+                owingSinceNanos = number == chunksOpened ? owingSinceNanos : nowNanos;
+                chunksOpened = number;
                 return;
             }
             owingSinceNanos = nowNanos;
@@ -183,11 +209,21 @@ public final class ArchiveClient implements AutoCloseable {
                 return;
             }
             if (kind == ArchiveAnswer.GONE) {
-                read.oldest = Math.min(read.oldest, frame.getLong(offset + 1, ArchiveAnswer.ORDER));
+                read.oldest = Math.min(read.oldest, number);
             } else {
                 read.uncertain = true;
             }
             waiting.add(read);
+        }
+
+        private boolean isIntact(DirectBuffer frame, int offset, int length) {
+            if (length < ArchiveAnswer.HEADER_BYTES) {
+                return false;
+            }
+            if (frame.getByte(offset) == ArchiveAnswer.HEARTBEAT) {
+                return ArchiveAnswer.isIntact(frame, offset, length, ArchiveAnswer.NO_QUESTION);
+            }
+            return !inFlight.isEmpty() && ArchiveAnswer.isIntact(frame, offset, length, inFlight.element().question);
         }
 
         private void deliver(Read read, DirectBuffer frame, int start, int end) {

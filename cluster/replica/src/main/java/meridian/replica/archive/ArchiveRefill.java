@@ -16,7 +16,8 @@ import meridian.platform.disk.SharedDisk;
 import meridian.replica.peer.PeerClient;
 
 /**
- * Copies from other snapshotters the output that this one missed, by being wiped or long away. It sweeps from the newest
+ * Copies from other snapshotters the output that this one missed, by being wiped or long away, or that it has
+ * found damaged. It sweeps from the newest
  * gap to the oldest, with one part of one file in flight. For the replica's thread; files are touched in the background.
  */
 public final class ArchiveRefill {
@@ -61,15 +62,15 @@ public final class ArchiveRefill {
 
     /** A peer that is away, or that drops a file meanwhile, merely ends this sweep. */
     private void sweep(NodeConfig peer, long throughSequence) {
-        Chunk gap = store.newestGap(throughSequence);
+        Chunk gap = store.holdings().newestGap(throughSequence);
         if (gap == null) {
             rest();
             return;
         }
         peers.newestChunk(peer, gap.afterSequence(), gap.throughSequence())
-                .thenCompose(bounds -> bounds.length < 2
+                .thenCompose(bounds -> bounds.length < 4
                         ? CompletableFuture.completedFuture(gap.afterSequence())
-                        : copy(peer, new Chunk(bounds[0], bounds[1], 0)).thenApply(done -> bounds[0]))
+                        : copy(peer, new Chunk(bounds[0], bounds[1], bounds[2], bounds[3])).thenApply(done -> bounds[0]))
                 .whenComplete((reached, failure) -> {
                     if (failure == null && reached < throughSequence) {
                         sweep(peer, reached);
@@ -91,7 +92,7 @@ public final class ArchiveRefill {
     }
 
     private CompletableFuture<Void> fetch(NodeConfig peer, Chunk chunk, long offset) {
-        return peers.chunkPart(peer, chunk.throughSequence(), offset)
+        return peers.chunkPart(peer, chunk.id(), offset)
                 .thenCompose(part -> part.length == 0
                         ? CompletableFuture.completedFuture(null)
                         : inBackground(() -> append(part))
@@ -105,6 +106,9 @@ public final class ArchiveRefill {
     }
 
     private void adopt(NodeConfig peer, Chunk chunk) throws IOException {
+        if (Files.size(draft) != chunk.bytes()) {
+            return; // It was thinned again meanwhile.
+        }
         try {
             new ChunkReader().verify(draft);
         } catch (ChunkReader.DamagedException damage) {
@@ -116,7 +120,7 @@ public final class ArchiveRefill {
                             "at " + peer.name() + ": " + damage.getMessage());
             return;
         }
-        store.publish(draft, new Chunk(chunk.afterSequence(), chunk.throughSequence(), Files.size(draft)));
+        store.publish(draft, chunk);
         copied++;
     }
 

@@ -1,11 +1,9 @@
 package meridian.replica.archive;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers one question from the chunks. It goes by the messages' own numbers, so a missing or damaged chunk ends an
@@ -13,63 +11,83 @@ import java.util.function.BiConsumer;
  */
 final class ArchiveSearch {
     private static final long NONE = Long.MAX_VALUE;
+    /** A thinly spread stream is answered in parts, so that other questions get their turn. */
+    private static final int MOST_OPENED_AFTER_A_FIND = 256;
 
-    private final Path directory;
-    private final List<Chunk> chunks;
+    private final ChunkStore store;
+    private final Holdings holdings;
     private final ChunkReader reader;
     private final ArchiveQuestion question;
-    private final BiConsumer<Chunk, String> onDamage;
     private final ArchiveAnswer messages;
+    private final BooleanSupplier goOn;
     private int found;
-    private long stoppedAtNumber = NONE;
+    private int openedAfterAFind;
+    private long nextHeld = NONE;
+    private boolean stopped;
+    private boolean inDoubt;
 
+    /** @param goOn asked before each chunk is opened */
     ArchiveSearch(
             ChunkStore store,
             ChunkReader reader,
             ArchiveQuestion question,
             ArchiveAnswer messages,
-            BiConsumer<Chunk, String> onDamage) {
-        this.directory = store.directory();
-        this.chunks = store.chunks();
+            BooleanSupplier goOn) {
+        this.store = store;
+        this.holdings = store.holdings();
         this.reader = reader;
         this.question = question;
-        this.onDamage = onDamage;
-        this.messages = messages.restartAt(question.fromNumber());
+        this.goOn = goOn;
+        this.messages = messages.restartFor(question);
     }
 
     ArchiveAnswer answer() throws IOException {
-        int next = startingChunk();
-        while (next < chunks.size() && visit(next, question.fromNumber() + found, this::collect)) {
-            next++;
+        search(holdings.whole);
+        search(holdings.thinned);
+        for (Chunk damaged : holdings.damaged) {
+            search(List.of(damaged));
         }
         if (found > 0) {
             return messages;
         }
-        boolean settled = stoppedAtNumber != NONE
-                || !chunks.isEmpty() && chunks.get(chunks.size() - 1).throughSequence() >= question.producedBy();
-        return new ArchiveAnswer(settled ? ArchiveAnswer.GONE : ArchiveAnswer.LATER, stoppedAtNumber);
+        boolean settled = nextHeld != NONE
+                || holdings.throughSequence > 0 && holdings.throughSequence >= question.producedBy();
+        return new ArchiveAnswer(settled && !inDoubt ? ArchiveAnswer.GONE : ArchiveAnswer.LATER, nextHeld, question);
+    }
+
+    private void search(List<Chunk> chunks) throws IOException {
+        if (found > 0) {
+            return;
+        }
+        int next = startingChunk(chunks);
+        stopped = false;
+        while (next < chunks.size() && !stopped && openedAfterAFind < MOST_OPENED_AFTER_A_FIND) {
+            visit(chunks.get(next++), question.fromNumber() + found, this::collect);
+        }
     }
 
     private boolean collect(long number, byte[] bytes, int offset, int length) {
         if (number != question.fromNumber() + found) {
-            stoppedAtNumber = number;
-            return false;
+            nextHeld = Math.min(nextHeld, number);
+            stopped = true;
+        } else {
+            messages.add(bytes, offset, length);
+            stopped = ++found >= question.limit() || messages.isFull();
         }
-        messages.add(bytes, offset, length);
-        return ++found < question.limit() && !messages.isFull();
+        return !stopped;
     }
 
     /** Bisects for the last chunk in which the stream starts by the number, stepping over those that lack it. */
-    private int startingChunk() throws IOException {
+    private int startingChunk(List<Chunk> chunks) throws IOException {
         int best = chunks.size();
         int low = 0;
         int high = chunks.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
             int probe = middle;
-            long first = firstNumberIn(probe);
+            long first = firstNumberIn(chunks.get(probe));
             while (first == NONE && probe + 1 < high) {
-                first = firstNumberIn(++probe);
+                first = firstNumberIn(chunks.get(++probe));
             }
             if (first <= question.fromNumber()) {
                 best = probe;
@@ -82,7 +100,7 @@ final class ArchiveSearch {
         return best;
     }
 
-    private long firstNumberIn(int chunk) throws IOException {
+    private long firstNumberIn(Chunk chunk) throws IOException {
         long[] first = {NONE};
         visit(chunk, 0, (number, bytes, offset, length) -> {
             first[0] = number;
@@ -91,18 +109,21 @@ final class ArchiveSearch {
         return first[0];
     }
 
-    private boolean visit(int index, long fromNumber, ChunkReader.Visitor visitor) throws IOException {
-        Chunk chunk = chunks.get(index);
+    private void visit(Chunk chunk, long fromNumber, ChunkReader.Visitor visitor) throws IOException {
+        if (!store.index().mayHold(chunk, question.stream())) {
+            return;
+        }
+        if (!goOn.getAsBoolean()) {
+            inDoubt = true;
+            return;
+        }
+        openedAfterAFind += found > 0 ? 1 : 0;
         try {
-            return reader.visit(chunk.path(directory), question.stream(), fromNumber, visitor);
-        } catch (NoSuchFileException expiredMeanwhile) {
-            return true;
-        } catch (ChunkReader.DamagedException damage) {
-            // A chunk that has expired shrinks, or is written over.
-            if (Files.exists(chunk.path(directory))) {
-                onDamage.accept(chunk, damage.getMessage());
-            }
-            return true;
+            reader.visit(chunk.path(store.directory()), question.stream(), fromNumber, visitor);
+        } catch (NoSuchFileException | ChunkReader.DamagedException damage) {
+            // A chunk that has been thinned or mended meanwhile shrinks, or is written over. Its messages are in another.
+            store.markDamaged(chunk, damage.getMessage());
+            inDoubt |= store.holdings() != holdings;
         }
     }
 }

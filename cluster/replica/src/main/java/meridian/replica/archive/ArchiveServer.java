@@ -2,10 +2,8 @@ package meridian.replica.archive;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Duty;
@@ -25,18 +23,19 @@ final class ArchiveServer implements Duty, LinkHandler {
     private final Node node;
     private final Network network;
     private final ChunkStore store;
+    private final ArchiveUpkeep upkeep;
     private final Runnable askForCut;
     private final AutoCloseable listener;
     private final List<Client> clients = new ArrayList<>();
-    private final ArchiveAnswer heartbeat = new ArchiveAnswer(ArchiveAnswer.HEARTBEAT, 0);
-    private final Set<Chunk> reported = new HashSet<>();
+    private final ArchiveAnswer heartbeat = new ArchiveAnswer(ArchiveAnswer.HEARTBEAT, 0, ArchiveAnswer.NO_QUESTION);
     private long heartbeatNanos;
     private volatile long reads;
 
-    ArchiveServer(Node node, Network network, ChunkStore store, Runnable askForCut) {
+    ArchiveServer(Node node, Network network, ChunkStore store, ArchiveUpkeep upkeep, Runnable askForCut) {
         this.node = node;
         this.network = network;
         this.store = store;
+        this.upkeep = upkeep;
         this.askForCut = askForCut;
         this.heartbeatNanos = node.clock().nanoTime();
         this.listener = network.listen(node.config().extraAddress(), Wire.PEER, this);
@@ -49,12 +48,13 @@ final class ArchiveServer implements Duty, LinkHandler {
         if (beat) {
             heartbeatNanos = nowNanos;
         }
+        upkeep.poll(nowNanos);
         int work = 0;
         for (Client client : clients) {
             if (client.link.queuedBytes() < MAX_QUEUED_BYTES) {
                 work += client.serve();
                 if (beat) {
-                    heartbeat.sendTo(client.link);
+                    heartbeat.begin(ArchiveAnswer.HEARTBEAT, client.opened, ArchiveAnswer.NO_QUESTION).sendTo(client.link);
                 }
             }
         }
@@ -69,22 +69,14 @@ final class ArchiveServer implements Duty, LinkHandler {
     private ArchiveAnswer search(Client client, ArchiveQuestion question) {
         try {
             ArchiveAnswer answer =
-                    new ArchiveSearch(store, client.reader, question, client.messages, this::report).answer();
+                    new ArchiveSearch(store, client.reader, question, client.messages, client::opensAChunk).answer();
             if (answer.kind() == ArchiveAnswer.LATER) {
                 askForCut.run();
             }
             return answer;
         } catch (IOException e) {
             node.admin().event("archive_unreadable", store.throughSequence(), e.toString());
-            return new ArchiveAnswer(ArchiveAnswer.LATER, 0);
-        }
-    }
-
-    private synchronized void report(Chunk chunk, String damage) {
-        if (reported.add(chunk)) {
-            reported.retainAll(store.chunks());
-            node.admin()
-                    .event("archive_damaged", chunk.throughSequence(), chunk.path(store.directory()) + ": " + damage);
+            return new ArchiveAnswer(ArchiveAnswer.LATER, 0, question);
         }
     }
 
@@ -98,7 +90,11 @@ final class ArchiveServer implements Duty, LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Client client = (Client) link.attachment();
-        if (length < ArchiveQuestion.BYTES || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
+        if (!ArchiveQuestion.isIntact(frame, offset, length)) {
+            link.close();
+        } else if (frame.getByte(offset + ArchiveQuestion.KIND) == DeliveryNotes.KIND) {
+            DeliveryNotes.decode(frame, offset, length, store.deliveries());
+        } else if (length < ArchiveQuestion.BYTES || client.unanswered++ >= ArchiveClient.MAX_IN_FLIGHT) {
             link.close();
         } else {
             client.questions.add(ArchiveQuestion.decode(frame, offset));
@@ -107,11 +103,15 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     @Override
     public void onClose(Link link, String reason) {
-        clients.remove(link.attachment());
+        if (link.attachment() instanceof Client client) {
+            client.left = true;
+            clients.remove(client);
+        }
     }
 
     @Override
     public void close() {
+        upkeep.close();
         CloseHelper.quietClose(listener);
         clients.forEach(client -> client.link.close());
     }
@@ -121,12 +121,20 @@ final class ArchiveServer implements Duty, LinkHandler {
         private final Queue<ArchiveQuestion> questions = new ConcurrentLinkedQueue<>();
         private final Queue<ArchiveAnswer> answers = new ConcurrentLinkedQueue<>();
         private final ChunkReader reader = new ChunkReader();
-        private final ArchiveAnswer messages = new ArchiveAnswer(ArchiveAnswer.MESSAGES, 0);
+        private final ArchiveAnswer messages = new ArchiveAnswer(ArchiveAnswer.MESSAGES, 0, ArchiveAnswer.NO_QUESTION);
         private volatile boolean searching;
+        private volatile boolean left;
+        private volatile long opened;
         private int unanswered;
 
         Client(Link link) {
             this.link = link;
+        }
+
+        /** For the search, which ends once nobody waits for it. */
+        boolean opensAChunk() {
+            opened++;
+            return !left;
         }
 
         int serve() {

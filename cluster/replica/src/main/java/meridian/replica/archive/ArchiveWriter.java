@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import meridian.core.DamagedStateException;
 import meridian.platform.disk.SharedDisk;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
@@ -39,6 +40,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private long cutSequence;
     private long outputSequence;
     private volatile long certified;
+    private volatile RuntimeException damage;
 
     // Guarded by this.
     private final ChunkWriter files = new ChunkWriter();
@@ -66,8 +68,15 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         filling.add(StreamId.of(channel, key), number, message, offset, length);
     }
 
-    /** Call it in every duty cycle, between records. */
+    /**
+     * Call it in every duty cycle, between records.
+     *
+     * @throws DamagedStateException if output has changed in memory, so that only a replay can make it again
+     */
     public void advance(long appliedSequence, long certifiedSequence) {
+        if (damage != null) {
+            throw new DamagedStateException("output changed in memory on its way to the archive: " + damage);
+        }
         certified = certifiedSequence;
         if (unwritten.isEmpty() && cutWanted.getAsBoolean()) {
             cut(appliedSequence);
@@ -99,14 +108,14 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             background.execute(() -> {
                 do {
                     writeOut();
-                } while (!unwritten.isEmpty() && !closed);
+                } while (!unwritten.isEmpty() && !closed && damage == null);
                 scheduled.set(false);
             });
         }
     }
 
     private synchronized void writeOut() {
-        if (closed) {
+        if (closed || damage != null) {
             return;
         }
         try {
@@ -129,6 +138,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         } catch (IOException e) {
             closed = true;
             throw new UncheckedIOException("cannot write the output archive in " + store.directory(), e);
+        } catch (DamagedStateException | IndexOutOfBoundsException | IllegalArgumentException e) {
+            damage = e; // A damaged length or offset shows as one of the last two.
         }
     }
 

@@ -10,18 +10,29 @@ import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * A file with all the output of the records after one number and through another, sorted by stream and number. It has
+ * A file with the output of the records after one number and through another, sorted by stream and number. It has
  * compressed pages, then an index with each page's first message, then a footer; {@code docs/stream.md} has the layout.
+ *
+ * @param thinnedAtSecond the venue time at which all but the undelivered messages were taken out, or {@link #WHOLE}
  */
-record Chunk(long afterSequence, long throughSequence, long bytes) {
-    static final int FORMAT = 0x4D52_4131; // "MRA1"
+record Chunk(long afterSequence, long throughSequence, long bytes, long thinnedAtSecond) {
+    static final long WHOLE = -1;
+    static final int FORMAT = 0x4D52_4132;
+    static final String FORMAT_NAME = "MRA2";
     static final int FOOTER_BYTES = 12;
     static final int INDEX_ENTRY_BYTES = 32;
     static final int RUN_HEADER_BYTES = 20;
+    /** The last page is listed under this, and has a bit for each stream in the others. */
+    static final long STREAM_LIST = Long.MAX_VALUE;
+
     static final String UNCERTIFIED_SUFFIX = ".uncertified";
     static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-    private static final Pattern NAME = Pattern.compile("(\\d{19})-(\\d{19})\\.output");
+    private static final Pattern NAME = Pattern.compile("(\\d{19})-(\\d{19})(?:\\.output|-(\\d{1,18})\\.undelivered)");
+
+    Chunk(long afterSequence, long throughSequence, long bytes) {
+        this(afterSequence, throughSequence, bytes, WHOLE);
+    }
 
     static Optional<Chunk> named(Path file) {
         Matcher name = NAME.matcher(file.getFileName().toString());
@@ -29,16 +40,36 @@ record Chunk(long afterSequence, long throughSequence, long bytes) {
                 ? Optional.of(new Chunk(
                         Long.parseLong(name.group(1)),
                         Long.parseLong(name.group(2)),
-                        file.toFile().length()))
+                        file.toFile().length(),
+                        name.group(3) == null ? WHOLE : Long.parseLong(name.group(3))))
                 : Optional.empty();
+    }
+
+    boolean isWhole() {
+        return thinnedAtSecond == WHOLE;
+    }
+
+    /** An empty chunk lists no page but {@link #STREAM_LIST}. It still shows that its records need not be fetched again. */
+    boolean isEmpty() {
+        return bytes < 2 * INDEX_ENTRY_BYTES + FOOTER_BYTES;
+    }
+
+    /** What other snapshotters ask for it by. A whole chunk and a thinned one may end at the same record. */
+    long id() {
+        return isWhole() ? throughSequence : -throughSequence;
     }
 
     boolean covers(Chunk other) {
         return afterSequence <= other.afterSequence && throughSequence >= other.throughSequence;
     }
 
+    Chunk withBytes(long newBytes) {
+        return new Chunk(afterSequence, throughSequence, newBytes, thinnedAtSecond);
+    }
+
     Path path(Path directory) {
-        return directory.resolve(String.format(Locale.ROOT, "%019d-%019d.output", afterSequence, throughSequence));
+        String ending = isWhole() ? ".output" : "-" + thinnedAtSecond + ".undelivered";
+        return directory.resolve(String.format(Locale.ROOT, "%019d-%019d%s", afterSequence, throughSequence, ending));
     }
 
     Path uncertifiedPath(Path directory) {

@@ -2,11 +2,14 @@ package meridian.replica.archive;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import net.jpountz.lz4.LZ4Exception;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Finds one stream's messages in a {@link Chunk}, verifying all that it reads. Blocks on the disk. It keeps its buffers,
@@ -25,24 +28,34 @@ final class ChunkReader {
         }
     }
 
+    static final class OtherFormatException extends IOException {
+        OtherFormatException() {
+            super("it was written by another release; this one reads only the format " + Chunk.FORMAT_NAME);
+        }
+    }
+
     interface Visitor {
         /** Returns whether to go on. */
         boolean onMessage(long number, byte[] bytes, int offset, int length);
+    }
+
+    interface Sieve {
+        boolean keeps(long stream, long number);
     }
 
     private ByteBuffer index = ByteBuffer.allocate(0);
     private ByteBuffer stored = ByteBuffer.allocate(0);
     private ByteBuffer page = ByteBuffer.allocate(0);
 
-    /** Visits the stream's messages from the number on. Returns false if the visitor stopped it. */
-    boolean visit(Path chunk, long stream, long fromNumber, Visitor visitor) throws IOException {
+    /** Visits the stream's messages from the number on. A damaged page is passed over, and thrown at the end. */
+    void visit(Path chunk, long stream, long fromNumber, Visitor visitor) throws IOException {
         try (FileChannel file = FileChannel.open(chunk)) {
-            return visit(chunk, file, stream, fromNumber, visitor);
+            visit(chunk, file, stream, fromNumber, visitor);
         }
     }
 
     /** The same for a file that was opened under that name, and may have lost it since. */
-    boolean visit(Path chunk, FileChannel file, long stream, long fromNumber, Visitor visitor) throws IOException {
+    void visit(Path chunk, FileChannel file, long stream, long fromNumber, Visitor visitor) throws IOException {
         readIndex(file);
         // A retired file becomes another chunk, at first uncertified. Once we have the true index, it vouches for each
         // page.
@@ -54,13 +67,56 @@ final class ChunkReader {
         while (entry + Chunk.INDEX_ENTRY_BYTES < end && startsBy(entry + Chunk.INDEX_ENTRY_BYTES, stream, fromNumber)) {
             entry += Chunk.INDEX_ENTRY_BYTES;
         }
-        for (; entry < end && index.getLong(entry) <= stream; entry += Chunk.INDEX_ENTRY_BYTES) {
-            readPage(file, entry);
-            if (!visitPage(stream, fromNumber, visitor)) {
-                return false;
+        DamagedException damage = null;
+        for (boolean more = true; more && entry < end && index.getLong(entry) <= stream; entry += Chunk.INDEX_ENTRY_BYTES) {
+            try {
+                readPage(file, entry);
+                more = visitPage(stream, fromNumber, visitor);
+            } catch (DamagedException inThisPage) {
+                damage = inThisPage;
             }
         }
-        return true;
+        if (damage != null) {
+            throw damage;
+        }
+    }
+
+    /** By {@link StreamId#bit}. */
+    BitSet streamsIn(Path chunk) throws IOException {
+        try (FileChannel file = FileChannel.open(chunk)) {
+            readIndex(file);
+            readPage(file, streamListEntry());
+            return BitSet.valueOf(page);
+        }
+    }
+
+    /** Adds the messages that the sieve keeps to another chunk, and returns the total of their {@link MessageSum}s. */
+    long copy(Path chunk, Sieve sieve, ChunkWriter to) throws IOException {
+        long total = 0;
+        try (FileChannel file = FileChannel.open(chunk)) {
+            readIndex(file);
+            for (int entry = 0; entry < streamListEntry(); entry += Chunk.INDEX_ENTRY_BYTES) {
+                readPage(file, entry);
+                UnsafeBuffer bytes = new UnsafeBuffer(page.array());
+                while (page.hasRemaining()) {
+                    long stream = page.getLong();
+                    long number = page.getLong();
+                    for (int runEnd = page.getInt() + page.position(); page.position() < runEnd; number++) {
+                        int length = page.getChar();
+                        if (sieve.keeps(stream, number)) {
+                            total += MessageSum.of(stream, number, bytes, page.position(), length);
+                            to.add(stream, number, bytes, page.position(), length);
+                        }
+                        page.position(page.position() + length);
+                    }
+                }
+            }
+        }
+        return total;
+    }
+
+    private int streamListEntry() {
+        return index.limit() - Chunk.FOOTER_BYTES - Chunk.INDEX_ENTRY_BYTES;
     }
 
     /** Checks the whole file. */
@@ -108,7 +164,7 @@ final class ChunkReader {
             throw new DamagedException("its index is damaged");
         }
         if (index.getInt(checked - Integer.BYTES) != Chunk.FORMAT) {
-            throw new IOException("its format needs a newer binary");
+            throw new OtherFormatException();
         }
     }
 
@@ -132,11 +188,22 @@ final class ChunkReader {
     private static ByteBuffer read(FileChannel file, long position, int length, ByteBuffer spare) throws IOException {
         ByteBuffer bytes = sized(spare, length);
         while (bytes.hasRemaining()) {
-            if (position < 0 || file.read(bytes, position + bytes.position()) < 0) {
+            if (position < 0 || readSome(file, bytes, position + bytes.position()) < 0) {
                 throw new DamagedException("it is cut short");
             }
         }
         return bytes.flip();
+    }
+
+    /** A sector that cannot be read needs another copy as much as one that reads wrongly. */
+    private static int readSome(FileChannel file, ByteBuffer bytes, long position) throws IOException {
+        try {
+            return file.read(bytes, position);
+        } catch (ClosedChannelException stopping) {
+            throw stopping;
+        } catch (IOException unreadable) {
+            throw new DamagedException("it cannot be read: " + unreadable.getMessage());
+        }
     }
 
     private static ByteBuffer sized(ByteBuffer spare, int length) {

@@ -4,37 +4,46 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
 import meridian.replica.peer.ArchivedFiles;
 
-/** The certified chunks of one directory, oldest first, within a size. Any thread may look. */
+/**
+ * The certified chunks of one directory. Whole chunks are kept within a size, by thinning the oldest down to its undelivered
+ * messages; {@link UndeliveredOutput} decides how long those stay. Any thread may look. The rest blocks on the disk.
+ */
 final class ChunkStore implements ArchivedFiles {
-    private static final Comparator<Chunk> OLDEST_THEN_LONGEST =
-            Comparator.comparingLong(Chunk::afterSequence).thenComparingLong(chunk -> -chunk.throughSequence());
     /** Each new chunk pushes out about one. */
     private static final int MOST_SPARES = 4;
 
     private final Path directory;
     private final SpareFiles spares;
     private final long maxBytes;
-    private volatile List<Chunk> chunks;
-    private volatile long expiredThroughSequence;
+    private final Deliveries deliveries = new Deliveries();
+    private final StreamIndex index = new StreamIndex();
+    private final ChunkReader reader = new ChunkReader();
+    private final ChunkWriter writer = new ChunkWriter();
+    private volatile BiConsumer<Chunk, String> onDamage = (chunk, damage) -> {};
+    private volatile Holdings holdings;
+    private volatile long venueSecond;
 
     ChunkStore(Path directory, long maxBytes) throws IOException {
         this.directory = Files.createDirectories(directory);
         this.spares = new SpareFiles(directory.resolveSibling(directory.getFileName() + "-spare"), MOST_SPARES);
         this.maxBytes = maxBytes;
         deleteUncertified();
-        keep(files().stream().flatMap(file -> Chunk.named(file).stream()).toList());
+        List<Chunk> found = files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
+        holdings = new Holdings(found, List.of(), 0);
+        retireUnheld(found.stream());
     }
 
     Path directory() {
@@ -45,40 +54,39 @@ final class ChunkStore implements ArchivedFiles {
         return maxBytes;
     }
 
+    Holdings holdings() {
+        return holdings;
+    }
+
+    /** The whole ones. */
     List<Chunk> chunks() {
-        return chunks;
+        return holdings.whole;
+    }
+
+    Deliveries deliveries() {
+        return deliveries;
+    }
+
+    StreamIndex index() {
+        return index;
     }
 
     /** The last record whose output is here, or 0. */
     long throughSequence() {
-        List<Chunk> now = chunks;
-        return now.isEmpty() ? 0 : now.get(now.size() - 1).throughSequence();
+        return holdings.throughSequence;
     }
 
-    long bytes() {
-        return chunks.stream().mapToLong(Chunk::bytes).sum();
+    /** 0 until it is known. */
+    long venueSecond() {
+        return venueSecond;
     }
 
-    /** The output of every record after this one, through {@link #throughSequence}, is here. */
-    long wholeAfterSequence() {
-        Chunk gap = newestGap(throughSequence());
-        return gap == null ? expiredThroughSequence : gap.throughSequence();
+    void venueSecond(long second) {
+        venueSecond = second;
     }
 
-    /** The newest run of records, up to this one, whose output is missing and has not been dropped for age; or null. */
-    Chunk newestGap(long throughSequence) {
-        List<Chunk> now = chunks;
-        long gapEnd = throughSequence;
-        long gapStart = expiredThroughSequence;
-        for (int index = now.size() - 1; index >= 0; index--) {
-            Chunk chunk = now.get(index);
-            if (chunk.throughSequence() < gapEnd) {
-                gapStart = Math.max(gapStart, chunk.throughSequence());
-                break;
-            }
-            gapEnd = Math.min(gapEnd, chunk.afterSequence());
-        }
-        return gapStart < gapEnd ? new Chunk(gapStart, gapEnd, 0) : null;
+    void onDamage(BiConsumer<Chunk, String> listener) {
+        onDamage = listener;
     }
 
     /** Where to write a chunk. If there was a spare, a file of stale bytes is there already. */
@@ -91,49 +99,142 @@ final class ChunkStore implements ArchivedFiles {
         return file;
     }
 
-    /** The rename is not forced. If a power cut undoes it, the output is made again by replay, or copied again. */
+    /** Makes room for it too, though with no more work than a few chunks take, since the next may be waiting. */
     synchronized void publish(Path file, Chunk chunk) throws IOException {
-        if (chunks.stream().anyMatch(held -> held.covers(chunk))) {
+        if ((chunk.isWhole() ? holdings.whole : holdings.thinned).stream().anyMatch(held -> held.covers(chunk))) {
             SharedDisk.delete(file);
             return;
         }
-        Files.move(file, chunk.path(directory), ATOMIC_MOVE);
-        keep(Stream.concat(chunks.stream(), Stream.of(chunk)).toList());
+        install(file, chunk, null);
+        for (int thinned = 0; thinned < MOST_SPARES && isTooLarge(); thinned++) {
+            thinOldest();
+        }
     }
 
-    /** Snapshotters cut chunks in different places, so copies overlap. A search needs only that none lies within another. */
-    private void keep(List<Chunk> candidates) throws IOException {
-        Deque<Chunk> kept = new ArrayDeque<>();
-        List<Chunk> dropped = new ArrayList<>();
-        for (Chunk chunk : candidates.stream().sorted(OLDEST_THEN_LONGEST).toList()) {
-            (!kept.isEmpty() && kept.getLast().covers(chunk) ? dropped : kept).add(chunk);
+    boolean isTooLarge() {
+        return holdings.wholeBytes > maxBytes && holdings.whole.size() > 1;
+    }
+
+    /** False if only the newest is left, which always stays whole. */
+    synchronized boolean thinOldest() throws IOException {
+        if (holdings.whole.size() < 2) {
+            return false;
         }
-        long bytes = kept.stream().mapToLong(Chunk::bytes).sum();
-        while (bytes > maxBytes && kept.size() > 1) {
-            Chunk expired = kept.removeFirst();
-            bytes -= expired.bytes();
-            expiredThroughSequence = Math.max(expiredThroughSequence, expired.throughSequence());
-            dropped.add(expired);
+        thin(holdings.whole.get(0));
+        return true;
+    }
+
+    /** Puts a chunk with only its undelivered messages in its place, unless it has gone meanwhile. */
+    synchronized void thin(Chunk chunk) throws IOException {
+        if (holdings.sound().noneMatch(chunk::equals)) {
+            return;
         }
-        chunks = List.copyOf(kept);
-        for (Chunk chunk : dropped) {
-            spares.retire(chunk.path(directory));
+        Path draft = directory.resolve("thinned.draft");
+        Files.deleteIfExists(draft);
+        long bytes;
+        try {
+            bytes = writer.write(draft, pages -> reader.copy(chunk.path(directory), deliveries::isOwed, pages));
+        } catch (ChunkReader.DamagedException | NoSuchFileException damage) {
+            markDamaged(chunk, damage.getMessage());
+            return;
+        }
+        install(draft, chunk.isWhole() ? thinnedFrom(chunk.withBytes(bytes)) : chunk.withBytes(bytes), chunk);
+    }
+
+    /** It takes over the records of an empty chunk before it, so that those do not pile up. */
+    private Chunk thinnedFrom(Chunk whole) {
+        List<Chunk> thinned = holdings.thinned;
+        Chunk last = thinned.isEmpty() ? null : thinned.get(thinned.size() - 1);
+        boolean joins = last != null
+                && last.isEmpty()
+                && last.afterSequence() <= whole.afterSequence()
+                && last.throughSequence() >= whole.afterSequence();
+        return new Chunk(
+                joins ? last.afterSequence() : whole.afterSequence(),
+                whole.throughSequence(),
+                whole.bytes(),
+                joins && whole.isEmpty() ? last.thinnedAtSecond() : venueSecond);
+    }
+
+    /** Gives up this thinned chunk, and the hope of copying anything older. */
+    synchronized void expire(Chunk chunk) throws IOException {
+        hold(
+                holdings.sound().filter(held -> !held.equals(chunk)),
+                holdings.damaged.stream(),
+                Math.max(holdings.expiredThrough, chunk.throughSequence()));
+    }
+
+    /** Its records then count as a gap, which {@link ArchiveRefill} fills. Ignored for a chunk that has gone meanwhile. */
+    synchronized void markDamaged(Chunk chunk, String damage) throws IOException {
+        if (holdings.sound().anyMatch(chunk::equals)) {
+            onDamage.accept(chunk, damage);
+            hold(
+                    holdings.sound().filter(held -> !held.equals(chunk)),
+                    Stream.concat(holdings.damaged.stream(), Stream.of(chunk)),
+                    holdings.expiredThrough);
+        }
+    }
+
+    /**
+     * The rename is forced only if another chunk goes for it. If a power cut undoes any other, the output is made again by
+     * replay, or copied again.
+     */
+    private void install(Path file, Chunk chunk, Chunk replaced) throws IOException {
+        Path path = chunk.path(directory);
+        Files.move(file, path, ATOMIC_MOVE);
+        if (replaced != null || !holdings.damaged.isEmpty()) {
+            SharedDisk.forceDirectory(directory);
+        }
+        hold(
+                Stream.concat(holdings.sound().filter(held -> !held.equals(replaced)), Stream.of(chunk)),
+                holdings.damaged.stream().filter(held -> !held.path(directory).equals(path)),
+                holdings.expiredThrough);
+        try {
+            index.add(chunk, reader.streamsIn(path));
+        } catch (ChunkReader.DamagedException damage) {
+            markDamaged(chunk, damage.getMessage());
+        } catch (NoSuchFileException coveredByAnother) {
+            // It has been retired already.
+        }
+    }
+
+    /** A file goes only after the list that names it, so a search that misses one can tell that its list is old. */
+    private void hold(Stream<Chunk> sound, Stream<Chunk> damaged, long expiredThrough) throws IOException {
+        List<Chunk> offered = sound.toList();
+        Holdings before = holdings;
+        holdings = new Holdings(offered, damaged.toList(), expiredThrough);
+        retireUnheld(Stream.concat(before.all(), offered.stream()));
+    }
+
+    private void retireUnheld(Stream<Chunk> candidates) throws IOException {
+        Set<Chunk> held = holdings.all().collect(Collectors.toCollection(HashSet::new));
+        for (Chunk chunk : candidates.filter(each -> !held.contains(each)).toList()) {
+            index.remove(chunk);
+            if (holdings.all().anyMatch(other -> other.withBytes(chunk.bytes()).equals(chunk))) {
+                continue; // The name is now its successor's.
+            }
+            if (chunk.isWhole()) {
+                spares.retire(chunk.path(directory));
+            } else {
+                SharedDisk.delete(chunk.path(directory));
+            }
         }
     }
 
     @Override
     public long[] newestChunk(long afterSequence, long throughSequence) {
-        return chunks.stream()
+        return holdings.sound()
                 .filter(chunk -> chunk.afterSequence() < throughSequence && chunk.throughSequence() > afterSequence)
-                .reduce((older, newer) -> newer)
-                .map(chunk -> new long[] {chunk.afterSequence(), chunk.throughSequence()})
+                .reduce((older, newer) -> newer.throughSequence() >= older.throughSequence() ? newer : older)
+                .map(chunk ->
+                        new long[] {chunk.afterSequence(), chunk.throughSequence(), chunk.bytes(), chunk.thinnedAtSecond()})
                 .orElse(new long[0]);
     }
 
     @Override
-    public Path chunkFile(long throughSequence) {
-        return chunks.stream()
-                .filter(held -> held.throughSequence() == throughSequence)
+    public Path chunkFile(long id) {
+        return holdings.sound()
+                .filter(held -> held.id() == id)
                 .findFirst()
                 .orElseThrow()
                 .path(directory);

@@ -1,9 +1,12 @@
 package meridian.replica.archive;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import meridian.platform.Admin;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
@@ -28,23 +31,54 @@ public final class OutputArchive {
         this.node = node;
         this.store = new ChunkStore(
                 node.config().directory().resolve("output"), node.cluster().bytes(Setting.OUTPUT_ARCHIVE_MB));
+        requireOwnFormat();
         this.earlyCutNanos = node.clock().nanoTime() - EARLY_CUT_NANOS;
     }
 
+    /** Files of another format would otherwise be taken for damaged, and replaced. */
+    private void requireOwnFormat() throws IOException {
+        Chunk oldest = store.holdings().sound().findFirst().orElse(null);
+        try {
+            if (oldest != null) {
+                new ChunkReader().streamsIn(oldest.path(store.directory()));
+            }
+        } catch (ChunkReader.OtherFormatException e) {
+            throw new IOException(oldest.path(store.directory()) + ": " + e.getMessage(), e);
+        } catch (IOException damaged) {
+            // It is reported, and mended, once the archive runs.
+        }
+    }
+
     public static OutputArchive start(Node node) {
+        File disk = node.config().directory().toFile();
+        // Some file systems report no size at all.
+        return start(node, () -> disk.getTotalSpace() > 0 ? disk.getUsableSpace() : Long.MAX_VALUE);
+    }
+
+    static OutputArchive start(Node node, LongSupplier freeBytes) {
         OutputArchive archive;
         try {
             archive = new OutputArchive(node);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot open the output archive", e);
+            throw new UncheckedIOException("cannot open the output archive: " + e.getMessage(), e);
         }
-        node.admin().gauge("archived", "The last record whose output is archived", archive.store::throughSequence);
-        node.admin()
-                .gauge("archived_after", "The archive has no gap after this record", archive.store::wholeAfterSequence);
-        node.admin().gauge("archive_bytes", "The size of the output archive", archive.store::bytes);
+        ChunkStore store = archive.store;
+        Admin admin = node.admin();
+        store.onDamage((chunk, damage) ->
+                admin.event("archive_damaged", chunk.throughSequence(), chunk.path(store.directory()) + ": " + damage));
+        admin.gauge("archived", "The last record whose output is archived", store::throughSequence);
+        admin.gauge("archived_after", "The archive has no gap after this record", () -> store.holdings().gaplessAfter());
+        admin.gauge("archive_bytes", "The size of the output archive", () -> store.holdings().wholeBytes);
+        admin.gauge("archive_unmended", "Damaged files of output that await a sound copy", () -> store.holdings().damaged.size());
+        ArchiveUpkeep upkeep = new ArchiveUpkeep(node, store, freeBytes);
         Network network = node.newNetwork();
-        node.run("archive", network, new ArchiveServer(node, network, archive.store, () -> archive.cutWanted = true));
+        node.run("archive", network, new ArchiveServer(node, network, store, upkeep, () -> archive.cutWanted = true));
         return archive;
+    }
+
+    /** Undelivered output ages by it. For any thread. */
+    public void onVenueTime(long venueNanos) {
+        store.venueSecond(TimeUnit.NANOSECONDS.toSeconds(venueNanos));
     }
 
     public ArchivedFiles files() {
@@ -57,7 +91,7 @@ public final class OutputArchive {
 
     /** A core that starts at or before this number leaves no gap. An empty archive may start anywhere. */
     public long resumeAfter() {
-        return store.chunks().isEmpty() ? Long.MAX_VALUE : store.throughSequence();
+        return store.throughSequence() == 0 ? Long.MAX_VALUE : store.throughSequence();
     }
 
     /** For the output of a core that has applied this much. The writer before it must have been closed. */

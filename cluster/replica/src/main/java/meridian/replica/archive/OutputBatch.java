@@ -6,7 +6,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /** Output in the order it was made. Adding only appends; grouping by stream is left to whoever writes it out. */
-final class OutputBatch {
+final class OutputBatch implements ChunkWriter.Contents {
     private static final int OFFSET_BITS = Long.SIZE - 1 - StreamId.BITS;
     private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
     private static final int LENGTH = 8;
@@ -20,6 +20,7 @@ final class OutputBatch {
 
     private int count;
     private int bytes;
+    private long sum;
     private int fetchedSum; // Only keeps the compiler from dropping the loads.
 
     void add(long stream, long number, DirectBuffer message, int offset, int length) {
@@ -29,6 +30,7 @@ final class OutputBatch {
         if (count == entries.length) {
             entries = Arrays.copyOf(entries, 2 * count);
         }
+        sum += MessageSum.of(stream, number, message, offset, length);
         entries[count++] = stream << OFFSET_BITS | bytes;
         messages.putLong(bytes, number);
         messages.putInt(bytes + LENGTH, length);
@@ -40,7 +42,8 @@ final class OutputBatch {
         return bytes;
     }
 
-    void drainTo(ChunkWriter chunk) throws IOException {
+    @Override
+    public long drainTo(ChunkWriter chunk) throws IOException {
         Arrays.sort(entries, 0, count);
         for (int i = 0; i < count; i++) {
             if (i % FETCHED_TOGETHER == 0) {
@@ -54,18 +57,21 @@ final class OutputBatch {
                     at + MESSAGE,
                     messages.getInt(at + LENGTH));
         }
+        long total = sum;
         count = 0;
         bytes = 0;
+        sum = 0;
+        return total;
     }
 
     /** In sorted order each message is a wait for memory. These waits overlap; those of a copy would not. */
     private void fetch(int from, int to) {
         byte[] all = messages.byteArray();
-        int sum = 0;
+        int loaded = 0;
         for (int i = from; i < to; i++) {
             int at = (int) (entries[i] & OFFSET_MASK);
-            sum += all[at] + all[Math.min(at + USUAL_BYTES, bytes - 1)];
+            loaded += all[at] + all[Math.min(at + USUAL_BYTES, bytes - 1)];
         }
-        fetchedSum = sum;
+        fetchedSum = loaded;
     }
 }

@@ -6,9 +6,23 @@ import meridian.protocol.Channel;
 final class StreamId {
     static final int BITS = 35;
 
+    private static final int CHANNELS = Channel.values().length;
+    private static final int KEY_BITS_IN_A_SET = 18;
+
     private StreamId() {}
 
     static long of(Channel channel, int key) {
         return (long) channel.ordinal() << Integer.SIZE | Integer.toUnsignedLong(key);
+    }
+
+    /** Responses and reports are for one session. A subscriber who has missed market data can start from a snapshot. */
+    static boolean hasAnOwner(long stream) {
+        return stream >>> Integer.SIZE != Channel.FEED.ordinal();
+    }
+
+    /** Its place in a set of streams. Very high keys share places with low ones, so that a set stays small. */
+    static int bit(long stream) {
+        int key = (int) stream & ((1 << KEY_BITS_IN_A_SET) - 1);
+        return key * CHANNELS + (int) ((stream >>> Integer.SIZE) % CHANNELS);
     }
 }

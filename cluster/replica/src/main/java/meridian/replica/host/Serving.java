@@ -157,6 +157,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
+    public void onDelivered(Channel channel, int key, long from, long through) {
+        archive.onDelivered(channel, key, from, through);
+    }
+
+    @Override
     public Node node() {
         return host.node();
     }

@@ -63,8 +63,8 @@ public final class PeerClient implements LinkHandler {
                 .thenApply(PeerQuestion::unpack);
     }
 
-    public CompletableFuture<byte[]> chunkPart(NodeConfig peer, long throughSequence, long offset) {
-        return ask(peer, PeerQuestion.CHUNK_PART, throughSequence, offset, BULK_TIMEOUT_NANOS);
+    public CompletableFuture<byte[]> chunkPart(NodeConfig peer, long id, long offset) {
+        return ask(peer, PeerQuestion.CHUNK_PART, id, offset, BULK_TIMEOUT_NANOS);
     }
 
     public void expire(long nowNanos) {

@@ -12,7 +12,7 @@ enum PeerQuestion {
     CHAINS,
     /** See {@link ArchivedFiles#newestChunk}. */
     NEWEST_CHUNK,
-    /** The last number of a chunk, and an offset. Some bytes from there, and none at its end. */
+    /** The ID of a chunk, and an offset. Some bytes from there, and none at its end. */
     CHUNK_PART,
     /** No arguments. The number of a snapshot taken for the asker, once it is certified; 0 if none is worth the wait. */
     FRESH_SNAPSHOT,

@@ -2,6 +2,7 @@ package meridian.replica.serve;
 
 import java.util.function.Consumer;
 import meridian.core.view.SessionView;
+import meridian.delivery.DeliveryReport;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.LoginVerdict.Access;
@@ -85,6 +86,7 @@ public final class FrontEnds {
     private void onQuestion(Question question) {
         switch (question.topic()) {
             case Question.REPLAY -> replay(question);
+            case Question.DELIVERED -> noteDelivered(question);
             case Question.LOGIN ->
                 check(question, LoginClaim.decode(question.body()), verdict -> {
                     verdict.encode(verdictBytes, 0);
@@ -92,6 +94,14 @@ public final class FrontEnds {
                 });
             default -> ownTopics.accept(question);
         }
+    }
+
+    private void noteDelivered(Question question) {
+        if (channel != null) {
+            DeliveryReport.decode(
+                    question.body(), (key, from, through) -> replica.history().onDelivered(channel, key, from, through));
+        }
+        question.answer(question.body(), 0, 0);
     }
 
     private void replay(Question question) {

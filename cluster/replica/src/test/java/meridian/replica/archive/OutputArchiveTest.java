@@ -215,7 +215,14 @@ class OutputArchiveTest {
     }
 
     @Test
-    void theOldestOutputIsDroppedAndThenClearlyGone() throws IOException {
+    void theOldestDeliveredOutputIsDroppedAndThenClearlyGone() throws IOException {
+        for (Snapshotter snapshotter : snapshotters.values()) {
+            for (int key : KEYS) {
+                ((ChunkStore) snapshotter.archive.files())
+                        .deliveries()
+                        .note(StreamId.of(Channel.RESPONSE, key), 1, 400_000 / key);
+            }
+        }
         produce(400_000);
         expectMessages(1, head, head);
         snapshotters.values().forEach(snapshotter -> snapshotter.writer.cut(head));

@@ -181,6 +181,10 @@ public abstract class ClientConnection {
         drop(Notice.Code.TRY_AGAIN, "the password has been changed, or the session disabled");
     }
 
+    final void onDamagedOutput() {
+        frontEnd.port.node.admin().event("output_damaged", 0, "output changed in this front end's memory, and is fetched again");
+    }
+
     protected final long nanosSinceHeard(long nowNanos) {
         return nowNanos - heardAtNanos;
     }

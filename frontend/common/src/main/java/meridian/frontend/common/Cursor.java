@@ -56,6 +56,15 @@ public final class Cursor {
 
     /** Returns a run that holds the next message, valid until the network is polled, or null if it cannot be had just now. */
     public MessageRun fetch(long nowNanos) {
+        MessageRun run = find(nowNanos);
+        if (run == null || run.check(next, nowNanos)) {
+            return run;
+        }
+        connection.onDamagedOutput();
+        return null; // It is empty now, so the next attempt asks a replica.
+    }
+
+    private MessageRun find(long nowNanos) {
         MessageRun run = stream.runWith(next);
         if (replay != null) {
             if (run == null && replay.holds(next)) {

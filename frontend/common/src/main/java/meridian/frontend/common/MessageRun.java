@@ -1,19 +1,35 @@
 package meridian.frontend.common;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** Consecutive messages of one stream, laid end to end in the form in which clients are sent them. */
+/**
+ * Consecutive messages of one stream, laid end to end in the form in which clients are sent them. Those of a quiet stream may lie
+ * here for days, so each has a checksum.
+ */
 public final class MessageRun {
+    /** How many messages a {@link Cursor} vouches for, from its next one on. */
+    public static final int CHECKED_AT_ONCE = 512;
+
+    /** All the clients that are sent a message in one cycle share one check of it. */
+    private static final long CHECK_HOLDS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final CRC32C crc = new CRC32C();
     private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer(0);
 
     /** Where each message starts, and then where the last ends. */
     private int[] offsets = new int[2];
 
+    private int[] checksums = new int[2];
     private long first;
     private int count;
+    private int checkedFrom;
+    private int checkedEnd;
+    private long checkedAtNanos;
 
     /** Turns a message of the core's output into what is kept of it. */
     @FunctionalInterface
@@ -31,14 +47,47 @@ public final class MessageRun {
         }
         if (count + 1 == offsets.length) {
             offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+            checksums = Arrays.copyOf(checksums, offsets.length);
         }
         offsets[count + 1] = offsets[count] + encoding.write(message, offset, length, bytes, offsets[count]);
+        checksums[count] = checksum(count);
         count++;
+    }
+
+    /** Checks this message, which it must hold, and those after it. If one is damaged, the run is emptied. */
+    boolean check(long number, long nowNanos) {
+        int from = (int) (number - first);
+        if (nowNanos - checkedAtNanos > CHECK_HOLDS_NANOS || from < checkedFrom || from > checkedEnd) {
+            checkedAtNanos = nowNanos;
+            checkedFrom = checkedEnd = from;
+        }
+        for (int end = Math.min(count, from + CHECKED_AT_ONCE); checkedEnd < end; checkedEnd++) {
+            if (!isSound(checkedEnd)) {
+                clear();
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isSound(int index) {
+        int start = offsets[index];
+        int end = offsets[index + 1];
+        return start >= 0 && start <= end && end <= bytes.capacity() && checksums[index] == checksum(index);
+    }
+
+    private int checksum(int index) {
+        crc.reset();
+        crc.update(bytes.byteArray(), offsets[index], offsets[index + 1] - offsets[index]);
+        return (int) crc.getValue() ^ Long.hashCode(first + index);
     }
 
     MessageRun in(Encoding other, int prefixBytes) {
         MessageRun copy = new MessageRun();
         for (int index = 0; index < count; index++) {
+            if (!isSound(index)) {
+                return new MessageRun();
+            }
             int start = offsets[index] + prefixBytes;
             copy.append(first + index, bytes, start, offsets[index + 1] - start, other);
         }
@@ -52,6 +101,7 @@ public final class MessageRun {
 
     MessageRun clear() {
         count = 0;
+        checkedFrom = checkedEnd = 0;
         return this;
     }
 

@@ -8,7 +8,7 @@ import meridian.protocol.soup.Packets;
 
 /** A subscription to every message of a feed, after a snapshot if one was asked for. */
 final class FullSubscription extends Subscription {
-    private static final int MESSAGES_PER_TURN = 512;
+    private static final int MESSAGES_PER_TURN = MessageRun.CHECKED_AT_ONCE;
     private static final int SNAPSHOT_BYTES_PER_TURN = 32 << 10;
 
     private final Book book;

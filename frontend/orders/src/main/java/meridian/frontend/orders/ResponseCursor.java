@@ -2,6 +2,7 @@ package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import meridian.delivery.DeliveryReport;
 import meridian.delivery.Replay;
 import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice.Code;
@@ -20,6 +21,8 @@ final class ResponseCursor implements Replay.Reader {
     private final int sessionId;
     private final int epoch;
 
+    private long deliveredFrom;
+    private long sentByLastReport;
     private long next;
     private long newest;
     private long last = Long.MAX_VALUE;
@@ -44,6 +47,7 @@ final class ResponseCursor implements Replay.Reader {
         this.sessionId = sessionId;
         this.epoch = epoch;
         next = first;
+        deliveredFrom = first;
         suppliedNanos = sessions.nowNanos();
     }
 
@@ -55,6 +59,18 @@ final class ResponseCursor implements Replay.Reader {
             urgentThrough = loggedInNumber;
         }
         catchUp();
+    }
+
+    /** It has asked for the first response by number, unlike one that merely starts from now. */
+    void clientHasAllBefore() {
+        deliveredFrom = 1;
+    }
+
+    void report(DeliveryReport delivered) {
+        if (connection.accepted() && !connection.isClosed()) {
+            delivered.add(sessionId, deliveredFrom, sentByLastReport);
+            sentByLastReport = next - 1;
+        }
     }
 
     boolean isBehind() {

@@ -49,6 +49,9 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     /** Those in which it applied all that it could. */
     long busyCycles;
 
+    /** By session: the first and last response that front ends have reported as delivered. */
+    final Map<Integer, List<Long>> delivered = new HashMap<>();
+
     private final Network network;
     private final Ingress ingress;
     private final Core core = new Core(this::onOutput);
@@ -153,6 +156,11 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
             reader.onOutput(channel, key, number, message, 0, message.capacity());
         }
         reader.onEnd();
+    }
+
+    @Override
+    public void onDelivered(Channel channel, int key, long from, long through) {
+        delivered.put(key, List.of(from, through));
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.harness.feeds.ScriptedVenue.Output;
+import meridian.frontend.common.MessageRun;
 import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -114,6 +116,39 @@ class MarketDataTest {
 
         awaitEnd(subscriber, 1);
         assertMatchesCore(subscriber.book(1), BookView.Orders);
+    }
+
+    @Test
+    void messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain() throws ReflectiveOperationException {
+        long from = venue.core.lastNumber(Channel.FEED, 1) + 1;
+        client.subscribe(1, BookView.Orders, from);
+        tradeFor(5);
+        long messages = venue.core.lastNumber(Channel.FEED, 1) + 1 - from;
+        venue.runUntil("the feed", () -> subscriber.received.size() == messages);
+        for (InetSocketAddress frontEnd : frontEnds) {
+            Object book = ((Object[]) field(venue.frontEndAt(frontEnd), "duty", "books", "books"))[1];
+            MessageRun kept = (MessageRun) field(book, "orders", "newer");
+            kept.bytes().byteArray()[kept.offset(kept.end()) - 1] ^= 0x10;
+        }
+        venue.run(5);
+
+        Subscriber late = new Subscriber();
+        MarketDataClient lateClient = connect(late, PASSWORD);
+        venue.runUntil("the login", lateClient::connected);
+        lateClient.subscribe(1, BookView.Orders, from);
+        venue.runUntil("the feed again", () -> late.received.size() == messages);
+
+        assertThat(late.received).isEqualTo(subscriber.received);
+    }
+
+    private static Object field(Object owner, String... path) throws ReflectiveOperationException {
+        Object value = owner;
+        for (String name : path) {
+            Field field = value.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            value = field.get(value);
+        }
+        return value;
     }
 
     enum ReplicaFailure {

@@ -1,0 +1,81 @@
+package meridian.delivery;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Tells the archives, through a replica, which responses or reports have reached their owners, so that those are the first to
+ * be dropped. A message that was just written to a socket may never arrive. So each round reports what had been sent by the round
+ * before, on connections that are still there. A report that is lost only makes the archives keep more.
+ */
+public final class DeliveryReport {
+    /** Longer than a front end bears with a silent client. */
+    private static final long ROUND_NANOS = SECONDS.toNanos(20);
+
+    private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+    /** A replica copies each question, and its collector takes a large array for long-lived. */
+    private static final int ENTRIES_PER_QUESTION = 256;
+
+    public interface Handler {
+        void onDelivered(int key, long from, long through);
+    }
+
+    private final ReplicaPair replicas;
+    private final UnsafeBuffer entries = new UnsafeBuffer(new byte[ENTRIES_PER_QUESTION * ENTRY_BYTES]);
+    private int length;
+    private long roundNanos;
+
+    public DeliveryReport(ReplicaPair replicas, long nowNanos) {
+        this.replicas = replicas;
+        roundNanos = nowNanos;
+    }
+
+    public static void decode(DirectBuffer body, Handler handler) {
+        for (int at = 0; at + ENTRY_BYTES <= body.capacity(); at += ENTRY_BYTES) {
+            handler.onDelivered(body.getInt(at), body.getLong(at + 4), body.getLong(at + 12));
+        }
+    }
+
+    /** If it returns true, {@link #add} each connection's run and then {@link #send}. */
+    public boolean beginRound(long nowNanos) {
+        if (nowNanos - roundNanos < ROUND_NANOS) {
+            return false;
+        }
+        roundNanos = nowNanos;
+        return true;
+    }
+
+    /** An empty run is left out. */
+    public void add(int key, long from, long through) {
+        if (through < from) {
+            return;
+        }
+        entries.putInt(length, key);
+        entries.putLong(length + 4, from);
+        entries.putLong(length + 12, through);
+        length += ENTRY_BYTES;
+        if (length == entries.capacity()) {
+            send();
+        }
+    }
+
+    public void send() {
+        if (length == 0) {
+            return;
+        }
+        long round = roundNanos;
+        replicas.ask(Question.DELIVERED, new UnsafeBuffer(Arrays.copyOf(entries.byteArray(), length)), new Asker() {
+            @Override
+            public void onAnswer(DirectBuffer answer, int offset, int answerLength) {}
+
+            @Override
+            public boolean isWanted() {
+                return roundNanos == round;
+            }
+        });
+        length = 0;
+    }
+}

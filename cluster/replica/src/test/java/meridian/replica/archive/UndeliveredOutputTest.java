@@ -1,0 +1,170 @@
+package meridian.replica.archive;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static meridian.protocol.Channel.CLEARING;
+import static meridian.protocol.Channel.FEED;
+import static meridian.protocol.Channel.RESPONSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UndeliveredOutputTest {
+    private static final int AWAY = 1;
+    private static final int BUSY = 2;
+    private static final long RESERVE_BYTES = Setting.OUTPUT_RESERVE_MB.defaultValue() << 20;
+
+    @TempDir
+    Path directory;
+
+    private SimulatedArchives venue;
+
+    @Test
+    void whatItsOwnerHasNotBeenSentOutlastsMarketData() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(RESPONSE, AWAY, 10);
+        venue.produce(CLEARING, AWAY, 10);
+
+        overfill();
+
+        assertThat(venue.read(FEED, BUSY, 1, 1).oldestRetained).isGreaterThan(1);
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+        venue.expectMessages(CLEARING, AWAY, 1, 10);
+    }
+
+    @Test
+    void whatHasBeenDeliveredGoesWithMarketData() throws IOException {
+        venue = new SimulatedArchives(layout());
+        venue.produce(RESPONSE, AWAY, 10);
+        venue.produce(RESPONSE, BUSY, 10);
+        venue.client.onDelivered(RESPONSE, AWAY, 3, 6);
+        venue.client.onDelivered(RESPONSE, BUSY, 1, 10);
+
+        overfill();
+
+        venue.expectMessages(RESPONSE, AWAY, 1, 2);
+        assertThat(venue.read(RESPONSE, AWAY, 3, 1).oldestRetained).isEqualTo(7);
+        venue.expectMessages(RESPONSE, AWAY, 7, 10);
+        assertThat(venue.read(RESPONSE, BUSY, 1, 1).oldestRetained).isEqualTo(11);
+        assertThat(venue.snapshotters[0].files())
+                .as("chunks with nothing left do not pile up")
+                .filteredOn(file -> file.toString().endsWith(".undelivered"))
+                .hasSize(2);
+    }
+
+    @Test
+    void itGoesAfterADayAndAnHourAfterTheAlertWhateverVenueTimeDoes() {
+        startWithUndeliveredOutput();
+        venue.venueAheadNanos = HOURS.toNanos(22);
+        venue.runMillis(5_000);
+        assertThat(atRisk()).isFalse();
+
+        venue.venueAheadNanos = HOURS.toNanos(1_000);
+        venue.runMillis(MINUTES.toMillis(59));
+        assertThat(atRisk()).isTrue();
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+
+        venue.runMillis(MINUTES.toMillis(2));
+        assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained).isEqualTo(11);
+        assertThat(atRisk()).isFalse();
+    }
+
+    @Test
+    void nobodyIsAlertedToWhatHasBeenDeliveredSince() {
+        startWithUndeliveredOutput();
+        venue.client.onDelivered(RESPONSE, AWAY, 1, 10);
+        venue.runMillis(500);
+
+        venue.venueAheadNanos = HOURS.toNanos(25);
+        venue.runMillis(5_000);
+
+        assertThat(atRisk()).isFalse();
+        assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isZero();
+        assertThat(venue.snapshotters[0].gauge("undelivered_bytes")).isZero();
+    }
+
+    @Test
+    void aDiskThatFillsRaisesTheAlertThenTakesAllElseAndOnlyThenTheUndelivered() {
+        startWithUndeliveredOutput();
+        long oldestFeed = venue.read(FEED, BUSY, 1, 1).oldestRetained;
+
+        leaveFree(3 * RESERVE_BYTES);
+        assertThat(atRisk()).isTrue();
+        assertThat(venue.read(FEED, BUSY, 1, 1).oldestRetained).isEqualTo(oldestFeed);
+
+        leaveFree(RESERVE_BYTES - 300_000);
+        venue.runMillis(MINUTES.toMillis(2));
+        assertThat(venue.read(FEED, BUSY, 1, 1).oldestRetained).isGreaterThan(oldestFeed);
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+
+        leaveFree(0);
+        assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained).isEqualTo(11);
+        assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isEqualTo(1);
+    }
+
+    @Test
+    void itSurvivesARestartAndTheWipingOfEachSnapshotterInTurn() throws IOException {
+        startWithUndeliveredOutput();
+        venue.kill(1);
+        venue.start(1);
+
+        for (int wiped = 0; wiped < 2; wiped++) {
+            venue.kill(wiped);
+            for (Path file : venue.snapshotters[wiped].files()) {
+                Files.delete(file);
+            }
+            venue.start(wiped);
+            venue.runMillis(30_000);
+            assertThat(venue.snapshotters[wiped].gauge("archived_after")).isZero();
+        }
+
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+    }
+
+    @Test
+    void aChunkFoundDamagedAsItIsThinnedIsMendedFromTheOtherSnapshotter() throws IOException {
+        venue = new SimulatedArchives(layout());
+        venue.produce(RESPONSE, AWAY, 10);
+        venue.cut();
+        SimulatedArchives.flipBit(venue.snapshotters[0].files().get(0), 0.3);
+
+        overfill();
+        venue.kill(1);
+
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+        assertThat(venue.snapshotters[0].gauge("archive_unmended")).isZero();
+    }
+
+    private void startWithUndeliveredOutput() {
+        venue = new SimulatedArchives(layout());
+        venue.produce(RESPONSE, AWAY, 10);
+        overfill();
+    }
+
+    private void leaveFree(long bytes) {
+        venue.diskBytes = venue.snapshotters[0].usedBytes() + bytes;
+        venue.runMillis(5_000);
+    }
+
+    private boolean atRisk() {
+        return venue.snapshotters[0].gauge("undelivered_at_risk") == 1;
+    }
+
+    private ClusterLayout layout() {
+        return new ClusterLayout(directory).set(Setting.OUTPUT_ARCHIVE_MB, 1);
+    }
+
+    /** With twice what the archive holds. */
+    private void overfill() {
+        for (int chunk = 0; chunk < 40; chunk++) {
+            venue.produce(FEED, BUSY, 800);
+            venue.cut();
+        }
+    }
+}

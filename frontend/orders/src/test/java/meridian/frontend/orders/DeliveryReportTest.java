@@ -1,0 +1,65 @@
+package meridian.frontend.orders;
+
+import static meridian.frontend.orders.BareClient.loggedIn;
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import meridian.protocol.soup.Soup;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** What a desk tells the archive that it may drop first. */
+class DeliveryReportTest {
+    private final SteppedVenue venue = new SteppedVenue();
+
+    @Test
+    void responsesCountAsDeliveredOnceTheirConnectionHasOutlivedThem() {
+        BareClient alice = loggedIn(venue, 1, ALICE, 1);
+        alice.orders(1, 10);
+        stay(alice, 41);
+
+        assertThat(reported()).containsOnly(List.of(1L, 11L));
+    }
+
+    @Test
+    void whatWasWrittenToAConnectionThatThenFellSilentDoesNot() {
+        BareClient alice = loggedIn(venue, 1, ALICE, 1);
+        stay(alice, 19);
+        alice.orders(1, 10);
+        venue.runMillis(25_000);
+
+        assertThat(alice.closed).isTrue();
+        assertThat(reported()).isEmpty();
+    }
+
+    @Test
+    void norDoesWhatALoginThatStartsFromNowHasPassedOver() {
+        BareClient earlier = loggedIn(venue, 1, ALICE, 1);
+        earlier.orders(1, 10);
+        venue.runMillis(100);
+        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+        long first = alice.last().header().number();
+        stay(alice, 41);
+
+        assertThat(reported()).containsOnly(List.of(first, first));
+    }
+
+    private void stay(BareClient client, int seconds) {
+        ExpandableArrayBuffer packet = new ExpandableArrayBuffer();
+        int length = Soup.data(packet, Soup.CLIENT_HEARTBEAT, packet, 0, 0);
+        for (int second = 0; second < seconds; second++) {
+            client.send(new UnsafeBuffer(packet, 0, length));
+            venue.runMillis(1_000);
+        }
+    }
+
+    private List<List<Long>> reported() {
+        return venue.replicas().stream()
+                .map(replica -> replica.delivered.get(ALICE))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,23 @@
+# K5: Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
+
+Status: fixed.
+
+## How it showed
+The archive was bounded by size alone. At peak its default 4 GB lasted under four minutes, so a trader that was away for longer never heard of its fills.
+
+## Cause
+Chunks were dropped whole, and no snapshotter knew what had been delivered.
+
+## Fix
+The orders and clearing front ends report what has reached each owner (`DeliveryReport`). A chunk that no longer fits is thinned down to the responses and reports that nobody has reported, and those are kept for
+`undelivered_keep_s`, a day, while the disk has `output_reserve_mb` of room. `UndeliveredOutput` raises `undelivered_at_risk` before any goes, and under pressure gives up all else first. Thinned chunks are copied and mended like whole ones.
+[stream.md](../../docs/stream.md#what-is-dropped-first) has the rules.
+
+The reports are not in the sequence, and a snapshotter forgets them when it stops. Each such loss only makes it keep more. Putting them in the sequence would have cost 3,000 records a second and a change to the core.
+
+## Test
+`UndeliveredOutputTest`, whose first case failed before, `DeliveryReportTest` and `DropCopyTest`. `OutputArchiveTest`'s case for dropping the oldest output pinned the bug, and now first reports that output as delivered. There is no reproduction.
+
+## Cost
+A full archive reads each chunk once more, and a snapshotter's disk can hold more than `output_archive_mb`. The last 20 to 40 s of every connection count as undelivered, so on a large venue with a full archive the alert will often
+be about traders who simply left. There is a new question from front ends to replicas, two settings and two alerts.
