@@ -26,7 +26,8 @@ class LauncherTest {
         assertThat(Jvm.options("common")).contains("-XX:-UseCompactObjectHeaders");
         for (JvmKind kind : JvmKind.values()) {
             List<String> command = new ArrayList<>(List.of(
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:+UseCompactObjectHeaders"));
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                    "-XX:+UseCompactObjectHeaders"));
             command.addAll(Jvm.options("common"));
             command.addAll(kind.flags());
             command.addAll(List.of("-XX:+PrintFlagsFinal", "-version"));

@@ -50,7 +50,7 @@ public final class DeliveryReport {
 
     /** An empty run is left out. */
     public void add(int key, long from, long through) {
-        if (through < from) {
+        if (through < Math.max(1, from)) {
             return;
         }
         entries.putInt(length, key);

@@ -259,7 +259,9 @@ public final class ReplicaPair {
             boolean twin = source.replica == kept.replica && kept.silentNanos(nowNanos) < SILENT_NANOS;
             boolean worthReplacing = source == kept
                     ? stalled && silent && sources.length == 1
-                    : behind || (twin && kept.isServing() && !kept.isEarly()) || (stalled && !source.isEarly() && (silent || replicas.size() > sources.length));
+                    : behind
+                            || (twin && kept.isServing() && !kept.isEarly())
+                            || (stalled && !source.isEarly() && (silent || replicas.size() > sources.length));
             if (source.isClosed() ? source.silentNanos(nowNanos) >= REDIAL_NANOS : worthReplacing) {
                 slippedNanos = source.isClosed() ? slippedNanos : 0;
                 source.close();
@@ -301,7 +303,10 @@ public final class ReplicaPair {
         do {
             replica = replicas.get(nextReplica++);
             nextReplica %= replicas.size();
-        } while (sources.length > 1 && other != null && other.replica == replica && other.silentNanos(clock.nanoTime()) < SILENT_NANOS);
+        } while (sources.length > 1
+                && other != null
+                && other.replica == replica
+                && other.silentNanos(clock.nanoTime()) < SILENT_NANOS);
         Source source = new Source(this, replica, audience, firstCopies.new Cursor(), clock);
         source.use(network.connect(replica.serviceAddress(role), Wire.PEER, source));
         sources[place] = source;

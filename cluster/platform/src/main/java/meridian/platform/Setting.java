@@ -21,9 +21,15 @@ public enum Setting {
     SNAPSHOT_EVERY_S(600, 1, 86_400, "or after this long"),
     RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
     RETAIN_MB(65_536, 4, 1 << 30, "unless it is larger than this; history that no snapshot covers always stays"),
-    OUTPUT_ARCHIVE_MB(4096, 1, 1 << 24, "Disk for compressed output on each snapshotter; beyond it only undelivered output is kept"),
-    UNDELIVERED_KEEP_S(86_400, 60, 1 << 30, "Responses and reports that their owner has not been sent are kept this much longer"),
-    OUTPUT_RESERVE_MB(1024, 1, 1 << 24, "unless the disk has less room than this; an alert comes at four times as much"),
+    OUTPUT_ARCHIVE_MB(
+            4096,
+            1,
+            1 << 24,
+            "Disk for compressed output on each snapshotter; beyond it only undelivered output is kept"),
+    UNDELIVERED_KEEP_S(
+            86_400, 60, 1 << 30, "Responses and reports that their owner has not been sent are kept this much longer"),
+    OUTPUT_RESERVE_MB(
+            1024, 1, 1 << 24, "unless the disk has less room than this; an alert comes at four times as much"),
     RECENT_OUTPUT_MB(128, 8, 1024, "Memory for the newest output of a serving replica; older output is archived"),
     WARM_UP_MS(2_500, 0, 60_000, "A starting replica rehearses on a scratch venue for this long before it serves"),
 

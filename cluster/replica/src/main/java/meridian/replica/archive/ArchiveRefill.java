@@ -70,7 +70,8 @@ public final class ArchiveRefill {
         peers.newestChunk(peer, gap.afterSequence(), gap.throughSequence())
                 .thenCompose(bounds -> bounds.length < 4
                         ? CompletableFuture.completedFuture(gap.afterSequence())
-                        : copy(peer, new Chunk(bounds[0], bounds[1], bounds[2], bounds[3])).thenApply(done -> bounds[0]))
+                        : copy(peer, new Chunk(bounds[0], bounds[1], bounds[2], bounds[3]))
+                                .thenApply(done -> bounds[0]))
                 .whenComplete((reached, failure) -> {
                     if (failure == null && reached < throughSequence) {
                         sweep(peer, reached);

@@ -50,8 +50,8 @@ final class ArchiveSearch {
         if (found > 0) {
             return messages;
         }
-        boolean settled = nextHeld != NONE
-                || holdings.throughSequence > 0 && holdings.throughSequence >= question.producedBy();
+        boolean settled =
+                nextHeld != NONE || holdings.throughSequence > 0 && holdings.throughSequence >= question.producedBy();
         return new ArchiveAnswer(settled && !inDoubt ? ArchiveAnswer.GONE : ArchiveAnswer.LATER, nextHeld, question);
     }
 
@@ -121,7 +121,8 @@ final class ArchiveSearch {
         try {
             reader.visit(chunk.path(store.directory()), question.stream(), fromNumber, visitor);
         } catch (NoSuchFileException | ChunkReader.DamagedException damage) {
-            // A chunk that has been thinned or mended meanwhile shrinks, or is written over. Its messages are in another.
+            // A chunk that has been thinned or mended meanwhile shrinks, or is written over. Its messages are in
+            // another.
             store.markDamaged(chunk, damage.getMessage());
             inDoubt |= store.holdings() != holdings;
         }

@@ -54,7 +54,9 @@ final class ArchiveServer implements Duty, LinkHandler {
             if (client.link.queuedBytes() < MAX_QUEUED_BYTES) {
                 work += client.serve();
                 if (beat) {
-                    heartbeat.begin(ArchiveAnswer.HEARTBEAT, client.opened, ArchiveAnswer.NO_QUESTION).sendTo(client.link);
+                    heartbeat
+                            .begin(ArchiveAnswer.HEARTBEAT, client.opened, ArchiveAnswer.NO_QUESTION)
+                            .sendTo(client.link);
                 }
             }
         }

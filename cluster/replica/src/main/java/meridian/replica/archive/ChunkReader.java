@@ -68,7 +68,9 @@ final class ChunkReader {
             entry += Chunk.INDEX_ENTRY_BYTES;
         }
         DamagedException damage = null;
-        for (boolean more = true; more && entry < end && index.getLong(entry) <= stream; entry += Chunk.INDEX_ENTRY_BYTES) {
+        for (boolean more = true;
+                more && entry < end && index.getLong(entry) <= stream;
+                entry += Chunk.INDEX_ENTRY_BYTES) {
             try {
                 readPage(file, entry);
                 more = visitPage(stream, fromNumber, visitor);

@@ -41,7 +41,8 @@ final class ChunkStore implements ArchivedFiles {
         this.spares = new SpareFiles(directory.resolveSibling(directory.getFileName() + "-spare"), MOST_SPARES);
         this.maxBytes = maxBytes;
         deleteUncertified();
-        List<Chunk> found = files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
+        List<Chunk> found =
+                files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
         holdings = new Holdings(found, List.of(), 0);
         retireUnheld(found.stream());
     }
@@ -226,8 +227,9 @@ final class ChunkStore implements ArchivedFiles {
         return holdings.sound()
                 .filter(chunk -> chunk.afterSequence() < throughSequence && chunk.throughSequence() > afterSequence)
                 .reduce((older, newer) -> newer.throughSequence() >= older.throughSequence() ? newer : older)
-                .map(chunk ->
-                        new long[] {chunk.afterSequence(), chunk.throughSequence(), chunk.bytes(), chunk.thinnedAtSecond()})
+                .map(chunk -> new long[] {
+                    chunk.afterSequence(), chunk.throughSequence(), chunk.bytes(), chunk.thinnedAtSecond()
+                })
                 .orElse(new long[0]);
     }
 

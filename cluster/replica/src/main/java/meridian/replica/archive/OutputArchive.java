@@ -67,9 +67,15 @@ public final class OutputArchive {
         store.onDamage((chunk, damage) ->
                 admin.event("archive_damaged", chunk.throughSequence(), chunk.path(store.directory()) + ": " + damage));
         admin.gauge("archived", "The last record whose output is archived", store::throughSequence);
-        admin.gauge("archived_after", "The archive has no gap after this record", () -> store.holdings().gaplessAfter());
+        admin.gauge(
+                "archived_after",
+                "The archive has no gap after this record",
+                () -> store.holdings().gaplessAfter());
         admin.gauge("archive_bytes", "The size of the output archive", () -> store.holdings().wholeBytes);
-        admin.gauge("archive_unmended", "Damaged files of output that await a sound copy", () -> store.holdings().damaged.size());
+        admin.gauge(
+                "archive_unmended",
+                "Damaged files of output that await a sound copy",
+                () -> store.holdings().damaged.size());
         ArchiveUpkeep upkeep = new ArchiveUpkeep(node, store, freeBytes);
         Network network = node.newNetwork();
         node.run("archive", network, new ArchiveServer(node, network, store, upkeep, () -> archive.cutWanted = true));

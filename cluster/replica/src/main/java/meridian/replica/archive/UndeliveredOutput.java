@@ -72,7 +72,8 @@ final class UndeliveredOutput {
     private void warn(boolean shortOfRoom, boolean old) {
         if (!atRisk && (shortOfRoom || old)) {
             String reason = shortOfRoom ? "the disk is short of room" : "it is near the end of undelivered_keep_s";
-            admin.event("undelivered_at_risk", 0, "output that its owners have not been sent may be dropped: " + reason);
+            admin.event(
+                    "undelivered_at_risk", 0, "output that its owners have not been sent may be dropped: " + reason);
         }
         atRisk = shortOfRoom || old;
     }
@@ -116,7 +117,8 @@ final class UndeliveredOutput {
         }
         Chunk oldest = thinned.get(0);
         long warningNanos = TimeUnit.SECONDS.toNanos(keepSeconds) / WARNING_SHARE;
-        if (!oldest.isEmpty() && nowNanos - warnedAtNanos.getOrDefault(oldest.throughSequence(), nowNanos) < warningNanos) {
+        if (!oldest.isEmpty()
+                && nowNanos - warnedAtNanos.getOrDefault(oldest.throughSequence(), nowNanos) < warningNanos) {
             return false;
         }
         drop(oldest, "it is older than undelivered_keep_s", nowNanos);

@@ -99,7 +99,8 @@ public final class FrontEnds {
     private void noteDelivered(Question question) {
         if (channel != null) {
             DeliveryReport.decode(
-                    question.body(), (key, from, through) -> replica.history().onDelivered(channel, key, from, through));
+                    question.body(),
+                    (key, from, through) -> replica.history().onDelivered(channel, key, from, through));
         }
         question.answer(question.body(), 0, 0);
     }

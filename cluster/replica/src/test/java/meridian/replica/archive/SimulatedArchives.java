@@ -128,7 +128,9 @@ final class SimulatedArchives {
     void expectMessages(Channel channel, int key, long from, long through) {
         for (long next = from; next <= through; ) {
             Reading reading = read(channel, key, next, (int) (through - next + 1));
-            assertThat(reading.next).as("reading %s %d from %d", channel, key, next).isGreaterThan(next);
+            assertThat(reading.next)
+                    .as("reading %s %d from %d", channel, key, next)
+                    .isGreaterThan(next);
             assertThat(reading.wrong).isEmpty();
             next = reading.next;
         }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.delivery.DeliveryReport;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.topics.Notations;
 import meridian.frontend.common.ClientConnection;
@@ -35,6 +36,7 @@ public final class Clearing extends FrontEnd {
     private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
     private final Ingress ingress;
+    private final DeliveryReport delivered;
     private final Int2ObjectHashMap<Firm> firms = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Notation> notations = new Int2ObjectHashMap<>();
     private final UnsafeBuffer request =
@@ -52,6 +54,7 @@ public final class Clearing extends FrontEnd {
     public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
         super(new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Firm.MAX_CONNECTIONS), network);
         this.ingress = ingress;
+        delivered = new DeliveryReport(replicas(), clock().nanoTime());
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
         admin = node.admin();
         admin.counter("reports_rejected", "Reports that a clearing firm's engine rejected", reportsRejected::get);
@@ -89,6 +92,10 @@ public final class Clearing extends FrontEnd {
             for (long number; hasRoomInSequence() && (number = firm.nextToRepeat(nowNanos)) != 0; ) {
                 reserve(firm, -number);
             }
+        }
+        if (delivered.beginRound(nowNanos)) {
+            allFirms.forEach(firm -> firm.connections.forEach(connection -> connection.report(delivered, nowNanos)));
+            delivered.send();
         }
         return ingress.poll(nowNanos);
     }

@@ -293,4 +293,8 @@ final class FixSession extends ClientConnection {
             reports.enqueue(SessionMessage.heartbeat());
         }
     }
+
+    boolean wasHeardAfter(long thenNanos, long nowNanos) {
+        return nanosSinceHeard(nowNanos) < nowNanos - thenNanos;
+    }
 }

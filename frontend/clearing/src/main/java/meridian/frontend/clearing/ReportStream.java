@@ -3,6 +3,7 @@ package meridian.frontend.clearing;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import meridian.delivery.DeliveryReport;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.platform.Clock;
@@ -27,6 +28,7 @@ final class ReportStream {
     /** So that one connection does not use up its firm's reservations. */
     private static final long RESERVATION_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long TRANSIT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MESSAGES_PER_CYCLE = 256;
     private static final String BEFORE_RESET = "RESET";
 
@@ -63,6 +65,11 @@ final class ReportStream {
 
     /** The first number that the firm lacked when it logged on. */
     private long sentFrom;
+
+    // What had been sent at the last report to the archives.
+    private long sampledFrom = 1;
+    private long sampledThrough;
+    private long sampledNanos;
 
     private long resendThrough;
     private boolean hasResent;
@@ -197,6 +204,18 @@ final class ReportStream {
             session.serveSoon();
         }
         return sent;
+    }
+
+    /** Heartbeats may be minutes apart, so what was sent counts only once the firm has been heard from well after it. */
+    void report(DeliveryReport delivered, long nowNanos) {
+        if (resendThrough > 0 || !session.isServed()) {
+            sampledThrough = 0;
+        } else if (sampledThrough == 0 || session.wasHeardAfter(sampledNanos + TRANSIT_NANOS, nowNanos)) {
+            delivered.add(firm.sessionId, sampledFrom, sampledThrough);
+            sampledFrom = sentFrom;
+            sampledThrough = highestSent;
+            sampledNanos = nowNanos;
+        }
     }
 
     void close() {

@@ -182,7 +182,10 @@ public abstract class ClientConnection {
     }
 
     final void onDamagedOutput() {
-        frontEnd.port.node.admin().event("output_damaged", 0, "output changed in this front end's memory, and is fetched again");
+        frontEnd.port
+                .node
+                .admin()
+                .event("output_damaged", 0, "output changed in this front end's memory, and is fetched again");
     }
 
     protected final long nanosSinceHeard(long nowNanos) {

@@ -88,6 +88,24 @@ class DropCopyTest {
     }
 
     @Test
+    void theArchiveIsToldWhatAFirmThatIsStillThereHasBeenSent() {
+        List<Long> numbers = new ArrayList<>();
+        venue.clients.add(new DropCopyClient(
+                venue, venue, frontEnds, FIRM, PASSWORD, 1, (number, fill, offset, length) -> numbers.add(number)));
+        venue.runUntil("its fills", () -> numbers.size() == 2);
+        assertThat(venue.delivered).isEmpty();
+
+        for (int second = 0; second < 41; second++) {
+            long until = venue.nanoTime() + 1_000_000_000L;
+            venue.runUntil("a second", () -> venue.nanoTime() >= until);
+        }
+
+        assertThat(venue.delivered).containsOnlyKeys(FIRM);
+        assertThat(venue.delivered.get(FIRM).get(0)).isOne();
+        assertThat(venue.delivered.get(FIRM).get(1)).isGreaterThan(numbers.get(1));
+    }
+
+    @Test
     void replicasThatFreezeOrAreRebuiltInTurnDisconnectNobody() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");

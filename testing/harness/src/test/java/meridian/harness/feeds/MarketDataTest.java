@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.MarketDataClient;
-import meridian.harness.feeds.ScriptedVenue.Output;
 import meridian.frontend.common.MessageRun;
+import meridian.harness.feeds.ScriptedVenue.Output;
 import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -120,11 +120,9 @@ class MarketDataTest {
 
     @Test
     void messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain() throws ReflectiveOperationException {
-        long from = venue.core.lastNumber(Channel.FEED, 1) + 1;
-        client.subscribe(1, BookView.Orders, from);
+        client.subscribe(1, BookView.Orders, 1);
         tradeFor(5);
-        long messages = venue.core.lastNumber(Channel.FEED, 1) + 1 - from;
-        venue.runUntil("the feed", () -> subscriber.received.size() == messages);
+        awaitEnd(subscriber, 1);
         for (InetSocketAddress frontEnd : frontEnds) {
             Object book = ((Object[]) field(venue.frontEndAt(frontEnd), "duty", "books", "books"))[1];
             MessageRun kept = (MessageRun) field(book, "orders", "newer");
@@ -135,8 +133,8 @@ class MarketDataTest {
         Subscriber late = new Subscriber();
         MarketDataClient lateClient = connect(late, PASSWORD);
         venue.runUntil("the login", lateClient::connected);
-        lateClient.subscribe(1, BookView.Orders, from);
-        venue.runUntil("the feed again", () -> late.received.size() == messages);
+        lateClient.subscribe(1, BookView.Orders, 1);
+        venue.runUntil("the feed again", () -> late.received.size() == subscriber.received.size());
 
         assertThat(late.received).isEqualTo(subscriber.received);
     }

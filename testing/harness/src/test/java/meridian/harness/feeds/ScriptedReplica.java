@@ -177,6 +177,11 @@ final class ScriptedReplica implements ReplicaContext, History {
     }
 
     @Override
+    public void onDelivered(Channel channel, int key, long from, long through) {
+        venue.delivered.put(key, List.of(from, through));
+    }
+
+    @Override
     public History history() {
         return this;
     }

@@ -72,6 +72,9 @@ final class ScriptedVenue implements Clock, Network {
     final Core core = new Core(this::record);
     final List<Output> outputs = new ArrayList<>();
     final List<ScriptedReplica> replicas = new ArrayList<>();
+    /** By session: the first and last number that a front end has reported as delivered. */
+    final Map<Integer, List<Long>> delivered = new HashMap<>();
+
     final List<ScriptedFrontEnd> frontEnds = new ArrayList<>();
     final Queue<Runnable> beforeNextStep = new ArrayDeque<>();
     final List<Duty> clients = new ArrayList<>();
