@@ -1,5 +1,7 @@
 package meridian.core;
 
+import java.util.Arrays;
+
 import static meridian.core.fixture.Crowd.PRICE;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +36,24 @@ class MemoryTest {
         assertThat(venue.core.openOrders()).isEqualTo(31 * BOOKS);
         assertThat(venue.core.stateBytes()).isLessThan(40 << 20);
         assertThat(Cores.copy(venue.core).stateBytes()).isLessThan(40 << 20);
+    }
+
+    /** Fewer and fewer accounts hold more and more orders each, so no index fits the room that an earlier one has left. */
+    @Test
+    void indexesOfEverySizeInTurnLeaveNothingBehind() {
+        int[] sessions = IntStream.rangeClosed(1, 512).map(account -> venue.open(account, 1_000_000_000)).toArray();
+        long afterFirst = 0;
+        for (int accounts = sessions.length; accounts >= 1; accounts /= 2) {
+            for (int each = 0; each < 100_000; each++) {
+                venue.order(sessions[each % accounts], 1, Side.Buy, 1, PRICE);
+            }
+            afterFirst = afterFirst == 0 ? venue.core.stateBytes() : afterFirst;
+            Arrays.stream(sessions, 0, accounts).forEach(session -> send.massCancel(session, 0));
+            IntStream.range(0, 10).forEach(tick -> send.tick());
+            assertThat(venue.core.openOrders()).isZero();
+        }
+
+        assertThat(venue.core.stateBytes() - afterFirst).isLessThan(4 << 20);
     }
 
     @Test

@@ -23,8 +23,8 @@ public final class OpenOrders {
     private int count;
     private int icebergs;
 
-    OpenOrders(Store store, Orders orders) {
-        this.index = new OrderIndex(store);
+    OpenOrders(Store store, Accounts accounts, Orders orders) {
+        this.index = new OrderIndex(store, accounts);
         this.orders = orders;
         this.few = new FewOrders(orders, index);
         this.threaded = new Order(orders);

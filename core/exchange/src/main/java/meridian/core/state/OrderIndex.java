@@ -23,12 +23,15 @@ final class OrderIndex {
     private static final int HASH_SHIFT = KEY_SHIFT + Layout.SHORT_ID_BITS + 1;
     private static final long TAG = (1L << HASH_SHIFT) - (1L << KEY_SHIFT);
     private static final int FEWEST_SLOTS_PER_ENTRY = 3;
-    private static final int MOST_SLOTS_PER_ENTRY = 32;
+    private static final int MOST_SLOTS_PER_ENTRY = 12;
     private static final String WHOLE = "an index loses no entry";
 
     final Blocks blocks;
 
-    OrderIndex(Store store) {
+    private final Account neighbour;
+
+    OrderIndex(Store store, Accounts accounts) {
+        neighbour = new Account(accounts);
         blocks = new Blocks(store);
     }
 
@@ -148,7 +151,7 @@ final class OrderIndex {
 
     private void resize(Account account, int bits) {
         long old = account.indexBlock();
-        long block = blocks.take(bits);
+        long block = blocks.take(bits, account.id());
         account.setIndexBlock(block);
         if (old == 0) {
             return;
@@ -161,7 +164,12 @@ final class OrderIndex {
             }
         }
         invariant(sum == account.indexSum(), WHOLE);
-        blocks.give(old);
+        long last = blocks.last(Blocks.bits(old));
+        int moved = blocks.give(old);
+        if (moved != Blocks.NOBODY) {
+            invariant(neighbour.moveTo(moved).indexBlock() == last, "a block knows its owner");
+            neighbour.setIndexBlock(old);
+        }
     }
 
     private static int fold(long entry) {

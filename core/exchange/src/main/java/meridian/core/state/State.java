@@ -28,7 +28,7 @@ public final class State {
     public final Footprint footprint = store.add(new Footprint(this));
     public final DistrustedBooks distrusted = new DistrustedBooks(this);
     public final Books books = new Books(this);
-    public final OpenOrders openOrders = new OpenOrders(store, orders);
+    public final OpenOrders openOrders = new OpenOrders(store, accounts, orders);
 
     /** Accounts and positions looked at to work out a margin or the cover. It is a measure of work, and no part of the state. */
     public long visits;

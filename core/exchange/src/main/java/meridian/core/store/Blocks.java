@@ -1,20 +1,30 @@
 package meridian.core.store;
 
-import static meridian.core.store.Invariant.invariant;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Runs of words whose lengths are powers of two. A <i>block</i> is a number that holds the length and the index of the
- * first word; 0 is no block. One that is given back waits for the next taker of its length.
+ * first word; 0 is no block.
+ *
+ * <p>Memory that one length no longer needs must serve the others, or traders could fill the heap with each length in turn. So
+ * short blocks are kept packed in slabs of their own length, by moving the last into any gap, and a slab with no block is released.
  */
 public final class Blocks extends Slabs {
     /** One cache line. */
     public static final int SMALLEST_BITS = 3;
+    /** No block has moved. */
+    public static final int NOBODY = 0;
 
-    /** For each length. A free block's first word names the next, and its second vouches for that. */
-    private final long[] firstFree = new long[Integer.SIZE];
-
-    /** The first word stays 0, which makes no block read as an empty one. */
-    private int usedWords = 1 << SMALLEST_BITS;
+    // For each length below a slab's: where its slabs start, and who has each of its blocks.
+    private final IntArrayList[] slabStarts = lists();
+    private final IntArrayList[] owners = lists();
+    /** By slab, its place among those of its length. */
+    private final IntArrayList slabPlaces = new IntArrayList();
+    /** For each length from a slab's on, the starts of stretches that have been released. */
+    private final IntArrayList[] unused = lists();
+    /** The first slab stays empty, which makes no block read as an empty one. */
+    private int usedWords = WORDS;
 
     public Blocks(Store store) {
         super(store);
@@ -38,25 +48,75 @@ public final class Blocks extends Slabs {
     }
 
     /** Returns a block of zeros. */
-    public long take(int bits) {
-        long block = firstFree[bits];
-        if (block == 0) {
-            block = block(bits, usedWords);
-            usedWords = Math.addExact(usedWords, 1 << bits);
-            return block;
+    public long take(int bits, int owner) {
+        if (bits >= BITS) {
+            return block(bits, takeStretch(bits));
         }
-        firstFree[bits] = getLong(start(block));
-        invariant(getLong(start(block) + 1) == ~(block + firstFree[bits]), "a free block is left alone");
+        int number = owners[bits].size();
+        owners[bits].addInt(owner);
+        if ((number << bits) % WORDS == 0) {
+            int start = takeStretch(BITS);
+            while (slabPlaces.size() <= start / WORDS) {
+                slabPlaces.addInt(0);
+            }
+            slabPlaces.setInt(start / WORDS, slabStarts[bits].size());
+            slabStarts[bits].addInt(start);
+        }
+        return last(bits);
+    }
+
+    /** The short block of this length that the next one to be given back is replaced by. */
+    public long last(int bits) {
+        int number = owners[bits].size() - 1;
+        return number < 0 ? 0 : block(bits, slabStarts[bits].getInt(number >> BITS - bits) + (number << bits) % WORDS);
+    }
+
+    /** Returns the owner whose block has been moved into its place, or {@link #NOBODY}. */
+    public int give(long block) {
+        int bits = bits(block);
+        if (bits >= BITS) {
+            clear(block);
+            giveStretch(bits, start(block));
+            return NOBODY;
+        }
+        long last = last(bits);
+        int moved = owners[bits].removeAt(owners[bits].size() - 1);
+        if (last != block) {
+            for (int word = 0; word < 1 << bits; word++) {
+                setLong(start(block) + word, getLong(start(last) + word));
+            }
+            int number = slabPlaces.getInt(start(block) / WORDS) << BITS - bits | start(block) % WORDS >> bits;
+            owners[bits].setInt(number, moved);
+        }
+        clear(last);
+        if (start(last) % WORDS == 0) {
+            giveStretch(BITS, slabStarts[bits].removeAt(slabStarts[bits].size() - 1));
+        }
+        return last == block ? NOBODY : moved;
+    }
+
+    private int takeStretch(int bits) {
+        if (!unused[bits].isEmpty()) {
+            return unused[bits].removeAt(unused[bits].size() - 1);
+        }
+        usedWords = Math.addExact(usedWords, 1 << bits);
+        return usedWords - (1 << bits);
+    }
+
+    private void giveStretch(int bits, int start) {
+        for (int slab = start / WORDS; slab < start / WORDS + (1 << bits - BITS); slab++) {
+            release(slab);
+        }
+        unused[bits].addInt(start);
+    }
+
+    private void clear(long block) {
         for (int index = start(block); index < end(block); index++) {
             setLong(index, 0);
         }
-        return block;
     }
 
-    public void give(long block) {
-        long next = firstFree[bits(block)];
-        setLong(start(block), next);
-        setLong(start(block) + 1, ~(block + next));
-        firstFree[bits(block)] = block;
+    private static IntArrayList[] lists() {
+        return Stream.generate(IntArrayList::new).limit(Integer.SIZE).toArray(IntArrayList[]::new);
     }
 }

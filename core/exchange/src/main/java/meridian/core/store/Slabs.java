@@ -68,6 +68,14 @@ public class Slabs {
         return Objects.requireNonNull(found == null ? add(slab) : found);
     }
 
+    /** Lets any table have this slab, which must hold only zeros. */
+    final void release(int slab) {
+        if (slabOrNull(slab) != null) {
+            spares.takeBack(slabs[slab]);
+            slabs[slab] = null;
+        }
+    }
+
     private long[] add(int slab) {
         if (slab >= slabs.length) {
             slabs = Arrays.copyOf(slabs, 2 * Integer.highestOneBit(slab));

@@ -13,6 +13,7 @@ public final class SpareSlabs {
     private static final int RESERVE_SLABS = 2 * DELIVERY_SLABS;
 
     private final ArrayList<long[]> slabs = new ArrayList<>(RESERVE_SLABS + DELIVERY_SLABS);
+    private final ArrayList<long[]> released = new ArrayList<>();
     private long taken;
 
     /** Any thread may make these. */
@@ -35,12 +36,19 @@ public final class SpareSlabs {
         delivery.slabs.clear();
     }
 
-    /** Slabs are never given back, so this is the most that the state has needed. */
+    /** A slab that is released is kept for the next taker, so this is the most that the state has needed. */
     public long takenBytes() {
         return taken * Slabs.WORDS * Long.BYTES;
     }
 
+    void takeBack(long[] zeros) {
+        released.add(zeros);
+    }
+
     long[] take() {
+        if (!released.isEmpty()) {
+            return released.remove(released.size() - 1);
+        }
         taken++;
         return slabs.isEmpty() ? Slabs.newSlab() : slabs.remove(slabs.size() - 1);
     }
