@@ -1,25 +1,24 @@
-# P9: Idle damage to an index is not found within 5 s
+# P9: Idle damage to an index was not found within 5 s
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-By putting back a check that had been dropped (L16). A bit that is flipped in an account's index of orders survives any number of rounds of scrubbing. That breaks the second half of
-[promise 15](../../docs/promises.md). It gives no wrong answer while the other witnesses are sound: once the entry is used, the replica's chain differs and it is fenced. But such damage can
-wait for days, and so meet other damage in a second witness.
+By putting back a check that had been dropped (L16). A bit that was flipped in an account's index of orders survived any number of rounds of scrubbing, against the second half of
+[promise 15](../../docs/promises.md).
 
 ## Cause
 
-`Store.scrub` reads the tables' rows against their seals. The indexes and the account directories have none.
+`Store.scrub` read the tables' rows against their seals. The indexes and the account directories have none.
 
 ## Fix
 
-None yet. An account's sealed row already holds the sum of its index's entries, so the scrubber could compare that as it passes the row, in bounded steps for a large account.
+All memory of the core that is not a table is now `SummedSlabs`. Each slab has a sum, which every write moves by its difference, and which the scrubber checks in the same round as the rows.
 
 ## Test
 
-`OrderIndexTest.noFlippedBitSurvivesARoundOfScrubbing` is expected to fail.
+`OrderIndexTest.noFlippedBitSurvivesARoundOfScrubbing` was expected to fail, and passes. It used to flip each bit through the ordinary setter, which now moves the sum. It flips the same bits behind the sum's back instead.
 
 ## Cost
 
-None.
+Speed: an addition for each write to an index, and the scrubber reads the indexes too.

@@ -1,5 +1,7 @@
 package meridian.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static meridian.core.fixture.Exchange.COINS;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static meridian.core.fixture.Exchange.MARK;
@@ -137,6 +139,18 @@ class KeepingUpTest {
         risk.run(3_000);
 
         assertThat(risk.proposals()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: nothing keeps a risk replica close behind, and one that is not proposes nothing", withExceptions = AssertionError.class)
+    void liquidationGoesOnWhileTheRiskReplicasAreBehind() {
+        list(1);
+        leveragedLong(BOOK, WHALE_DOLLARS, hedge);
+        risk.fallBehind();
+
+        fall(1, 12, 0, millis -> {});
+
+        expectNoLoss();
     }
 
     /** By 1% a second. The bids are for everything, at the mark. */

@@ -1,5 +1,7 @@
 package meridian.operator.keys;
 
+import meridian.protocol.sbe.NodeAliveEncoder;
+
 import static meridian.operator.keys.KeyedVenue.STOLEN;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +118,8 @@ class StolenKeyTest {
                 .isFalse();
         assertThat(submit(STOLEN, own, batch -> service(batch, own, message(new LiquidateEncoder(), any -> {}))))
                 .isFalse();
+        DirectBuffer tinyHeap = message(new NodeAliveEncoder(), alive -> alive.heapMegabytes(1));
+        assertThat(submit(STOLEN, own, batch -> service(batch, own, tinyHeap))).isFalse();
         assertThat(submit(STOLEN, own, batch -> batch.releaseHistoryBefore(2))).isFalse();
         assertThat(submit(STOLEN, own, batch -> batch.add(RecordKind.LOGOUT, ALICE, 1, 0, note, 0, 0)))
                 .isFalse();

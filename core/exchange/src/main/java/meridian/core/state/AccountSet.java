@@ -1,10 +1,10 @@
 package meridian.core.state;
 
-import meridian.core.store.Slabs;
+import meridian.core.store.SummedSlabs;
 import meridian.core.store.Store;
 
 /** A bit for each account ID, 64 to a word. */
-public final class AccountSet extends Slabs {
+public final class AccountSet extends SummedSlabs {
     public AccountSet(Store store) {
         super(store);
     }

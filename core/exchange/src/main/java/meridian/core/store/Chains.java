@@ -19,7 +19,7 @@ public final class Chains {
     private static final int LINE_BUCKETS = 1 << LINE_BITS;
 
     private final Table table;
-    private final Slabs heads;
+    private final SummedSlabs heads;
     private int buckets = LINE_BUCKETS;
     /** The highest power of two that is at most that. */
     private int half = LINE_BUCKETS;
@@ -29,7 +29,7 @@ public final class Chains {
     /** The table's layout must be {@link Layout#chained}. */
     public Chains(Table table) {
         this.table = table;
-        this.heads = new Slabs(table.store);
+        this.heads = new SummedSlabs(table.store);
     }
 
     public static int hash(long key) {

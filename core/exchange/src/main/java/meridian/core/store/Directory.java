@@ -12,13 +12,13 @@ final class Directory {
     private static final int RANGE_BITS = Slabs.BITS + 1;
     private static final int SET_WORDS = (1 << Layout.SHORT_ID_BITS) / Long.SIZE;
 
-    private final Slabs rows;
-    private final Slabs sets;
+    private final SummedSlabs rows;
+    private final SummedSlabs sets;
     private final long[] listed = new long[SET_WORDS];
 
     Directory(Store store) {
-        rows = new Slabs(store);
-        sets = new Slabs(store);
+        rows = new SummedSlabs(store);
+        sets = new SummedSlabs(store);
     }
 
     /** Without the second opinion. It takes any numbers at all. */

@@ -7,13 +7,13 @@ import static meridian.core.store.Invariant.invariant;
  * state number them differently, so a place must never reach an output.
  */
 public final class Places {
-    private final Slabs byAccount;
-    private final Slabs accounts;
+    private final SummedSlabs byAccount;
+    private final SummedSlabs accounts;
     private int count;
 
     public Places(Store store) {
-        byAccount = new Slabs(store);
-        accounts = new Slabs(store);
+        byAccount = new SummedSlabs(store);
+        accounts = new SummedSlabs(store);
     }
 
     public void add(int account) {

@@ -44,18 +44,10 @@ public class Slabs {
         return slab == null ? 0 : UnsafeApi.getLong(slab, offset(index));
     }
 
-    public final void setLong(int index, long value) {
-        UnsafeApi.putLong(slabOrNew(index >>> BITS), offset(index), value);
-    }
-
     /** Counts in halves of words, and takes any index at all. */
     final int getInt(int index) {
         long[] slab = slabOrNull(index >>> BITS + 1);
         return slab == null ? 0 : UnsafeApi.getInt(slab, halfOffset(index));
-    }
-
-    final void setInt(int index, int value) {
-        UnsafeApi.putInt(slabOrNew(index >>> BITS + 1), halfOffset(index), value);
     }
 
     final long[] slabOrNull(int slab) {
@@ -84,7 +76,7 @@ public class Slabs {
         return slabs[slab];
     }
 
-    private static long halfOffset(int index) {
+    static long halfOffset(int index) {
         return FIRST_OFFSET + (long) (index & 2 * WORDS - 1) * Integer.BYTES;
     }
 }

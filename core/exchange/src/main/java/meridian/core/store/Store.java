@@ -10,12 +10,19 @@ import java.util.stream.IntStream;
 
 /** All the tables, and the hash of their logical content. */
 public final class Store {
+    /** Checking a slab of an index takes about as long as checking this many rows. */
+    private static final int STEPS_PER_SLAB = 1_024;
+
     public final SpareSlabs spares = new SpareSlabs();
     long hash;
 
+    final List<SummedSlabs> indexes = new ArrayList<>();
+
     private final List<Table> tables = new ArrayList<>();
-    private int scrubbedTable;
-    private int scrubbedRow;
+    /** The table, or after those the index, that is being scrubbed, and how far that has come. */
+    private int scrubbed;
+
+    private int step;
 
     /** A table comes after those that its {@link Table#derive} reads. */
     public <T extends Table> T add(T table) {
@@ -38,25 +45,45 @@ public final class Store {
         for (int index = 0; index < tables.size(); index++) {
             rows += tables.get(index).highestRow() + 1;
         }
+        for (int index = 0; index < indexes.size(); index++) {
+            rows += (long) STEPS_PER_SLAB * indexes.get(index).slabsUsed();
+        }
         return rows;
     }
 
     /** Checks the next rows in memory order, which is several times cheaper than following links. */
     public void scrub(int rows) {
         for (int left = rows; left > 0; ) {
-            Table table = tables.get(scrubbedTable);
-            int steps = Math.min(left, table.highestRow() + 1 - scrubbedRow);
-            int damaged = table.firstDamaged(scrubbedRow, scrubbedRow + steps);
-            if (damaged < scrubbedRow + steps) {
-                table.check(damaged);
-            }
-            left -= steps;
-            scrubbedRow += steps;
-            if (scrubbedRow > table.highestRow()) {
-                scrubbedTable = (scrubbedTable + 1) % tables.size();
-                scrubbedRow = 0;
-            }
+            left -= scrubbed < tables.size()
+                    ? scrub(tables.get(scrubbed), left)
+                    : scrub(indexes.get(scrubbed - tables.size()), left);
         }
+    }
+
+    private int scrub(Table table, int most) {
+        int steps = Math.min(most, table.highestRow() + 1 - step);
+        int damaged = table.firstDamaged(step, step + steps);
+        if (damaged < step + steps) {
+            table.check(damaged);
+        }
+        return advance(steps, table.highestRow() + 1);
+    }
+
+    private int scrub(SummedSlabs index, int most) {
+        int end = STEPS_PER_SLAB * index.slabsUsed();
+        if (step < end && step % STEPS_PER_SLAB == 0) {
+            index.scrub(step / STEPS_PER_SLAB);
+        }
+        return advance(Math.min(Math.min(most, end - step), STEPS_PER_SLAB - step % STEPS_PER_SLAB), end);
+    }
+
+    private int advance(int steps, int end) {
+        step += steps;
+        if (step == end) {
+            scrubbed = (scrubbed + 1) % (tables.size() + indexes.size());
+            step = 0;
+        }
+        return steps;
     }
 
     /** Checks every seal, and that the records which the indexes lead to add up to the hash. */

@@ -8,7 +8,7 @@ import meridian.core.state.Arithmetic;
 import meridian.core.state.Drift;
 import meridian.core.state.State;
 import meridian.core.store.Places;
-import meridian.core.store.Slabs;
+import meridian.core.store.SummedSlabs;
 
 /**
  * The fund and the fees, less what bankrupt accounts will cost them.
@@ -26,7 +26,7 @@ public final class Cover {
     private final Account account;
     private final Places places;
     private final AccountSet nearBankruptcy;
-    private final Slabs deficitsByPlace;
+    private final SummedSlabs deficitsByPlace;
     private long deficits;
     /** At first too long ago. */
     private long lap;
@@ -39,7 +39,7 @@ public final class Cover {
         this.account = new Account(state.accounts);
         this.places = state.accounts.places;
         this.nearBankruptcy = new AccountSet(state.store);
-        this.deficitsByPlace = new Slabs(state.store);
+        this.deficitsByPlace = new SummedSlabs(state.store);
     }
 
     public long amount() {

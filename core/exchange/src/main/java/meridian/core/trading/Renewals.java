@@ -4,7 +4,7 @@ import meridian.core.state.Account;
 import meridian.core.state.Drift;
 import meridian.core.state.State;
 import meridian.core.store.Places;
-import meridian.core.store.Slabs;
+import meridian.core.store.SummedSlabs;
 
 /**
  * What was learnt when each account's estimate of margin was last made exact. Without it, every order of a burst that just
@@ -18,12 +18,12 @@ final class Renewals {
 
     private final Places places;
     private final Drift drift;
-    private final Slabs notes;
+    private final SummedSlabs notes;
 
     Renewals(State state) {
         places = state.accounts.places;
         drift = state.drift;
-        notes = new Slabs(state.store);
+        notes = new SummedSlabs(state.store);
     }
 
     void note(Account account, long relief) {

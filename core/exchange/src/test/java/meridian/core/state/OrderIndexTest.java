@@ -13,7 +13,6 @@ import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderIndexTest {
     private static final int SESSIONS = 3;
@@ -84,19 +83,18 @@ class OrderIndexTest {
 
     /** An index is no less state than a row is, and idle damage is to be found within one round of scrubbing. */
     @Test
-    @ExpectedToFail(value = "P9: the scrubber does not read the indexes", withExceptions = AssertionError.class)
     void noFlippedBitSurvivesARoundOfScrubbing() {
         for (long id = 1; id <= 10; id++) {
             add(id);
         }
         scrubEverything();
         for (int place = Blocks.start(account.indexBlock()); place < Blocks.end(account.indexBlock()); place++) {
-            long entry = index.blocks.getLong(place);
             for (int bit = 0; bit < Long.SIZE; bit++) {
-                index.blocks.setLong(place, entry ^ 1L << bit);
+                index.blocks.damage(place, bit);
                 assertThatThrownBy(this::scrubEverything).isInstanceOf(DamagedStateException.class);
+                index.blocks.damage(place, bit);
+                scrubEverything();
             }
-            index.blocks.setLong(place, entry);
         }
     }
 

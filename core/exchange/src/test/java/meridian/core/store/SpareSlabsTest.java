@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class SpareSlabsTest {
     private final Store store = new Store();
-    private final Slabs slabs = new Slabs(store);
+    private final SummedSlabs slabs = new SummedSlabs(store);
     private int used;
 
     @Test

@@ -1,0 +1,71 @@
+package meridian.core.store;
+
+import static meridian.core.store.Invariant.invariant;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.agrona.UnsafeApi;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Memory for an index, which has no rows to seal. Each slab has a sum instead, which the scrubber checks. A write moves the sum by the
+ * difference that it makes, so writing over damage leaves it visible.
+ */
+public class SummedSlabs extends Slabs {
+    /** The slabs that have ever been written to. */
+    private final IntArrayList used = new IntArrayList();
+
+    private final BitSet isUsed = new BitSet();
+    private long[] sums = new long[1];
+
+    @SuppressWarnings("this-escape") // The store only lists it.
+    public SummedSlabs(Store store) {
+        super(store);
+        store.indexes.add(this);
+    }
+
+    public final void setLong(int index, long value) {
+        long[] slab = slabOrNew(index >>> BITS);
+        long before = UnsafeApi.getLong(slab, offset(index));
+        UnsafeApi.putLong(slab, offset(index), value);
+        addToSum(index >>> BITS, value - before);
+    }
+
+    /** Counts in halves of words. */
+    final void setInt(int index, int value) {
+        long[] slab = slabOrNew(index >>> BITS + 1);
+        long before = UnsafeApi.getLong(slab, offset(index >>> 1));
+        UnsafeApi.putInt(slab, halfOffset(index), value);
+        addToSum(index >>> BITS + 1, UnsafeApi.getLong(slab, offset(index >>> 1)) - before);
+    }
+
+    /** Fault injection: flips a bit as failing memory would, with no word to the sum. */
+    public final void damage(int index, int bit) {
+        UnsafeApi.putLong(slabOrNew(index >>> BITS), offset(index), getLong(index) ^ 1L << bit);
+    }
+
+    final int slabsUsed() {
+        return used.size();
+    }
+
+    /** Checks one of those, counted from 0. */
+    final void scrub(int place) {
+        long[] slab = slabOrNull(used.getInt(place));
+        long sum = 0;
+        for (int word = 0; slab != null && word < slab.length; word++) {
+            sum += slab[word];
+        }
+        invariant(sum == sums[used.getInt(place)], "an index matches its sum");
+    }
+
+    private void addToSum(int slab, long change) {
+        if (slab >= sums.length) {
+            sums = Arrays.copyOf(sums, 2 * Integer.highestOneBit(slab));
+        }
+        if (!isUsed.get(slab)) {
+            isUsed.set(slab);
+            used.addInt(slab);
+        }
+        sums[slab] += change;
+    }
+}

@@ -1,0 +1,24 @@
+# M9, K37: Each withdrawal visited every account, so a batch of them stopped trading
+
+Status: fixed.
+
+## How it showed
+
+An order waited over 20 s behind 5,000 withdrawals. The first withdrawal after a restart or a long move also visited every idle position, which took 160 ms. K37's other pauses are not this file's.
+
+## Cause
+
+The cover was worked out from scratch each time, and estimates of margin were renewed only when needed.
+
+## Fix
+
+`Cover` examines only the accounts that have changed, and those near bankruptcy if a mark has moved. It examines all once the marks have travelled 2%. Estimates are made when a snapshot is loaded, and each tick
+renews a few that are growing old. No rule changed.
+
+## Test
+
+Four cases of `WorkPerRequestTest` count the visits, and failed before. The differential test compares the result with the model's, which still adds up everything. The reproduction says "gone": 473 ms.
+
+## Cost
+
+Speed: each order and fill sets a bit. Loading a snapshot visits every position once.
