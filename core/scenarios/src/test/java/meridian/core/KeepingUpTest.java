@@ -1,7 +1,5 @@
 package meridian.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static meridian.core.fixture.Exchange.COINS;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static meridian.core.fixture.Exchange.MARK;
@@ -19,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -142,7 +141,9 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(value = "C2: nothing keeps a risk replica close behind, and one that is not proposes nothing", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "C2: nothing keeps a risk replica close behind, and one that is not proposes nothing",
+            withExceptions = AssertionError.class)
     void liquidationGoesOnWhileTheRiskReplicasAreBehind() {
         list(1);
         leveragedLong(BOOK, WHALE_DOLLARS, hedge);

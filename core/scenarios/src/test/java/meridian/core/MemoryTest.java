@@ -1,12 +1,11 @@
 package meridian.core;
 
-import java.util.Arrays;
-
 import static meridian.core.fixture.Crowd.PRICE;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import meridian.core.fixture.Cores;
@@ -41,7 +40,9 @@ class MemoryTest {
     /** Fewer and fewer accounts hold more and more orders each, so no index fits the room that an earlier one has left. */
     @Test
     void indexesOfEverySizeInTurnLeaveNothingBehind() {
-        int[] sessions = IntStream.rangeClosed(1, 512).map(account -> venue.open(account, 1_000_000_000)).toArray();
+        int[] sessions = IntStream.rangeClosed(1, 512)
+                .map(account -> venue.open(account, 1_000_000_000))
+                .toArray();
         long afterFirst = 0;
         for (int accounts = sessions.length; accounts >= 1; accounts /= 2) {
             for (int each = 0; each < 100_000; each++) {

@@ -31,7 +31,8 @@ final class LostOrders {
         }
     }
 
+    /** The ID is only what a client claims, and so may be any number. */
     int beforeNewestLogin(int sessionId) {
-        return sessionId < beforeLogin.length ? beforeLogin[sessionId] : 0;
+        return sessionId >= 0 && sessionId < beforeLogin.length ? beforeLogin[sessionId] : 0;
     }
 }

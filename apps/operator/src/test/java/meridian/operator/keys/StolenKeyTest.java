@@ -1,7 +1,5 @@
 package meridian.operator.keys;
 
-import meridian.protocol.sbe.NodeAliveEncoder;
-
 import static meridian.operator.keys.KeyedVenue.STOLEN;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +30,7 @@ import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeActionEncoder;
+import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.IngressFrames;
 import org.agrona.DirectBuffer;

@@ -92,7 +92,8 @@ public final class InputRights implements LinkHandler {
         }
         return switch (Envelope.templateId(copy, input + Batch.INPUT_HEADER_BYTES)) {
             case NodeActionDecoder.TEMPLATE_ID -> true;
-            case NodeAliveDecoder.TEMPLATE_ID -> writer.isReplica() || writer.has(NodeRole.ORDERS) && !namesAHeap(input);
+            case NodeAliveDecoder.TEMPLATE_ID ->
+                writer.isReplica() || writer.has(NodeRole.ORDERS) && !namesAHeap(input);
             case ReserveClearingNumberDecoder.TEMPLATE_ID -> writer.has(NodeRole.CLEARING);
             case LiquidateDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
             case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);
@@ -103,7 +104,8 @@ public final class InputRights implements LinkHandler {
     /** The smallest heap bounds the venue's growth, so only a node that holds the state may announce one. */
     private boolean namesAHeap(int input) {
         int field = Envelope.HEADER_BYTES + NodeAliveDecoder.heapMegabytesEncodingOffset();
-        return Batch.payloadBytes(copy, input) >= field + Integer.BYTES && copy.getInt(input + Batch.INPUT_HEADER_BYTES + field) != 0;
+        return Batch.payloadBytes(copy, input) >= field + Integer.BYTES
+                && copy.getInt(input + Batch.INPUT_HEADER_BYTES + field) != 0;
     }
 
     /** An honest front end may be given a ticket from the wrong secret. Refusing its batch would stop all its other sessions. */

@@ -3,6 +3,7 @@ package meridian.sequencer.intake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueClockTest {
     private static final long HOUR = 3_600_000_000_000L;
@@ -76,6 +77,20 @@ class VenueClockTest {
 
         clock.adjust(RIGHT, new long[] {RIGHT}, 3);
         assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
+    }
+
+    /** Index prices age in venue time, and time out after 30 s by default. */
+    @Test
+    @ExpectedToFail(
+            value = "M1: an outage that venue time does not measure ages no price",
+            withExceptions = AssertionError.class)
+    void anOutageTooLongToBelieveStillOutlastsAnIndexPrice() {
+        VenueClock clock = new VenueClock(RIGHT);
+        clock.onStamped(RIGHT - 2 * DAY);
+
+        clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
+
+        assertThat(clock.timeNanos(0)).isGreaterThan(RIGHT - 2 * DAY + 30 * SECOND);
     }
 
     private static VenueClock agreed() {

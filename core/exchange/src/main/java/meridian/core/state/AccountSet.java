@@ -1,7 +1,7 @@
 package meridian.core.state;
 
-import meridian.core.store.SummedSlabs;
 import meridian.core.store.Store;
+import meridian.core.store.SummedSlabs;
 
 /** A bit for each account ID, 64 to a word. */
 public final class AccountSet extends SummedSlabs {
