@@ -195,7 +195,7 @@ groups:
           meridian_events_total{kind="twin"} unless meridian_events_total == meridian_events_total offset 15m
         labels: {severity: page}
         annotations:
-          summary: "Another process has used the ID of {{ $labels.node }}"
+          summary: "{{ $labels.node }} has seen two processes under one ID"
           runbook: runbooks/replacing-a-machine.md
       - alert: SnapshotsStalled
         expr: changes(meridian_snapshot[2h]) == 0 and meridian_snapshot offset 2h

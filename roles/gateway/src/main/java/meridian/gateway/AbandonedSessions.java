@@ -3,26 +3,23 @@ package meridian.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
 import meridian.delivery.orders.DeskAddress;
-import meridian.delivery.orders.Start;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.replica.ReplicaContext;
 
 /**
- * Logs out the sessions of a front end that has fallen silent or restarted, so that cancel-on-disconnect still happens.
+ * Logs out the sessions of a front end that has fallen silent, so that cancel-on-disconnect still happens.
  * Every gateway replica does so: a logout names its epoch, which makes copies and latecomers harmless. Each start of a
- * front end is judged by its own silence, so one that runs twice does not have both copies' sessions ended over and over.
+ * front end is judged by its own silence, since nothing else tells one that has restarted from one that runs twice.
  */
 final class AbandonedSessions {
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -30,6 +27,12 @@ final class AbandonedSessions {
     private static final int SESSIONS_PER_LOOK = 400;
     /** The leader ticks every 100 ms, so a longer jump in venue time means that nobody could be heard for a while. */
     private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(600);
+
+    /** One could be a dead process's last word, which was slow on its way. */
+    private static final int COMEBACKS_OF_A_TWIN = 3;
+
+    /** One life of a front end. */
+    private record Start(int nodeId, int incarnation) {}
 
     /** What the core held at one moment: the newest announcement under each ID, and the sessions being swept. */
     private record Look(
@@ -41,8 +44,8 @@ final class AbandonedSessions {
     /** When each start whose sessions may stay last announced itself. */
     private final Map<Start, Long> present = new HashMap<>();
 
-    /** Their sessions go in the present sweep, although they have not been silent for long. */
-    private final Set<Start> succeeded = new HashSet<>();
+    /** How often each of those has announced itself again after another start of its node had. */
+    private final Map<Start, Integer> comebacks = new HashMap<>();
 
     private boolean looking;
     private int highestSessionId;
@@ -60,16 +63,6 @@ final class AbandonedSessions {
         this.replica = replica;
         timeoutNanos = MILLISECONDS.toNanos(replica.node().cluster().get(Setting.GATEWAY_TIMEOUT_MS));
         lookedNanos = replica.node().clock().nanoTime();
-    }
-
-    /** If an earlier start is in fact still running, it loses its sessions only this once. */
-    void onStart(Start start) {
-        for (Start other : present.keySet()) {
-            if (other.nodeId() == start.nodeId() && !other.equals(start)) {
-                succeeded.add(other);
-                nextSessionId = highestSessionId;
-            }
-        }
     }
 
     void poll(long nowNanos) {
@@ -116,20 +109,32 @@ final class AbandonedSessions {
         venueNanos = look.venueNanos();
         look.announced().forEach((start, aliveNanos) -> {
             if (!isSilent(aliveNanos)) {
+                lookForTwin(start);
                 present.put(start, aliveNanos);
             }
         });
         if (present.values().removeIf(this::isSilent) || (!sweptOnce && isSilent(0))) {
             sweptOnce = true;
+            comebacks.keySet().retainAll(present.keySet());
             nextSessionId = highestSessionId;
         }
         for (SessionView session : look.sessions()) {
-            if (succeeded.contains(startOf(session)) || (sweptOnce && !present.containsKey(startOf(session)))) {
+            if (sweptOnce && !present.containsKey(startOf(session))) {
                 replica.ingress().logout(session.id(), session.epoch());
             }
         }
-        if (nextSessionId == 0) {
-            succeeded.clear();
+    }
+
+    private void lookForTwin(Start announced) {
+        Long earlierNanos = present.get(announced);
+        boolean comesBack = earlierNanos != null
+                && present.entrySet().stream()
+                        .anyMatch(other ->
+                                other.getKey().nodeId() == announced.nodeId() && other.getValue() > earlierNanos);
+        if (comesBack && comebacks.merge(announced, 1, Integer::sum) == COMEBACKS_OF_A_TWIN) {
+            replica.node()
+                    .admin()
+                    .event("twin", 0, "two front ends keep announcing themselves as node " + announced.nodeId());
         }
     }
 

@@ -6,7 +6,6 @@ import meridian.core.view.SessionView;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.Question;
 import meridian.delivery.orders.DeskAddress;
-import meridian.delivery.orders.Start;
 import meridian.platform.Miniature;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
@@ -104,18 +103,6 @@ final class ResponseRouter implements Role {
     }
 
     private void answer(Question question) {
-        if (question.topic() == Start.TOPIC) {
-            Start start = Start.decode(question.body());
-            if (question.mayComeFrom(start.nodeId())) {
-                abandoned.onStart(start);
-            }
-            question.answer(question.body(), 0, 0);
-        } else {
-            answerStanding(question);
-        }
-    }
-
-    private void answerStanding(Question question) {
         LoginClaim claim = LoginClaim.decode(question.body());
         frontEnds.check(
                 question,

@@ -32,13 +32,13 @@ class TwinReplicaTest {
         open(seed);
         Machine earlier = venue.machines(machine -> machine.is(NodeRole.ORDERS)).get(0);
         int earlierIncarnation = announcedIncarnation(earlier);
-        Machine later = startTwinOf(earlier);
-        runFor(2, () -> {}); // The earlier one's sessions are ended once, as after a restart.
         long loggedOut = earlier.admin().number("closed_logged_out");
+        Machine later = startTwinOf(earlier);
 
         Set<Integer> announced = new HashSet<>();
         runFor(10, () -> announced.add(announcedIncarnation(earlier)));
         assertThat(announced).hasSize(2);
+        assertThat(venue.trace.events()).contains("twin");
 
         later.process().kill();
         runFor(4, () -> {});

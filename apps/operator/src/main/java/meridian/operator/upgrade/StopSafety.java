@@ -21,6 +21,7 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .or(() -> whyQuorumBreaks("witnesses", witnesses(), lost))
                 .or(() -> whyARoleEnds(lost))
                 .or(() -> whyNoSnapshotIsLeft(lost))
+                .or(() -> whySessionsHaveNoPlace(lost))
                 .or(() -> whyAFrontEndStalls(lost));
     }
 
@@ -120,6 +121,23 @@ public record StopSafety(List<NodeStatus> statuses) {
                         || replicas.stream().anyMatch(lost.negate().and(offersStart)),
                 "no other replica holds a snapshot that the stream, which starts at " + oldestRecord
                         + ", follows on from");
+    }
+
+    /** The sessions of a front end that is not ready are about to look for places too. */
+    private Optional<String> whySessionsHaveNoPlace(Predicate<NodeStatus> lost) {
+        List<NodeStatus> frontEnds = ofRole(NodeRole.ORDERS);
+        Predicate<NodeStatus> stays = lost.negate().and(NodeStatus::ready);
+        long places = frontEnds.stream()
+                .filter(stays)
+                .mapToLong(status -> status.number("free_places"))
+                .sum();
+        long moving = frontEnds.stream()
+                .filter(stays.negate())
+                .mapToLong(status -> status.number("sessions"))
+                .sum();
+        return Await.unless(
+                frontEnds.stream().noneMatch(lost.and(NodeStatus::answered)) || moving <= places,
+                "the other front ends have places for " + places + " of the " + moving + " sessions that must move");
     }
 
     /** A replica that has just come back is ready a moment before the front ends have connected to it again. */

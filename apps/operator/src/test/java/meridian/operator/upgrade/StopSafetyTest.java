@@ -29,6 +29,7 @@ class StopSafetyTest {
     void everyNodeIsReady() {
         for (NodeConfig node : cluster.nodes()) {
             ObjectNode json = JsonNodeFactory.instance.objectNode().put("ready", true);
+            json.put("free_places", 20_000);
             if (node.isReplica()) {
                 var witnesses = json.put("certified", 100).putArray("witnesses");
                 cluster.nodes(NodeRole.MATCHING).forEach(witness -> witnesses.add(witness.id()));
@@ -54,6 +55,21 @@ class StopSafetyTest {
         json("orders-b").put("sessions", 12);
         assertThat(verdict("sequencer-a")).contains("it is the leader");
         assertThat(verdict("orders-b")).contains("it has 12 sessions");
+    }
+
+    @Test
+    void aFrontEndStaysWhileTheOthersHaveNoRoomForItsSessions() {
+        cluster.nodes(NodeRole.ORDERS).forEach(node -> json(node.name()).put("free_places", 0));
+        json("orders-b").put("sessions", 12).put("free_places", 100);
+        json("orders-c").put("free_places", 11);
+        assertThat(verdict("orders-b"))
+                .isEqualTo("the other front ends have places for 11 of the 12 sessions that must move");
+
+        json("orders-c").put("free_places", 12);
+        assertThat(verdict("orders-b")).contains("drain it first");
+
+        json("orders-a").put("ready", false).put("sessions", 1);
+        assertThat(verdict("orders-b")).contains("12 of the 13 sessions");
     }
 
     @Test

@@ -21,6 +21,9 @@ final class Connections {
     /** Room for all of a dead front end's clients, but not for strangers to use up the process's files. */
     private static final int MAX_NEWCOMERS = 8_192;
 
+    /** So that an operator's login is not displaced by the next trader who looks for a place. */
+    private static final int NEWCOMERS_WHEN_FULL = 16;
+
     /** Strangers can all speak or close in the same instant, and a trader's order then waits while each is dealt with. */
     private static final int MAX_ANONYMOUS = 2_048;
 
@@ -75,7 +78,7 @@ final class Connections {
         if (anonymous.size() == MAX_ANONYMOUS) {
             makeWay(anonymous.oldestOfLargest());
         } else if (newcomers.size() == MAX_NEWCOMERS
-                || (all.size() - closed >= maxConnections && newcomers.size() > 0)) {
+                || (all.size() - closed >= maxConnections && newcomers.size() >= NEWCOMERS_WHEN_FULL)) {
             makeWay(newcomers.oldestOfLargest());
         }
         Connection connection = new Connection(link, this);

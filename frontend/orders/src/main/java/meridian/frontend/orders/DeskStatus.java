@@ -18,6 +18,7 @@ final class DeskStatus {
     private volatile int inFlight;
     private volatile int held;
     private volatile int credits;
+    private volatile long freePlaces;
     private volatile long shed;
     private volatile long requests;
     private volatile String notReady = "not listening yet";
@@ -25,6 +26,7 @@ final class DeskStatus {
     /** Reports all of a front end's desks as one. */
     static void report(Admin admin, List<DeskStatus> desks) {
         admin.gauge("sessions", "Sessions logged in here", sum(desks, desk -> desk.sessions));
+        admin.gauge("free_places", "How many more sessions can log in here", sum(desks, desk -> desk.freePlaces));
         admin.gauge("connections", "Client connections, logged in or not", sum(desks, desk -> desk.connections));
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
         admin.gauge("sessions_held", "Sessions whose requests wait for a turn", sum(desks, desk -> desk.held));
@@ -54,6 +56,14 @@ final class DeskStatus {
 
     static <T> LongSupplier sum(List<T> desks, ToLongFunction<T> figure) {
         return () -> desks.stream().mapToLong(figure).sum();
+    }
+
+    boolean hasFreePlaces() {
+        return freePlaces > 0;
+    }
+
+    void publishFreePlaces(long places) {
+        freePlaces = places;
     }
 
     void countClosing(Code code) {

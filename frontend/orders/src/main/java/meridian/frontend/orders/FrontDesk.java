@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.delivery.ReplicaPair;
-import meridian.delivery.orders.Start;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -74,9 +73,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         connections = new Connections(status, maxConnections, this::adviceToScouts, nowNanos);
         intake = new Intake(node, ingress, timer);
         replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
-        replicas.ask(
-                Start.TOPIC, new Start(node.config().id(), node.incarnation()).encode(), (answer, at, length) -> {});
-        sessions = new Sessions(replicas, intake, new Logins(node, address, replicas, intake, this::justWoke));
+        sessions = new Sessions(
+                replicas, intake, new Logins(node, address, replicas, intake, this::justWoke, this::isFull));
         health = new Health(replicas, intake, nowNanos);
         others = new OtherFrontEnds(node, network);
         steppedNanos = nowNanos;
@@ -135,7 +133,9 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         }
         actOnHealth(nowNanos);
         Drain draining = drain;
-        if (!replicas.hasStarted() || cutOff || shedding != null || draining != null || isFull()) {
+        // Once every desk is full they all listen, since an operator must still get in.
+        boolean leavesNewcomersToOthers = isFull() && reception.hasFreePlaces();
+        if (!replicas.hasStarted() || cutOff || shedding != null || draining != null || leavesNewcomersToOthers) {
             stopListening();
         } else if (listener == null && nowNanos - unlistenedNanos >= RELISTEN_NANOS) {
             packets = new ClientPackets(connections, sessions);
@@ -143,6 +143,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         }
         connections.step(visitor);
         intake.timer().publishEachSecond(nowNanos);
+        status.publishFreePlaces(Math.max(0, maxConnections - sessions.size()));
         status.publish(sessions.size(), connections.size(), intake, whyNotReady());
         if (draining != null && connections.size() == 0 && intake.allCommitted()) {
             draining.finished().complete(null);

@@ -14,6 +14,7 @@ import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Clock;
 import meridian.platform.Node;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
@@ -48,6 +49,7 @@ final class Logins {
     private final ReplicaPair replicas;
     private final SequencedLogins sequenced;
     private final BooleanSupplier justWoke;
+    private final BooleanSupplier full;
     private final LoginThrottle throttle = new LoginThrottle();
     private final Queue<LoginAttempt> waiting = new ArrayDeque<>();
     private final Queue<Delayed> early = new ArrayDeque<>();
@@ -60,10 +62,17 @@ final class Logins {
     private long rationedNanos;
 
     /** @param justWoke whether this thread has been away for so long that clients may have given up on it */
-    Logins(Node node, int deskAddress, ReplicaPair replicas, Intake intake, BooleanSupplier justWoke) {
+    Logins(
+            Node node,
+            int deskAddress,
+            ReplicaPair replicas,
+            Intake intake,
+            BooleanSupplier justWoke,
+            BooleanSupplier full) {
         clock = node.clock();
         this.replicas = replicas;
         this.justWoke = justWoke;
+        this.full = full;
         sequenced = new SequencedLogins(
                 intake,
                 node.incarnation(),
@@ -168,6 +177,10 @@ final class Logins {
     private void offer(LoginAttempt attempt, LoginVerdict verdict) {
         if (attempt.connection().isClosed() || justWoke.getAsBoolean() || isStale(attempt)) {
             attempt.tryAgain("this front end was held up");
+            return;
+        }
+        if (full.getAsBoolean() && verdict.kind() != SessionKind.Operator) {
+            attempt.tryAgain("this front end is full");
             return;
         }
         attempt.connection().onAdmitted(verdict.kind());

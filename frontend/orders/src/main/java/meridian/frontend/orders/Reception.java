@@ -94,6 +94,15 @@ final class Reception {
                 : network.listenWithOthers(address, wire, handler);
     }
 
+    boolean hasFreePlaces() {
+        for (int desk = 0; desk < deskCount; desk++) {
+            if (statuses.get(desk).hasFreePlaces()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     long connectionsPerDesk() {
         return Math.max(1, node.cluster().get(Setting.GATEWAY_CONNECTIONS) / deskCount);
     }

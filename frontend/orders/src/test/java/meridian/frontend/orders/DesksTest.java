@@ -30,9 +30,10 @@ class DesksTest {
             assertThat(previous.lastNotice().code()).isEqualTo(Code.REPLACED);
             previous = next;
         }
-        venue.restart(2); // Makes every replica look for abandoned sessions.
+        venue.restart(
+                2); // Once its last life has been silent for long enough, every replica looks for abandoned sessions.
         previous.orders(5, 5);
-        venue.runMillis(1_000);
+        venue.runMillis(4_000);
 
         assertThat(previous.outcomes()).containsExactly(1L, 2L, 3L, 4L, 5L);
         assertThat(previous.link.isOpen()).isTrue();

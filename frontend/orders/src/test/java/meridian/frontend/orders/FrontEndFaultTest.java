@@ -21,6 +21,7 @@ import meridian.platform.Admin;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,26 @@ class FrontEndFaultTest {
     }
 
     @Test
+    void aFullFrontEndSaysSoAndStillTakesAnOperator() {
+        SteppedVenue small = new SteppedVenue(5);
+        int operatorId = SteppedVenue.LAST_OF_CROWD + 1;
+        small.openSession(operatorId, SessionKind.Operator);
+        IntStream.range(0, 5).forEach(each -> loggedIn(small, 1, FIRST_OF_CROWD + each, 0));
+        small.runMillis(100);
+
+        BareClient operator = new BareClient(small, 1);
+        BareClient trader = new BareClient(small, 1);
+        operator.logIn(operatorId, SteppedVenue.PASSWORD, 0);
+        trader.logIn(ALICE, SteppedVenue.PASSWORD, 0);
+        small.runMillis(100);
+
+        assertThat(operator.accepted && !operator.closed).isTrue();
+        assertThat(trader.accepted).isFalse();
+        assertThat(small.frontEnd(1).gauge("free_places")).isZero();
+        assertThat(small.frontEnd(2).gauge("free_places")).isEqualTo(5);
+    }
+
+    @Test
     void aSlowReplayIsWaitedFor() {
         loggedIn(venue, 1, ALICE, 0);
         venue.replicas().forEach(replica -> replica.replaysWait = true);
@@ -157,15 +178,26 @@ class FrontEndFaultTest {
     }
 
     @Test
-    void aRestartedFrontEndsOldSessionsAreEndedAtOnceAndItsNewOnesStay() {
+    void aRestartedFrontEndsOldSessionsAreEndedAsADeadOnesAreAndItsNewOnesStay() {
         withARestingOrder();
         venue.restart(1);
         venue.runMillis(20);
         BareClient bob = loggedIn(venue, 1, BOB, 0);
-        venue.runMillis(200);
+        venue.runMillis(3_000);
 
         assertThat(openOrders()).isZero();
         assertThat(bob.accepted && !bob.closed).isTrue();
+    }
+
+    @Test
+    void theStartOfATwinCancelsNobodysOrders() {
+        BareClient cautious = withARestingOrder();
+        venue.runMillis(400);
+        venue.startTwin(1);
+        venue.runMillis(8_000);
+
+        assertThat(cautious.closed).isFalse();
+        assertThat(openOrders()).isOne();
     }
 
     @Test
