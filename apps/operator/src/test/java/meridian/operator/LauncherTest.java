@@ -56,4 +56,22 @@ class LauncherTest {
             assertThat(arguments).contains("/jvm/" + JvmKind.of(node).name().toLowerCase(Locale.ROOT) + ".options");
         }
     }
+
+    /** That is the one status after which systemd does not start a node again. */
+    @Test
+    void aWrongJvmOptionIsAMistakeOfConfiguration(@TempDir Path release) throws IOException, InterruptedException {
+        Path launcher = Files.copy(ROOT.resolve("meridian"), release.resolve("meridian"));
+        Path options = Files.createDirectory(release.resolve("jvm"));
+        for (String kind : List.of("common", "node", "replica")) {
+            Files.createFile(options.resolve(kind + ".options"));
+        }
+        var command = new ProcessBuilder("bash", launcher.toString(), "node", "risk-a").redirectErrorStream(true);
+        command.environment().put("MERIDIAN_JAVA_HOME", System.getProperty("java.home"));
+        command.environment().put("MERIDIAN_JVM_FLAGS", "-Xmx16q");
+
+        Process node = command.start();
+
+        assertThat(new String(node.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains("-Xmx16q");
+        assertThat(node.waitFor()).isEqualTo(78);
+    }
 }

@@ -78,7 +78,8 @@ class LiveUpgradeTest {
         assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("1.00000000 rests in the book");
         assertThat(meridian("order buy 1 ETH-USD 2999 --display 0.1")).contains("FeatureNotActive");
         assertThat(meridian("book BTC-USD")).contains("0.10000000  59990.00");
-        assertThatThrownBy(() -> rollOneNode(Distribution.previous())).hasMessageContaining("needs rules version 2");
+        assertThatThrownBy(() -> rollOneNode(Distribution.previous())).hasMessageContainingAll("nothing was stopped", "needs rules version 2");
+        assertThatThrownBy(() -> rollOneNode(withoutTheRiskRole())).hasMessageContaining("the upgrade stopped");
 
         assertThat(meridian("rollback")).contains("switched to rules 1");
         assertThat(meridian("account")).contains("0 open orders", "10.01000000 BTC");
@@ -101,6 +102,13 @@ class LiveUpgradeTest {
                         cluster.process("risk-1").lastWords().contains("looking for a snapshot"), "it has not"));
         cluster.start("snapshotter-1");
         cluster.awaitReady(Duration.ofMinutes(1));
+    }
+
+    /** A build on which the first replica of a roll fails, and has to be given its old one back. */
+    private static Distribution withoutTheRiskRole() {
+        return new Distribution(Distribution.current().classPath().stream()
+                .filter(entry -> !entry.contains("meridian-risk") && !entry.contains("roles/risk"))
+                .toList());
     }
 
     private void rollOneNode(Distribution target) {

@@ -8,6 +8,7 @@ import meridian.replica.certify.Attester;
 import meridian.replica.certify.Certifier;
 import meridian.replica.host.RoleLine;
 import meridian.replica.host.Standing;
+import meridian.replica.peer.PeerClient;
 import meridian.stream.StreamTail;
 
 /** The replica's thread's part in one core's output: attests it, hears the witnesses, and tells the roles what they may have. */
@@ -21,9 +22,10 @@ final class Agreement {
     private final Standing standing;
     private final RoleLine[] lines;
     private final Progress progress;
+    private final ChainInquiry inquiry;
     private final Attester attester; // Matching replicas only.
 
-    Agreement(Node node, StreamTail relays, Follower follower, List<RoleLine> lines) {
+    Agreement(Node node, StreamTail relays, PeerClient peers, Follower follower, List<RoleLine> lines) {
         this.node = node;
         this.relays = relays;
         this.follower = follower;
@@ -31,10 +33,11 @@ final class Agreement {
         certifier = follower.certifier();
         standing = follower.standing();
         progress = new Progress(node.clock().nanoTime(), follower);
+        inquiry = new ChainInquiry(node, peers, follower);
         attester = node.config().has(NodeRole.MATCHING) ? new Attester(relays, follower.chains()) : null;
     }
 
-    void poll(long nowNanos, long head) {
+    void poll(long nowNanos, long head, boolean ringHalfFull) {
         if (attester != null && progress.reachedHead()) {
             attester.poll(nowNanos, isWitness());
         }
@@ -44,6 +47,9 @@ final class Agreement {
         relays.pollAttestations(certifier);
         boolean news = certifier.advance() > standing.certified();
         progress.update(nowNanos, follower, head);
+        if (standing.live() && isBehindWitnesses()) {
+            inquiry.poll(nowNanos, ringHalfFull, progress.stalledNanos(nowNanos));
+        }
         standing.onCertified(certifier.certified(), progress.current(nowNanos) && !follower.isLentOut());
         if (news) {
             for (RoleLine line : lines) {
@@ -58,11 +64,20 @@ final class Agreement {
     }
 
     /**
-     * Stopping the core gives the witnesses time. If they are ahead, their next word lies further on, and only going on helps.
-     * A witness stops only while it is the foremost, and has attested all that it has applied, so nobody is waiting for it.
+     * Stopping the core gives the witnesses time. If they are ahead, their next word lies further on, so it waits only while they
+     * are being asked. Otherwise a witness stops only while it is the foremost, and has attested all that it has applied, so
+     * nobody is waiting for it.
      */
-    boolean mayWaitForWitnesses() {
-        return standing.live() && !(isWitness() ? certifier.anyWitnessIsAhead() : certifier.witnessesAreAhead());
+    boolean mayWaitForWitnesses(long nowNanos) {
+        return standing.live() && (!isBehindWitnesses() || awaitsAnswers(nowNanos));
+    }
+
+    boolean awaitsAnswers(long nowNanos) {
+        return isBehindWitnesses() && !inquiry.hasFailed(nowNanos);
+    }
+
+    private boolean isBehindWitnesses() {
+        return isWitness() ? certifier.anyWitnessIsAhead() : certifier.witnessesAreAhead();
     }
 
     boolean awaitsWitnesses() {

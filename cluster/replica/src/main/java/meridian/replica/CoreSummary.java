@@ -16,6 +16,7 @@ record CoreSummary(
         long requests,
         boolean started,
         int rules,
+        int rulesInUse,
         long lastSwitch,
         long lastMarker,
         long lastMarkerTimeNanos,
@@ -28,7 +29,7 @@ record CoreSummary(
         long roomBytes,
         long heapNeededBytes) {
 
-    static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer) {
+    static CoreSummary of(Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse) {
         ControlView control = core.control();
         return new CoreSummary(
                 core.sequence(),
@@ -36,6 +37,7 @@ record CoreSummary(
                 requests,
                 control.started(),
                 control.lastSwitchSequence() == 0 ? control.rules() : control.lastSwitchRules(),
+                rulesInUse,
                 control.lastSwitchSequence(),
                 control.lastMarker(),
                 control.lastMarkerTimeNanos(),

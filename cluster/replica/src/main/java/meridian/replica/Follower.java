@@ -65,7 +65,7 @@ final class Follower implements RecordHandler {
         chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
         standing = new Standing(core.sequence(), core.timeNanos());
         certifier = new Certifier(chains, core.control().witnesses());
-        summary = CoreSummary.of(core, nodeId, 0, 0);
+        summary = CoreSummary.of(core, nodeId, 0, 0, core.control().rulesInUse());
         tradedAtNanos = nowNanos;
     }
 
@@ -158,7 +158,10 @@ final class Follower implements RecordHandler {
 
     void summarise() {
         if (summary.sequence() != core.sequence()) {
-            summary = CoreSummary.of(core, nodeId, requests, markerProposer);
+            // Only a switch changes it, and it takes a look at every book.
+            boolean switched = !summary.started() || summary.lastSwitch() != core.control().lastSwitchSequence();
+            int rulesInUse = switched ? core.control().rulesInUse() : summary.rulesInUse();
+            summary = CoreSummary.of(core, nodeId, requests, markerProposer, rulesInUse);
         }
     }
 

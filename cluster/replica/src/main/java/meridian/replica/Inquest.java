@@ -18,6 +18,7 @@ import java.util.zip.GZIPOutputStream;
 import meridian.core.Core;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.platform.disk.DiskRoom;
 import meridian.platform.disk.SharedDisk;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.peer.PeerClient;
@@ -79,6 +80,11 @@ final class Inquest {
         Path directory = node.config().directory().resolve("evidence");
         Path file = directory.resolve("%019d.state.gz".formatted(core.sequence()));
         Path draft = node.config().directory().resolve("evidence.draft");
+        // The disk may be a sequencer's too. Compressed, the text is smaller than the state.
+        if (!DiskRoom.hasRoomFor(node.config().directory(), core.stateBytes())) {
+            LOG.warn("there is no room for the evidence in {}", directory);
+            return;
+        }
         try {
             Files.createDirectories(directory);
             SharedDisk.delete(draft);

@@ -17,6 +17,7 @@ final class Progress {
     private long certified;
     private long certifiedAtNanos;
     private long settledAtNanos;
+    private long nearHeadAtNanos;
     private long windowStartNanos;
     private long windowStartBehind;
     private long secondsToCatchUp = -1;
@@ -24,6 +25,7 @@ final class Progress {
     Progress(long nowNanos, Follower follower) {
         certified = follower.applied();
         settledAtNanos = nowNanos;
+        nearHeadAtNanos = nowNanos;
         windowStartNanos = nowNanos;
     }
 
@@ -39,7 +41,10 @@ final class Progress {
         }
         long closeEnough = Math.max(head - CLOSE_BEHIND, recentHead.sample(nowNanos, head));
         closeBehind = head > 0 && certified >= closeEnough;
-        reachedHead |= head > 0 && follower.applied() >= closeEnough;
+        if (head > 0 && follower.applied() >= closeEnough) {
+            reachedHead = true;
+            nearHeadAtNanos = nowNanos;
+        }
         estimate(nowNanos, Math.max(0, head - follower.applied()));
     }
 
@@ -50,6 +55,11 @@ final class Progress {
 
     boolean current(long nowNanos) {
         return everCertified && closeBehind && nowNanos - certifiedAtNanos < RECENT_NANOS;
+    }
+
+    /** How long the core has not been close to the head. */
+    long laggingNanos(long nowNanos) {
+        return nowNanos - nearHeadAtNanos;
     }
 
     /** How long something applied has waited with no word of agreement at all. */

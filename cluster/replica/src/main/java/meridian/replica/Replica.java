@@ -67,7 +67,6 @@ public final class Replica implements Duty {
     private final CoreMemory memory;
     private final PeerClient peers;
     private final Announcer announcer;
-    private final TwinWatch twinWatch;
     private final ReplicaStatus status;
     private final SnapshotLoader loader;
     private final Fencing fencing;
@@ -75,9 +74,10 @@ public final class Replica implements Duty {
     private final SnapshotKeeper keeper;
     private final Saving saving;
 
-    private Follower follower; // None while loading or fenced, like the next two.
+    private Follower follower; // None while loading or fenced, like the next three.
     private Agreement agreement;
     private LaterSnapshot laterSnapshot;
+    private TwinWatch twinWatch; // One for each core, since a replay meets this node's earlier lives again.
     private boolean wantsCore = true;
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
@@ -137,7 +137,6 @@ public final class Replica implements Duty {
         memory = new CoreMemory(node);
         peers = new PeerClient(network, node.clock());
         announcer = new Announcer(node, ingress);
-        twinWatch = new TwinWatch(node.incarnation());
         status = new ReplicaStatus(node);
         fencing = new Fencing(node, peers, announcer, status, mailbox);
         SnapshotStore store = new SnapshotStore(node.config().directory().resolve("snapshots"));
@@ -211,19 +210,28 @@ public final class Replica implements Duty {
      * cluster starts, the snapshotters may not have been listening yet.
      */
     private void stopOrAwaitSnapshot(UnknownRulesException unknown, long nowNanos) {
-        if (startedWithoutSnapshot
+        boolean mayLookAgain = (startedWithoutSnapshot || snapshotting != null)
                 && nowNanos - startNanos < SNAPSHOTTER_START_NANOS
-                && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty()) {
-            rebuild(unknown.getMessage() + "; looking for a snapshot from after a rollback", stopped -> {});
-        } else {
-            giveUpCore(ReplicaState.LOADING, stopped -> node.halt(unknown.getMessage()));
-        }
+                && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty();
+        node.admin().event("rebuild", follower.applied(), unknown.getMessage() + "; looking for a snapshot from after a rollback");
+        giveUpCore(
+                ReplicaState.LOADING,
+                stopped -> loader.loadAfter(stopped.applied(), output)
+                        .whenComplete((later, failure) -> mailbox.execute(() -> {
+                            if (failure == null && later.isPresent()) {
+                                followFrom(later.get());
+                            } else if (failure == null && mayLookAgain) {
+                                wantsCore = true;
+                            } else {
+                                node.halt(unknown.getMessage());
+                            }
+                        })));
     }
 
     private void supervise(long nowNanos) {
         long head = Math.max(relays.head(), coreThread.head());
-        agreement.poll(nowNanos, head);
-        coreThread.setPace(servesOrders || agreement.isWitness(), agreement.mayWaitForWitnesses());
+        agreement.poll(nowNanos, head, coreThread.isHalfFullOfUncertifiedOutput());
+        coreThread.setPace(servesOrders || agreement.isWitness(), agreement.mayWaitForWitnesses(nowNanos));
         if (agreement.awaitsWitnesses()) {
             idleNanos = IdlePace.napNanos(servesOrders, follower.quietNanos(nowNanos));
         }
@@ -266,7 +274,8 @@ public final class Replica implements Duty {
         // Waiting is no use when the witnesses have fallen silent, or are no longer the witnesses.
         boolean stuck = (coreThread.isHalfFullOfUncertifiedOutput()
                         || follower.certifier().changePending())
-                && agreement.isStalled(nowNanos);
+                && agreement.isStalled(nowNanos)
+                && !agreement.awaitsAnswers(nowNanos);
         if (!standing.live()) {
             standing.setLive(warm && agreement.progress().current(nowNanos));
         } else if (stuck) {
@@ -339,8 +348,9 @@ public final class Replica implements Duty {
                 nowNanos);
         List<RoleLine> lines =
                 roles.stream().map(role -> role.attach(follower.standing())).toList();
-        agreement = new Agreement(node, relays, follower, lines);
+        agreement = new Agreement(node, relays, peers, follower, lines);
         laterSnapshot = new LaterSnapshot(loader, output, nowNanos);
+        twinWatch = new TwinWatch(node.incarnation());
         status.enter(ReplicaState.CATCHING_UP);
         coreThread.follow(follower, lines, snapshotting == null ? null : snapshotting.begin(sequence));
     }
@@ -362,6 +372,7 @@ public final class Replica implements Duty {
         follower = null;
         agreement = null;
         laterSnapshot = null;
+        twinWatch = null;
         status.enter(state);
         coreThread
                 .stop()

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.platform.Admin;
+import meridian.platform.Clock;
 import meridian.platform.Node;
 
 /** What a replica shows on its admin port. The replica's thread writes it and the port's threads read it. */
@@ -19,7 +20,11 @@ final class ReplicaStatus {
     /** Ticks move even an idle sequence ten times in this long. */
     private static final long STILL_NANOS = ALARM_NANOS / 2;
 
+    /** On top of the half second that counts as close, this leaves an order that would depend on us within its 2 s. */
+    private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Admin admin;
+    private final Clock clock;
     private final int nodeId;
     private final List<Map<String, Object>> fences = new CopyOnWriteArrayList<>();
     private volatile ReplicaState state = ReplicaState.LOADING;
@@ -33,9 +38,11 @@ final class ReplicaStatus {
     private volatile long fenceCount;
     private volatile long lastSwitch;
     private volatile int rules;
+    private volatile int rulesInUse;
     private volatile int[] witnesses = {};
     private volatile boolean uncertified;
     private volatile boolean outOfTouch;
+    private volatile long updatedNanos;
     private volatile boolean starved;
     private volatile boolean stoppedToSave;
     private long headMovedNanos;
@@ -43,6 +50,7 @@ final class ReplicaStatus {
 
     ReplicaStatus(Node node) {
         admin = node.admin();
+        clock = node.clock();
         nodeId = node.config().id();
         admin.gauge("sequence", "The newest number applied", () -> applied);
         admin.gauge(
@@ -59,6 +67,7 @@ final class ReplicaStatus {
         admin.gauge("stopped_to_save", "1 while the core stands still for a snapshot", () -> stoppedToSave ? 1 : 0);
         admin.gauge("witnesses_named", "How many witnesses there are", () -> witnesses.length);
         admin.gauge("rules", "The rule version last activated", () -> rules);
+        admin.gauge("rules_in_use", "The newest rule version that a book or a new listing has", () -> rulesInUse);
         admin.gauge("rules_max", "The newest rule version in this binary", Core::newestRules);
         admin.gauge("last_switch", "The number of the last rule switch", () -> lastSwitch);
         admin.counter("requests_applied", "Requests applied since the core was loaded", () -> requests);
@@ -102,12 +111,15 @@ final class ReplicaStatus {
             uncertified = alarm;
             admin.event(alarm ? "no_majority" : "majority_back", certified, "witnesses " + Arrays.toString(witnesses));
         }
-        outOfTouch = !follower.isLentOut() && progress.sinceCertifiedNanos(nowNanos) > ALARM_NANOS;
+        outOfTouch = progress.laggingNanos(nowNanos) > LAG_NANOS
+                || (!follower.isLentOut() && progress.sinceCertifiedNanos(nowNanos) > ALARM_NANOS);
+        updatedNanos = clock.nanoTime();
         if (core.lastSwitch() > lastSwitch && state == ReplicaState.LIVE) {
             admin.event("switch", core.lastSwitch(), "to rules " + core.rules());
         }
         lastSwitch = core.lastSwitch();
         rules = core.rules();
+        rulesInUse = core.rulesInUse();
     }
 
     /**
@@ -132,6 +144,9 @@ final class ReplicaStatus {
     }
 
     private Optional<String> whyNotReady() {
+        if (state == ReplicaState.LIVE && clock.nanoTime() - updatedNanos > ALARM_NANOS) {
+            return Optional.of("its own thread is stuck");
+        }
         if (uncertified) {
             return Optional.of("no majority of witnesses agrees beyond " + certified);
         }
@@ -144,6 +159,9 @@ final class ReplicaStatus {
     }
 
     private String whyBehind() {
+        if (stoppedToSave) {
+            return "stopped to save a snapshot: " + (head - applied) + " behind";
+        }
         if (starved) {
             return "the sequence has stopped reaching it at " + applied;
         }

@@ -22,6 +22,9 @@ final class Snapshotting {
     /** A snapshot that the peer has and we have only just passed is probably on its way from our own core. */
     private static final long OWN_COPY_GRACE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** Witnesses that have been silent this long may be the ones that are asking. */
+    private static final long UNCERTIFIED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Announcer announcer;
     private final SnapshotWriter writer;
     private final SnapshotKeeper keeper;
@@ -112,6 +115,9 @@ final class Snapshotting {
                 progress.current(nowNanos) || follower.isLentOut() || writer.isWriting(),
                 core.sequence(),
                 Math.max(coreStart, writer.published()));
+        if (progress.stalledNanos(nowNanos) > UNCERTIFIED_NANOS) {
+            onDemand.giveUp();
+        }
         if (follower.isLentOut()) {
             return;
         }

@@ -84,6 +84,24 @@ class ReplicaStatusTest {
         expect("catching up: 5000000 behind", 0);
     }
 
+    /** It is certified all the time, but only on what the others did seconds ago. */
+    @Test
+    void aReplicaThatKeepsFallingBehindIsNotReadyUntilItHasCaughtUp() {
+        run(2_000, () -> {
+            keepUp();
+            head += 9;
+        });
+        expect("catching up: 18000 behind", 0);
+
+        run(1_800, () -> {
+            for (int record = 0; record < 10; record++) {
+                keepUp();
+                head--;
+            }
+        });
+        assertThat(node.admin().reasonsNotReady()).isEmpty();
+    }
+
     private void expect(String reason, long uncertified) {
         assertThat(node.admin().reasonsNotReady()).containsExactly(reason);
         assertThat(node.admin().status()).containsEntry("uncertified", uncertified);

@@ -34,6 +34,7 @@ class RoleThreadsTest {
 
     private final Checking gateway = new Checking(true);
     private final Checking dropCopy = new Checking(false);
+    private final Deaf risk = new Deaf();
     private LiveNode relay;
     private LiveNode replica;
     private RejectingVenue venue;
@@ -42,18 +43,19 @@ class RoleThreadsTest {
     void start(@TempDir Path directory) throws IOException {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.RELAY, 1)
-                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.DROPCOPY), 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.DROPCOPY, NodeRole.RISK), 1)
                 .set(Setting.RECENT_OUTPUT_MB, 8)
                 .build();
         relay = LiveNode.embedded(cluster, "relay-1");
         replica = LiveNode.embedded(cluster, "matching-1");
         venue = new RejectingVenue(relay, replica.config().id());
-        Replica.start(replica, Map.of(NodeRole.GATEWAY, gateway, NodeRole.DROPCOPY, dropCopy));
+        Replica.start(replica, Map.of(NodeRole.GATEWAY, gateway, NodeRole.DROPCOPY, dropCopy, NodeRole.RISK, risk));
         await(this::isReady);
     }
 
     @AfterEach
     void stop() {
+        risk.stall.complete(null);
         dropCopy.stall.complete(null);
         replica.close();
         relay.close();
@@ -81,6 +83,16 @@ class RoleThreadsTest {
         assertThat(dropCopy.openings.get()).isGreaterThan(openings);
     }
 
+    /** Risk has no output to fall behind on. */
+    @Test
+    void aStalledRoleWithNoOutputIsNotReady() {
+        risk.stall = new CompletableFuture<>();
+        await(() -> replica.admin().reasonsNotReady().contains("the thread of its risk role is stuck"));
+
+        risk.stall.complete(null);
+        await(this::isReady);
+    }
+
     @Test
     void aWitnessGoesOnAttestingWhileNoneOfItsOutputIsCertified() {
         venue.passAttestations(false);
@@ -102,6 +114,32 @@ class RoleThreadsTest {
             assertThat(replica.haltReason().getNow(null)).isNull();
             assertThat(System.nanoTime() - startNanos).isLessThan(PATIENCE_NANOS);
         }
+    }
+
+    private static final class Deaf implements RoleFactory, Role {
+        volatile CompletableFuture<Void> stall = CompletableFuture.completedFuture(null);
+
+        @Override
+        public Set<Channel> channels() {
+            return Set.of();
+        }
+
+        @Override
+        public Role open(ReplicaContext replica) {
+            return this;
+        }
+
+        @Override
+        public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {}
+
+        @Override
+        public int poll(long nowNanos) {
+            stall.join();
+            return 0;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private static final class Checking implements RoleFactory {

@@ -135,10 +135,11 @@ public final class RelayTail implements StreamTail {
     @Override
     public long head() {
         if (isInTouch()) {
+            // Nothing vouches for this number, so it is never kept longer than a relay says it.
+            head = detour.head();
             for (LocalRelay relay : relays) {
                 head = Math.max(head, relay.head());
             }
-            head = Math.max(head, detour.head());
         }
         return head;
     }

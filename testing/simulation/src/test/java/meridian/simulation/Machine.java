@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import meridian.core.UnknownRulesException;
 import meridian.delivery.DeliveryStatus;
 import meridian.dropcopy.DropCopy;
 import meridian.frontend.clearing.Clearing;
@@ -22,6 +23,7 @@ import meridian.marketdata.MarketData;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.RecordHandler;
 import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
 import meridian.risk.Risk;
@@ -91,6 +93,23 @@ final class Machine implements AutoCloseable {
     /** From its next start. */
     void limitReplay(int recordsPerSecond) {
         pace = tail -> new PacedTail(venue.scheduler, recordsPerSecond, tail);
+    }
+
+    /** From its next start it cannot apply this record, as an older binary cannot apply a switch. */
+    void lackRulesAt(long record) {
+        pace = tail -> new ForwardingTail(tail) {
+            @Override
+            public int poll(RecordHandler handler, int limit) {
+                return super.poll(
+                        (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+                            if (sequence == record) {
+                                throw new UnknownRulesException(3, 2);
+                            }
+                            handler.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+                        },
+                        limit);
+            }
+        };
     }
 
     void wipe() {

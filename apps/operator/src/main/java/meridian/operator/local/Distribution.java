@@ -3,13 +3,17 @@ package meridian.operator.local;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import meridian.core.rules.RuleVersions;
 import meridian.operator.OperatorException;
 
 /** One binary of Meridian: the class path that a node runs from. */
@@ -53,6 +57,25 @@ public record Distribution(List<String> classPath) {
     private static boolean holdsNewestRules(Path entry) {
         return entry.getFileName().toString().startsWith("meridian-" + NEWEST_RULES_MODULE)
                 || entry.endsWith(Path.of(NEWEST_RULES_MODULE, "target", "classes"));
+    }
+
+    /** Asked of its own classes, without starting a node. */
+    public int newestRules() {
+        try (URLClassLoader loader = new URLClassLoader(urls(), ClassLoader.getPlatformClassLoader())) {
+            return (int) loader.loadClass(RuleVersions.class.getName())
+                    .getMethod("newest")
+                    .invoke(null);
+        } catch (IOException | ReflectiveOperationException e) {
+            throw new OperatorException("cannot tell which rules that release has: " + e, e);
+        }
+    }
+
+    private URL[] urls() throws IOException {
+        List<URL> urls = new ArrayList<>();
+        for (String entry : classPath) {
+            urls.add(Path.of(entry).toUri().toURL());
+        }
+        return urls.toArray(URL[]::new);
     }
 
     boolean exists() {

@@ -81,6 +81,9 @@ public final class RollingUpgrade {
     private int replaceAll() {
         List<NodeConfig> plan = plan();
         if (plan.stream().anyMatch(NodeConfig::isReplica)) {
+            maintenance.safety().whyNoReplicaCouldRun(target.newestRules()).ifPresent(why -> {
+                throw new OperatorException("nothing was stopped: " + why);
+            });
             snapshotPastLastSwitch();
         }
         List<NodeConfig> waiting = new ArrayList<>(plan);

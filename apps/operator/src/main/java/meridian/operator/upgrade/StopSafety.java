@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.core.Core;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
@@ -22,6 +23,8 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .or(() -> whyARoleEnds(lost))
                 .or(() -> whyNoSnapshotIsLeft(lost))
                 .or(() -> whySessionsHaveNoPlace(lost))
+                // A roll is run from the release that it installs.
+                .or(() -> whyNoReplicaCouldRun(Core.newestRules()).filter(why -> node.isReplica()))
                 .or(() -> whyAFrontEndStalls(lost));
     }
 
@@ -35,6 +38,18 @@ public record StopSafety(List<NodeStatus> statuses) {
         return whyNeeded(node)
                 .or(() -> Await.unless(!own.leads(), "it is the leader; drain it first"))
                 .or(() -> Await.unless(sessions == 0, "it has " + sessions + " sessions; drain it first"));
+    }
+
+    /** Judged by the replica that has certified the most. */
+    Optional<String> whyNoReplicaCouldRun(int newestRulesOfRelease) {
+        long inUse = statuses.stream()
+                .filter(status -> status.node().isReplica())
+                .max(Comparator.comparingLong(status -> status.number("certified")))
+                .map(status -> status.number("rules_in_use"))
+                .orElse(0L);
+        return Await.unless(
+                inUse <= newestRulesOfRelease,
+                "the venue needs rules version " + inUse + ", which this release lacks; run 'meridian rollback' first");
     }
 
     /** The first of these nodes and, if it is a replica, a few spares from the rest. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.Credential;
 import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
 
@@ -40,7 +42,7 @@ public final class ScratchCluster implements AutoCloseable {
     /** The venue has nothing but its first operator. */
     public ScratchCluster(Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories) throws IOException {
         try {
-            ClusterConfig cluster = layOut(roles, directory);
+            ClusterConfig cluster = layOut(roles, directory, Credential.of(market.password()));
             upstream = embed(cluster, "scratch-venue");
             replica = embed(cluster, "scratch-replica");
             Replica.start(replica, factories);
@@ -69,6 +71,10 @@ public final class ScratchCluster implements AutoCloseable {
 
     public String operatorPassword() {
         return market.password();
+    }
+
+    ClusterConfig config() {
+        return replica.cluster();
     }
 
     boolean isReady() {
@@ -105,7 +111,7 @@ public final class ScratchCluster implements AutoCloseable {
     }
 
     /** The snapshotter's part is writing to the disk, and is not rehearsed. */
-    private static ClusterConfig layOut(Set<NodeRole> roles, Path directory) throws IOException {
+    private static ClusterConfig layOut(Set<NodeRole> roles, Path directory, byte[] credential) throws IOException {
         SpareAddress spare = SpareAddress.find();
         String host = spare.host();
         int port = spare.port();
@@ -127,7 +133,7 @@ public final class ScratchCluster implements AutoCloseable {
         }
         return new ClusterConfig(
                 "scratch",
-                "",
+                HexFormat.of().formatHex(credential),
                 nodes,
                 Map.of(
                         Setting.RECENT_OUTPUT_MB,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import meridian.core.Core;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Layout;
 import meridian.platform.ClusterConfig;
@@ -103,6 +104,14 @@ class StopSafetyTest {
 
         json("matching-b").put("snapshot_held", 50);
         assertThat(verdict("matching-a")).isEqualTo("may stop");
+    }
+
+    @Test
+    void aReleaseThatLacksTheRulesInUseStopsNoReplica() {
+        json("risk-a").put("certified", 101).put("rules_in_use", Core.newestRules() + 1);
+
+        assertThat(verdict("risk-b")).contains("which this release lacks");
+        assertThat(verdict("feeds-b")).isEqualTo("may stop");
     }
 
     @Test

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.core.Core;
 import meridian.operator.Roles;
 import meridian.platform.NodeRole;
+import meridian.protocol.Credential;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MassCancelledDecoder;
@@ -36,6 +38,16 @@ class WarmUpTest {
                 WarmUp.run(Set.of(role), Roles.factories(Set.of(role)), Duration.ofMillis(2_500), () -> false);
 
         assertThat(result.received()).isPositive();
+    }
+
+    /** The scratch replica may propose a Genesis of its own before it has seen the market's. */
+    @Test
+    void theScratchClusterHasItsOperatorsCredential() throws IOException {
+        assumeTrue(System.getProperty("os.name").equals("Linux"));
+        try (ScratchCluster cluster = new ScratchCluster(Set.of(NodeRole.MATCHING), Map.of())) {
+            byte[] credential = HexFormat.of().parseHex(cluster.config().operatorCredential());
+            assertThat(Credential.matches(credential, cluster.operatorPassword())).isTrue();
+        }
     }
 
     /** The scratch traders never look at an outcome, so a change of rules could quietly leave them all rejected. */

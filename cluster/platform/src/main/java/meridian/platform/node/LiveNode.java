@@ -253,6 +253,7 @@ public final class LiveNode implements Node, AutoCloseable {
     public void halt(String reason) {
         LOG.error("{} at {} halts: {}", config.name(), admin.sequence(), reason);
         if (ownsProcess) {
+            diskRoom.onHalt(reason);
             // No shutdown hooks: a node that cannot be trusted must not write or send anything more.
             Runtime.getRuntime().halt(HALT_STATUS);
         }

@@ -98,10 +98,14 @@ public final class Certifier implements StreamTail.AttestationHandler {
         return false;
     }
 
-    /** Whether any witness differs from us, be it our fault or its own. */
+    /** Whether any witness differs from us where no majority has yet decided who is right. */
     public boolean disputed() {
+        return anyDissentAfter(certified);
+    }
+
+    private boolean anyDissentAfter(long sequence) {
         for (int witness : witnesses) {
-            if (!testimony(witness).dissents().isEmpty()) {
+            if (testimony(witness).dissentsAfter(sequence)) {
                 return true;
             }
         }
@@ -113,7 +117,7 @@ public final class Certifier implements StreamTail.AttestationHandler {
      * would otherwise fence every healthy replica at once.
      */
     public List<Integer> majorityAgainst() {
-        if (!disputed()) {
+        if (!anyDissentAfter(0)) {
             return List.of();
         }
         for (int witness : witnesses) {

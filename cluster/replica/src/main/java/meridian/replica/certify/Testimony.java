@@ -16,6 +16,7 @@ final class Testimony {
 
     private final LinkedHashMap<Long, Long> dissents = new LinkedHashMap<>();
     private long agreedThrough;
+    private long lastDissent;
 
     void hear(long sequence, long chain, ChainHistory own) {
         if (sequence <= own.newest()) {
@@ -55,6 +56,10 @@ final class Testimony {
         return dissents;
     }
 
+    boolean dissentsAfter(long sequence) {
+        return !dissents.isEmpty() && lastDissent > sequence;
+    }
+
     private void compare(long sequence, long chain, ChainHistory own) {
         long ours = own.atOr(sequence, 0);
         if (sequence <= agreedThrough || !own.has(sequence)) {
@@ -67,6 +72,7 @@ final class Testimony {
             }
             return;
         }
+        lastDissent = Math.max(lastDissent, sequence);
         dissents.put(sequence, chain);
         if (dissents.size() > DISSENTS) {
             dissents.remove(dissents.keySet().iterator().next());

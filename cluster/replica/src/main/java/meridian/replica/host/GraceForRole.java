@@ -9,7 +9,7 @@ import meridian.replica.output.OutputRing;
  * role has caught up, so one that is stuck, or always too slow, holds the core up once.
  */
 final class GraceForRole {
-    static final long NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final OutputRing ring;
     private long waitedNanos;

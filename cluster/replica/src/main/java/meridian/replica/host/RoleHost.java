@@ -1,5 +1,6 @@
 package meridian.replica.host;
 
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.core.DamagedStateException;
 import meridian.platform.Duty;
@@ -23,6 +24,9 @@ public final class RoleHost implements Duty {
     private static final long CLOSED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long OPENING_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** Far longer than any nap. */
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final Node node;
     private final NodeRole name;
     private final RoleFactory factory;
@@ -35,6 +39,7 @@ public final class RoleHost implements Duty {
     private RecentOutput recent;
     private Serving serving; // None while the role is closed.
     private long skippedThrough;
+    private volatile long workedAtNanos;
 
     public RoleHost(Node node, NodeRole name, RoleFactory factory, Network network, Runnable wakeCore) {
         this.node = node;
@@ -43,6 +48,15 @@ public final class RoleHost implements Duty {
         this.network = network;
         this.wakeCore = wakeCore;
         mailbox = new Mailbox(network);
+        workedAtNanos = node.clock().nanoTime();
+        node.admin().readiness(name.label() + "_thread", this::whyStuck);
+    }
+
+    /** A role that gets little output, or none, would never be found out by its ring. */
+    private Optional<String> whyStuck() {
+        return node.clock().nanoTime() - workedAtNanos > STUCK_NANOS
+                ? Optional.of("the thread of its " + name.label() + " role is stuck")
+                : Optional.empty();
     }
 
     /** For the replica's thread. The role is to serve from this core, which has yet to apply anything. */
@@ -80,6 +94,7 @@ public final class RoleHost implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
+        workedAtNanos = nowNanos;
         int work = mailbox.poll();
         try {
             if (line != null) {

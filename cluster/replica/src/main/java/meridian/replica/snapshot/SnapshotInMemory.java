@@ -1,17 +1,22 @@
 package meridian.replica.snapshot;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import meridian.core.Core;
 import meridian.platform.Miniature;
 import org.agrona.BufferUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.io.DirectBufferInputStream;
 
 /**
- * A snapshot on its way to the disk, so that the core stands still only while it is encoded. It lies outside the heap, where it
+ * A snapshot on its way to the disk, or from a peer into a core. It lies outside the heap, where it
  * would stay as old garbage, and must be closed.
  */
 final class SnapshotInMemory extends OutputStream {
@@ -63,6 +68,17 @@ final class SnapshotInMemory extends OutputStream {
                 out.write(bytes, 0, part);
             }
         }
+    }
+
+    long size() {
+        return pieces.stream().mapToLong(ByteBuffer::position).sum();
+    }
+
+    /** Good until this is closed. */
+    InputStream newReader() {
+        return new SequenceInputStream(Collections.enumeration(pieces.stream()
+                .map(piece -> new DirectBufferInputStream(new UnsafeBuffer(piece), 0, piece.position()))
+                .toList()));
     }
 
     @Override

@@ -15,6 +15,7 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.platform.disk.DiskRoom;
 import meridian.replica.snapshot.SnapshotSources.Copy;
 import meridian.stream.ingress.Ingress;
 import meridian.stream.log.StreamSize;
@@ -65,6 +66,7 @@ public final class SnapshotKeeper {
     private long roundsWithoutSnapshotters;
     private boolean startOnOffer = true;
     private volatile long newestHeld;
+    private volatile boolean hasRoom;
     private volatile StreamSize streamSize = StreamSize.UNKNOWN;
 
     public SnapshotKeeper(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress) {
@@ -92,6 +94,7 @@ public final class SnapshotKeeper {
         long round = rounds++;
         sources.runInBackground(() -> {
                     checkSome(round);
+                    hasRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
                     streamSize = isIdle() ? StreamSize.UNKNOWN : measureStream();
                 })
                 .thenCompose(checked -> survey(oldestRecord))
@@ -169,7 +172,7 @@ public final class SnapshotKeeper {
         startOnOffer = survey.offersStart(oldestRecord);
         boolean acting = actsForSnapshotters();
         rescue.onRound(
-                !startOnOffer || (acting && wantsMarker(survey.newest())),
+                (!startOnOffer || (acting && wantsMarker(survey.newest()))) && hasRoom,
                 !startOnOffer && survey.silent().isEmpty());
 
         int wantedCopies = Math.min(2, snapshotters.size());
@@ -223,6 +226,7 @@ public final class SnapshotKeeper {
                 .filter(copy -> due.test(copy.sequence()) && wanted.contains(copy.sequence()))
                 .filter(copy -> !own.contains(copy.sequence()))
                 .findFirst()
+                .filter(missing -> has(NodeRole.SNAPSHOTTER) || hasRoom)
                 .map(missing -> pruned.thenCompose(done -> copy(missing)))
                 .orElse(pruned);
     }
@@ -237,7 +241,7 @@ public final class SnapshotKeeper {
     }
 
     private CompletableFuture<Void> copy(Copy copy) {
-        return sources.fetch(copy, true)
+        return sources.fetch(copy)
                 .thenCompose(draft -> sources.runInBackground(() -> {
                     try {
                         SnapshotStore.verify(draft);

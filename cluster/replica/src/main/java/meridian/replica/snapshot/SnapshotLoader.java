@@ -27,13 +27,17 @@ public final class SnapshotLoader {
      * Fails only with {@link UnknownRulesException}: then this binary cannot follow the venue at all.
      *
      * @param oldestRecord where the stream starts
-     * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it
+     * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it and this binary has its rules
      */
     public CompletableFuture<Core> load(OutputHandler outputs, long oldestRecord, long latestStart) {
         CompletableFuture<List<Copy>> held = sources.survey().thenApply(Survey::copies);
         boolean wantsNewest = latestStart == Long.MAX_VALUE;
         return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held)
                 .thenCompose(copies -> firstUsable(copies, outputs, oldestRecord, latestStart))
+                .exceptionallyCompose(unknownRules -> loadAfter(latestStart, outputs)
+                        .thenCompose(later -> later.isPresent()
+                                ? CompletableFuture.completedFuture(later)
+                                : CompletableFuture.failedFuture(unknownRules)))
                 .thenCompose(found -> found.isPresent() || oldestRecord <= 1
                         ? CompletableFuture.completedFuture(found)
                         : sources.surveyEveryReplica()
@@ -42,7 +46,7 @@ public final class SnapshotLoader {
     }
 
     /** Gives nothing if no snapshot after that number can be had and verified. */
-    CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
+    public CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
         return sources.survey()
                 .thenCompose(survey -> firstGood(
                         survey.copies().stream()
@@ -84,12 +88,10 @@ public final class SnapshotLoader {
         if (sources.isOwn(copy)) {
             return sources.inBackground(() -> SnapshotStore.read(store.file(copy.sequence()), outputs));
         }
-        return sources.fetch(copy, false)
-                .thenCompose(draft -> sources.inBackground(() -> {
-                    try {
-                        return SnapshotStore.read(draft, outputs);
-                    } finally {
-                        SnapshotStore.deleteUnwritten(draft);
+        return sources.fetchIntoMemory(copy)
+                .thenCompose(file -> sources.inBackground(() -> {
+                    try (file) {
+                        return SnapshotStore.read(file, outputs);
                     }
                 }));
     }

@@ -66,7 +66,7 @@ public final class SnapshotOnDemand {
         finish(NONE);
     }
 
-    /** For a snapshotter that has lost its core. */
+    /** For a snapshotter that has lost its core, or the witnesses. */
     public void giveUp() {
         able = false;
         finish(NONE);

@@ -104,23 +104,37 @@ public final class SnapshotSources {
         return copy.holder().id() == node.config().id();
     }
 
-    /** Copies a peer's snapshot into a draft, unverified. One part is in flight at a time, which paces it. */
-    CompletableFuture<Path> fetch(Copy copy, boolean durably) {
+    /** Copies a peer's snapshot into a draft, unverified. */
+    CompletableFuture<Path> fetch(Copy copy) {
         return inBackground(store::newDraft)
-                .thenCompose(draft -> fetchFrom(copy, draft, 0, durably).whenComplete((done, failure) -> {
-                    if (failure != null) {
-                        Consumer<Path> delete = durably ? SnapshotStore::delete : SnapshotStore::deleteUnwritten;
-                        node.background().execute(() -> delete.accept(draft));
-                    }
-                }));
+                .thenCompose(draft -> fetchFrom(copy, 0, part -> SnapshotStore.append(draft, part))
+                        .thenApply(done -> draft)
+                        .whenComplete((done, failure) -> {
+                            if (failure != null) {
+                                node.background().execute(() -> SnapshotStore.delete(draft));
+                            }
+                        }));
     }
 
-    private CompletableFuture<Path> fetchFrom(Copy copy, Path draft, long offset, boolean durably) {
+    /** For loading, which must not depend on room on this node's disk. The caller closes the result. */
+    CompletableFuture<SnapshotInMemory> fetchIntoMemory(Copy copy) {
+        SnapshotInMemory file = new SnapshotInMemory();
+        return fetchFrom(copy, 0, part -> file.write(part, 0, part.length))
+                .thenApply(done -> file)
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        file.close();
+                    }
+                });
+    }
+
+    /** One part is in flight at a time, which paces it. */
+    private CompletableFuture<Void> fetchFrom(Copy copy, long offset, Consumer<byte[]> keep) {
         return peers.snapshotPart(copy.holder(), copy.sequence(), offset)
                 .thenCompose(part -> part.length == 0
-                        ? CompletableFuture.completedFuture(draft)
-                        : runInBackground(() -> SnapshotStore.append(draft, part, durably))
-                                .thenCompose(written -> fetchFrom(copy, draft, offset + part.length, durably)));
+                        ? CompletableFuture.completedFuture(null)
+                        : runInBackground(() -> keep.accept(part))
+                                .thenCompose(kept -> fetchFrom(copy, offset + part.length, keep)));
     }
 
     <T> CompletableFuture<T> inBackground(Supplier<T> work) {

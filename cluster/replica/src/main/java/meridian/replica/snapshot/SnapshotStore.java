@@ -75,20 +75,31 @@ public final class SnapshotStore {
         });
     }
 
+    static Core read(SnapshotInMemory file, OutputHandler outputs) {
+        return unchecked(() -> {
+            verify(file.newReader(), file.size(), "the copy");
+            return Core.readSnapshot(new BufferedInputStream(file.newReader(), CHECK_BUFFER_BYTES), outputs);
+        });
+    }
+
     static void verify(Path file) {
         unchecked(() -> {
             try (InputStream in = Files.newInputStream(file)) {
-                CRC32C crc = new CRC32C();
-                byte[] buffer = new byte[CHECK_BUFFER_BYTES];
-                for (long left = Files.size(file) - Integer.BYTES; left > 0; left -= buffer.length) {
-                    crc.update(buffer, 0, in.readNBytes(buffer, 0, (int) Math.min(left, buffer.length)));
-                }
-                if (new DataInputStream(in).readInt() != (int) crc.getValue()) {
-                    throw new IOException(file + " fails its checksum");
-                }
+                verify(in, Files.size(file), file.toString());
                 return null;
             }
         });
+    }
+
+    private static void verify(InputStream in, long bytes, String name) throws IOException {
+        CRC32C crc = new CRC32C();
+        byte[] buffer = new byte[CHECK_BUFFER_BYTES];
+        for (long left = bytes - Integer.BYTES; left > 0; left -= buffer.length) {
+            crc.update(buffer, 0, in.readNBytes(buffer, 0, (int) Math.min(left, buffer.length)));
+        }
+        if (new DataInputStream(in).readInt() != (int) crc.getValue()) {
+            throw new IOException(name + " fails its checksum");
+        }
     }
 
     Path newDraft() {
@@ -123,11 +134,9 @@ public final class SnapshotStore {
         return FileChannel.open(draft, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     }
 
-    static void append(Path draft, byte[] part, boolean durably) {
+    static void append(Path draft, byte[] part) {
         unchecked(() -> {
-            try (OutputStream out = durably
-                    ? SharedDisk.appendInBursts(draft)
-                    : Files.newOutputStream(draft, StandardOpenOption.APPEND)) {
+            try (OutputStream out = SharedDisk.appendInBursts(draft)) {
                 out.write(part);
                 return null;
             }
@@ -170,11 +179,6 @@ public final class SnapshotStore {
             SharedDisk.delete(file);
             return null;
         });
-    }
-
-    /** For a draft that was never forced. Giving its space back in steps would first write all of it, in one burst. */
-    static void deleteUnwritten(Path draft) {
-        unchecked(() -> Files.deleteIfExists(draft));
     }
 
     private List<Path> files() {

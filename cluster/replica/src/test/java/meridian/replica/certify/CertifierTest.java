@@ -91,6 +91,19 @@ class CertifierTest {
     }
 
     @Test
+    void aDissentThatWasOutvotedIsNoLongerADispute() {
+        applyThrough(20);
+        certifier.onAttestation(3, 10, WRONG);
+        agrees(1, 20);
+        certifier.advance();
+        assertThat(certifier.disputed()).isTrue();
+
+        agrees(2, 10);
+        certifier.advance();
+        assertThat(certifier.disputed()).isFalse();
+    }
+
+    @Test
     void newWitnessesCannotCertifyTheirOwnAppointment() {
         applyThrough(10);
         certifier.witnessesChanged(5, new int[] {4});

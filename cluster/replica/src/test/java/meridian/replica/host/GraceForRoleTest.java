@@ -3,11 +3,13 @@ package meridian.replica.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import meridian.protocol.Channel;
 import meridian.replica.output.OutputRing;
 import meridian.replica.output.RecentOutput;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GraceForRoleTest {
     /** The ring holds between 3,000 and 4,000 of these records' messages. */
@@ -29,6 +31,26 @@ class GraceForRoleTest {
             assertThat(grace.holdsCoreBack(nowNanos)).isTrue();
             role.skip(applied);
         }
+
+        assertThat(ring.lostThrough()).isZero();
+    }
+
+    /** As late as a thread can be on a busy machine, where the role's other replica gets the same burst. */
+    @Test
+    void aRoleThatIsAFifthOfASecondLateLosesNothing() {
+        expectNoLossIfLateBy(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K31: a role that is later than its grace is closed", withExceptions = AssertionError.class)
+    void aRoleThatIsASecondLateLosesNothing() {
+        expectNoLossIfLateBy(1_000);
+    }
+
+    private void expectNoLossIfLateBy(long millis) {
+        applyUntilHeldBack();
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
+        applyUntilHeldBack();
 
         assertThat(ring.lostThrough()).isZero();
     }

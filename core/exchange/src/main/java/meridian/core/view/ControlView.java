@@ -3,6 +3,7 @@ package meridian.core.view;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.core.state.Fences;
+import meridian.core.state.Instruments;
 import meridian.core.state.Nodes;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
@@ -12,11 +13,13 @@ public final class ControlView {
     private final Venue venue;
     private final Nodes nodes;
     private final Fences fences;
+    private final Instruments instruments;
 
     ControlView(State state) {
         this.venue = state.venue;
         this.nodes = state.nodes;
         this.fences = state.fences;
+        this.instruments = state.instruments;
     }
 
     /** Whether there has been a Genesis. */
@@ -27,6 +30,13 @@ public final class ControlView {
     /** The version that new listings take. */
     public int rules() {
         return venue.checked().rules();
+    }
+
+    /** The newest version that any book or a new listing has. A binary that lacks it cannot load the state. */
+    public int rulesInUse() {
+        int[] newest = {rules()};
+        instruments.forEach(id -> newest[0] = Math.max(newest[0], instruments.listed(id).rules().version()));
+        return newest[0];
     }
 
     /** Node IDs, ascending. */

@@ -1,0 +1,47 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MissedRollbackTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** Its archive ends under the newer rules, and so does every snapshot that it would rather start from. */
+    @Test
+    void aSnapshotterThatMissedTheRollbackStartsOnTheOlderBinary(@TempDir Path directory) {
+        ClusterLayout layout = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
+                .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 2)
+                .nodes(Set.of(NodeRole.ORDERS, NodeRole.QUERIES), 1);
+        try (LocalCluster cluster =
+                LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"))) {
+            cluster.form(Set.of());
+            cluster.awaitReady(PATIENCE);
+            Shell.on(cluster.directory(), "snapshot");
+            Await.until("risk-2 to archive", PATIENCE, () -> {
+                var status = cluster.cluster().status(cluster.config().node("risk-2").orElseThrow());
+                return Await.unless(status.number("archived") > 0, "it has not");
+            });
+            cluster.process("risk-2").kill();
+            assertThat(Shell.on(cluster.directory(), "rollback").output()).contains("switched to rules 1");
+            Shell.on(cluster.directory(), "snapshot");
+
+            cluster.start("risk-2", Distribution.previous());
+
+            cluster.awaitReady(PATIENCE);
+        }
+    }
+}

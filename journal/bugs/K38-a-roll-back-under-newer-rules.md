@@ -1,0 +1,23 @@
+# K38: Going back to an older binary while the newer rules were in use was not refused beforehand
+
+Status: fixed.
+
+## How it showed
+
+The first replica of the roll stopped with "the venue needs rules version 2", and had to be restored. This file is about that part of K38 alone.
+
+## Cause
+
+The operator's tool knew neither which rules were in use nor which a release has.
+
+## Fix
+
+Replicas show `rules_in_use`. `upgrade` asks the release's own classes for its rules, and refuses before it stops anything. `drain` and `ready-to-stop` refuse a replica if the release that they run from lacks the rules, which covers `deploy/roll`.
+
+## Test
+
+`StopSafetyTest.aReleaseThatLacksTheRulesInUseStopsNoReplica` and `LiveUpgradeTest`.
+
+## Cost
+
+None.

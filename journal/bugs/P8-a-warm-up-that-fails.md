@@ -1,0 +1,23 @@
+# P8: A replica's warm-up could fail, so that it served cold
+
+Status: fixed.
+
+## How it showed
+
+Once in some hundreds of starts, the scratch replica halted with an `IndexOutOfBoundsException`.
+
+## Cause
+
+A replica that has reached the head before its summary shows the venue as open proposes a `Genesis`, and the scratch cluster had no credential to put in it.
+
+## Fix
+
+The scratch cluster has its operator's credential.
+
+## Test
+
+`WarmUpTest.theScratchClusterHasItsOperatorsCredential`. The race itself has no reproduction.
+
+## Cost
+
+None.

@@ -1,0 +1,23 @@
+# R8, S15: A snapshotter on the older binary could never get past a rollback that it had missed
+
+Status: fixed.
+
+## How it showed
+
+It exited with "the venue needs rules version 2" at every start, although the runbook had been followed.
+
+## Cause
+
+A snapshotter starts no later than the end of its archive. That snapshot had the newer rules (S15), or the replay from it met them (R8), and either ended the search.
+
+## Fix
+
+On rules that it lacks, in a snapshot or in the stream, any replica tries the newest later snapshot before it halts. The archive's gap is copied from the other snapshotter.
+
+## Test
+
+`MissedRollbackTest`, on real processes, and `ReplicaReturnTest.aSnapshotterGetsPastRulesThatItLacksByALaterSnapshot`. S15's reproduction says that the bug is gone. R8's can no longer set its scene, which switches the rules while a witness that lacks them is down: that is now refused (R2).
+
+## Cost
+
+If both snapshotters go back in this way, the output in between is in neither archive.
