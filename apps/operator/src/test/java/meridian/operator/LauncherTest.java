@@ -71,7 +71,8 @@ class LauncherTest {
 
         Process node = command.start();
 
-        assertThat(new String(node.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains("-Xmx16q");
+        assertThat(new String(node.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("-Xmx16q");
         assertThat(node.waitFor()).isEqualTo(78);
     }
 }

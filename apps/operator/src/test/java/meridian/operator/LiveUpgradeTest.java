@@ -78,7 +78,8 @@ class LiveUpgradeTest {
         assertThat(meridian("order buy 1 BTC-USD 59990 --display 0.1")).contains("1.00000000 rests in the book");
         assertThat(meridian("order buy 1 ETH-USD 2999 --display 0.1")).contains("FeatureNotActive");
         assertThat(meridian("book BTC-USD")).contains("0.10000000  59990.00");
-        assertThatThrownBy(() -> rollOneNode(Distribution.previous())).hasMessageContainingAll("nothing was stopped", "needs rules version 2");
+        assertThatThrownBy(() -> rollOneNode(Distribution.previous()))
+                .hasMessageContainingAll("nothing was stopped", "needs rules version 2");
         assertThatThrownBy(() -> rollOneNode(withoutTheRiskRole())).hasMessageContaining("the upgrade stopped");
 
         assertThat(meridian("rollback")).contains("switched to rules 1");

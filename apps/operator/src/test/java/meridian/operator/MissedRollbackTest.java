@@ -32,7 +32,8 @@ class MissedRollbackTest {
             cluster.awaitReady(PATIENCE);
             Shell.on(cluster.directory(), "snapshot");
             Await.until("risk-2 to archive", PATIENCE, () -> {
-                var status = cluster.cluster().status(cluster.config().node("risk-2").orElseThrow());
+                var status =
+                        cluster.cluster().status(cluster.config().node("risk-2").orElseThrow());
                 return Await.unless(status.number("archived") > 0, "it has not");
             });
             cluster.process("risk-2").kill();

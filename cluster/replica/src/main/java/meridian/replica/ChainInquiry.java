@@ -46,11 +46,12 @@ final class ChainInquiry {
             if (id != node.config().id()) {
                 node.cluster()
                         .node(id)
-                        .ifPresent(witness -> peers.chains(witness, applied, applied).thenAccept(chains -> {
-                            if (chains.length == 1) {
-                                certifier.onAttestation(id, applied, chains[0]);
-                            }
-                        }));
+                        .ifPresent(witness -> peers.chains(witness, applied, applied)
+                                .thenAccept(chains -> {
+                                    if (chains.length == 1) {
+                                        certifier.onAttestation(id, applied, chains[0]);
+                                    }
+                                }));
             }
         }
     }

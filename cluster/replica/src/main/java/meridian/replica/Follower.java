@@ -159,7 +159,8 @@ final class Follower implements RecordHandler {
     void summarise() {
         if (summary.sequence() != core.sequence()) {
             // Only a switch changes it, and it takes a look at every book.
-            boolean switched = !summary.started() || summary.lastSwitch() != core.control().lastSwitchSequence();
+            boolean switched =
+                    !summary.started() || summary.lastSwitch() != core.control().lastSwitchSequence();
             int rulesInUse = switched ? core.control().rulesInUse() : summary.rulesInUse();
             summary = CoreSummary.of(core, nodeId, requests, markerProposer, rulesInUse);
         }

@@ -213,7 +213,11 @@ public final class Replica implements Duty {
         boolean mayLookAgain = (startedWithoutSnapshot || snapshotting != null)
                 && nowNanos - startNanos < SNAPSHOTTER_START_NANOS
                 && !node.cluster().nodes(NodeRole.SNAPSHOTTER).isEmpty();
-        node.admin().event("rebuild", follower.applied(), unknown.getMessage() + "; looking for a snapshot from after a rollback");
+        node.admin()
+                .event(
+                        "rebuild",
+                        follower.applied(),
+                        unknown.getMessage() + "; looking for a snapshot from after a rollback");
         giveUpCore(
                 ReplicaState.LOADING,
                 stopped -> loader.loadAfter(stopped.applied(), output)

@@ -57,7 +57,9 @@ class PowerCutTest {
         };
         try (Venue venue = new Venue(seed, Layout.of(seed), tap, PowerCutTest::keepingAllHistory)) {
             // Not only the snapshotters: a stand-in may happen to hold the newest too.
-            venue.cluster.replicas().forEach(node -> ports.add(node.peerAddress().getPort()));
+            venue.cluster
+                    .replicas()
+                    .forEach(node -> ports.add(node.peerAddress().getPort()));
             long requests = tradeUntilThePowerIsCut(venue);
 
             // A witness that still had its snapshot in reserve might fetch nothing.

@@ -55,7 +55,9 @@ class ReplicaReturnTest {
         open(seed, Map.of(Setting.RETAIN_MESSAGES, Long.MAX_VALUE));
         List<Machine> pair = venue.machines(node -> node.is(NodeRole.SNAPSHOTTER));
         Machine older = pair.get(0);
-        await("an archive", () -> older.admin().number("archived") > 0 && older.admin().number("snapshot") > 0);
+        await(
+                "an archive",
+                () -> older.admin().number("archived") > 0 && older.admin().number("snapshot") > 0);
         older.process().kill();
         long missed = venue.oracle.sequence() + 10;
         await("a later snapshot", () -> pair.get(1).admin().number("snapshot") > missed);
@@ -121,7 +123,9 @@ class ReplicaReturnTest {
     }
 
     @Test
-    @ExpectedToFail(value = "C5: output waits until a second witness has caught up", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "C5: output waits until a second witness has caught up",
+            withExceptions = AssertionError.class)
     void outputGoesOnWhileTwoWitnessesReplay() {
         open(1, Map.of(Setting.SNAPSHOT_EVERY_MESSAGES, 1_000_000L));
         await("some history", () -> venue.oracle.sequence() > 1_000);

@@ -46,7 +46,8 @@ class WarmUpTest {
         assumeTrue(System.getProperty("os.name").equals("Linux"));
         try (ScratchCluster cluster = new ScratchCluster(Set.of(NodeRole.MATCHING), Map.of())) {
             byte[] credential = HexFormat.of().parseHex(cluster.config().operatorCredential());
-            assertThat(Credential.matches(credential, cluster.operatorPassword())).isTrue();
+            assertThat(Credential.matches(credential, cluster.operatorPassword()))
+                    .isTrue();
         }
     }
 

@@ -44,7 +44,8 @@ class DiskRoomTest {
                 return lastSaid[0] << 20;
             }
         };
-        try (LiveNode node = LiveNode.embedded(new ClusterLayout(home).nodes(NodeRole.RELAY, 1).build(), "relay-1")) {
+        try (LiveNode node = LiveNode.embedded(
+                new ClusterLayout(home).nodes(NodeRole.RELAY, 1).build(), "relay-1")) {
             DiskRoom room = new DiskRoom(disk, node.admin());
             room.await();
             long atStart = lastSaid[0];

@@ -194,7 +194,9 @@ public final class SnapshotKeeper {
                 new HashSet<>(sources.isStandIn() ? scarce(copies, retention.kept(), wantedCopies) : Set.of());
         scarceRounds = wanted.isEmpty() ? 0 : scarceRounds + 1;
         int patience = has(NodeRole.MATCHING) ? ROUNDS_BEFORE_A_WITNESS_STANDS_IN : ROUNDS_BEFORE_STANDING_IN;
-        if (newestHeld + 1 >= oldestRecord || !startOnOffer) {
+        boolean relieved = copies.stream()
+                .anyMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() >= newestHeld);
+        if (has(NodeRole.MATCHING) || !relieved) {
             wanted.add(newestHeld);
         }
         // The reserve is renewed only when the stream is about to leave it behind, which is rare.

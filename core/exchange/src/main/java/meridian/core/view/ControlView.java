@@ -35,7 +35,8 @@ public final class ControlView {
     /** The newest version that any book or a new listing has. A binary that lacks it cannot load the state. */
     public int rulesInUse() {
         int[] newest = {rules()};
-        instruments.forEach(id -> newest[0] = Math.max(newest[0], instruments.listed(id).rules().version()));
+        instruments.forEach(id ->
+                newest[0] = Math.max(newest[0], instruments.listed(id).rules().version()));
         return newest[0];
     }
 
