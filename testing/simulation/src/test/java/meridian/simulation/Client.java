@@ -141,6 +141,7 @@ final class Client implements SessionListener {
 
     @Override
     public void onReady(InetSocketAddress gateway) {
+        waits.onLogin(sessionId, gateway);
         trace.note("session " + sessionId, "login", "at port " + gateway.getPort());
     }
 

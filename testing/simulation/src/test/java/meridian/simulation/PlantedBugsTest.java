@@ -78,6 +78,12 @@ class PlantedBugsTest {
                 "late && isOrder && !expired",
                 "late && !expired",
                 "next request"),
+        SHED_TOO_SOON(
+                "frontend/orders",
+                "frontend/orders/Patience",
+                "boolean hurried = !quietSession &&",
+                "boolean hurried = true ||",
+                "reason=Overloaded"),
         REQUEST_PASSES_ITS_BACKLOG(
                 "frontend/orders",
                 "frontend/orders/RequestFlow",

@@ -2,6 +2,8 @@ package meridian.simulation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -27,9 +29,9 @@ final class Waits {
     private final Trace trace;
     private final Clock clock;
     private final Map<Request, Made> unanswered = new LinkedHashMap<>();
+    private final Map<InetSocketAddress, FrontEnd> frontEnds = new LinkedHashMap<>();
+    private final Map<Integer, FrontEnd> homes = new HashMap<>();
     private boolean prompt;
-    private boolean overloaded;
-    private long slowNanos;
 
     Waits(Oracle oracle, Trace trace, Clock clock) {
         this.oracle = oracle;
@@ -42,39 +44,64 @@ final class Waits {
         prompt = true;
     }
 
+    /** What has no outcome yet is sent there too, and may still be waiting where it was before. */
+    void onLogin(int sessionId, InetSocketAddress address) {
+        FrontEnd frontEnd = frontEnds.computeIfAbsent(address, absent -> new FrontEnd());
+        homes.put(sessionId, frontEnd);
+        frontEnd.review();
+        unanswered.forEach((request, made) -> {
+            if (request.sessionId() == sessionId) {
+                frontEnd.waiting.putIfAbsent(request, clock.nanoTime());
+            }
+        });
+    }
+
     void onRequest(int sessionId, long clientOrderId) {
-        review();
-        unanswered.put(
-                new Request(sessionId, clientOrderId),
-                new Made(clock.nanoTime(), prompt && sessionId != Listings.OPERATOR));
+        Request request = new Request(sessionId, clientOrderId);
+        unanswered.put(request, new Made(clock.nanoTime(), prompt && sessionId != Listings.OPERATOR));
+        homes.get(sessionId).review();
+        homes.get(sessionId).waiting.put(request, clock.nanoTime());
     }
 
     void onResponse(int sessionId, Response response) {
         Request request = new Request(sessionId, response.clientOrderId());
-        if (!unanswered.containsKey(request)) {
+        Made made = unanswered.remove(request);
+        if (made == null) {
             return;
         }
-        review();
-        Made made = unanswered.remove(request);
-        long waitMillis = millisSince(made);
+        boolean mayBeShed = false;
+        for (FrontEnd frontEnd : frontEnds.values()) {
+            frontEnd.review();
+            Long sentNanos = frontEnd.waiting.remove(request);
+            mayBeShed |=
+                    sentNanos != null && frontEnd.overloaded && millisSince(sentNanos) >= SHED_IN_OVERLOAD_AFTER_MILLIS;
+        }
+        long waitMillis = millisSince(made.nanos());
         Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + response;
         oracle.demand(waitMillis <= LONGEST_MILLIS || !made.mustBePrompt(), story);
         if (response instanceof Response.Rejected rejected && rejected.reason() == RejectReason.Overloaded) {
             trace.saw("shed");
-            oracle.demand(waitMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS && overloaded, story);
+            oracle.demand(mayBeShed, story);
         }
     }
 
-    private void review() {
-        long longestMillis = unanswered.isEmpty()
-                ? 0
-                : millisSince(unanswered.values().iterator().next());
-        slowNanos = longestMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS ? clock.nanoTime() : slowNanos;
-        overloaded |= longestMillis >= SHED_AFTER_MILLIS;
-        overloaded &= NANOSECONDS.toMillis(clock.nanoTime() - slowNanos) <= OVERLOAD_ENDS_MILLIS;
+    private long millisSince(long nanos) {
+        return NANOSECONDS.toMillis(clock.nanoTime() - nanos);
     }
 
-    private long millisSince(Made made) {
-        return NANOSECONDS.toMillis(clock.nanoTime() - made.nanos());
+    /** Only a wait at this front end lets it shed, and only from when the request was sent here. */
+    private final class FrontEnd {
+        private final Map<Request, Long> waiting = new LinkedHashMap<>();
+        private boolean overloaded;
+        private long slowNanos;
+
+        void review() {
+            long longestMillis = waiting.isEmpty()
+                    ? 0
+                    : millisSince(waiting.values().iterator().next());
+            slowNanos = longestMillis >= SHED_IN_OVERLOAD_AFTER_MILLIS ? clock.nanoTime() : slowNanos;
+            overloaded |= longestMillis >= SHED_AFTER_MILLIS;
+            overloaded &= millisSince(slowNanos) <= OVERLOAD_ENDS_MILLIS;
+        }
     }
 }
