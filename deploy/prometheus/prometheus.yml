@@ -10,6 +10,9 @@ scrape_configs:
     scheme: https # For a cluster without keys, use http here and below, and leave out tls_config.
     tls_config: &trust
       ca_file: /etc/meridian/keys/authorities/nodes.pem
+      # From 'meridian keys --operator monitor'. It can only read, and without it the alerts on money and events never fire.
+      cert_file: /etc/meridian/keys/operators/monitor.pem
+      key_file: /etc/meridian/keys/operators/monitor.key
     http_sd_configs:
       - {url: "https://10.0.0.1:7400/view/targets", tls_config: *trust}
       - {url: "https://10.0.0.2:7400/view/targets", tls_config: *trust}

@@ -61,6 +61,8 @@ class AlertRulesTest {
                         NodeRole.GATEWAY,
                         NodeRole.ORDERS,
                         NodeRole.RISK,
+                        NodeRole.DROPCOPY,
+                        NodeRole.CLEARING,
                         NodeRole.SNAPSHOTTER)
                 .forEach(role -> layout.nodes(role, 1));
         try (LocalCluster cluster = LocalCluster.create(layout, node -> Launch.supervised())) {

@@ -11,6 +11,7 @@ import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,9 @@ class NodeCommandTest {
     @Test
     void aNodeRefusesToStartUntilItsSetupIsSafe() throws IOException {
         Path file = Files.copy(Path.of("../../deploy/cluster.toml"), directory.resolve("cluster.toml"));
-        assertThat(refusal(file)).contains("'operator_credential' is empty; 'meridian credential' makes one");
+        String matching = ClusterFile.read(file).nodes(NodeRole.MATCHING).get(0).name();
+        assertThat(refusal(file, matching)).contains("'operator_credential' is empty; 'meridian credential' makes one");
+        assertThat(refusal(file)).as("a front end needs no credential").contains("make it with 'meridian keys'");
 
         String credential =
                 Shell.run("credential", "--cluster", file.toString()).output();

@@ -5,9 +5,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Who a client says that it is. Only replicas can check that, so a front end holds no credentials. */
 public record LoginClaim(int sessionId, String password) {
+    /** Session 0 never exists, so it stands for any ID that no table could be asked about. */
     public static LoginClaim decode(DirectBuffer body) {
         return new LoginClaim(
-                body.getInt(0), body.getStringWithoutLengthAscii(Integer.BYTES, body.capacity() - Integer.BYTES));
+                Math.max(0, body.getInt(0)),
+                body.getStringWithoutLengthAscii(Integer.BYTES, body.capacity() - Integer.BYTES));
     }
 
     public DirectBuffer encode() {

@@ -3,7 +3,11 @@ package meridian.delivery;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
@@ -20,9 +24,12 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private final Consumer<Question> questions;
     private final List<Outlet> all = new ArrayList<>();
     private final Int2ObjectHashMap<List<Outlet>> byAudience = new Int2ObjectHashMap<>();
+    private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+    private final Network network;
     private final Frame received = new Frame();
     private final AutoCloseable listener;
 
+    private BiPredicate<Link, Integer> mayHear = (link, audience) -> true;
     private boolean closed;
 
     /** @param certified the role has had all output up to this number, and none beyond */
@@ -32,10 +39,16 @@ public final class Outlets implements LinkHandler, AutoCloseable {
             LongSupplier certified,
             LongSupplier venueNanos,
             Consumer<Question> questions) {
+        this.network = network;
         this.certified = certified;
         this.venueNanos = venueNanos;
         this.questions = questions;
         listener = network.listen(address, Wire.PEER, this);
+    }
+
+    /** For a role whose audiences each belong to one front end. */
+    public void keepAudiencesTo(IntUnaryOperator nodeOfAudience) {
+        mayHear = (link, audience) -> link.maySpeakFor(nodeOfAudience.applyAsInt(audience));
     }
 
     public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
@@ -58,10 +71,19 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** For after each cycle's output: takes up questions, and makes one write to each front end. */
     public int poll(long nowNanos) {
         int work = 0;
+        for (Runnable task; (task = posted.poll()) != null; work++) {
+            task.run();
+        }
         for (int index = 0; index < all.size(); index++) {
             work += all.get(index).poll(nowNanos);
         }
         return work;
+    }
+
+    /** From any thread: has the next {@link #poll} run this. */
+    public void post(Runnable task) {
+        posted.add(task);
+        network.wakeUp();
     }
 
     public int size() {
@@ -77,7 +99,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
             link.close();
         } else if (link.attachment() instanceof Outlet outlet) {
             outlet.onFrame(received);
-        } else if (received.kind() == Frame.Kind.HELLO) {
+        } else if (received.kind() == Frame.Kind.HELLO && mayHear.test(link, (int) received.first())) {
             Outlet outlet = new Outlet(this, link, (int) received.first());
             link.attach(outlet);
             all.add(outlet);

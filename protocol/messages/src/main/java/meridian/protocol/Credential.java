@@ -2,14 +2,17 @@ package meridian.protocol;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /**
  * What the sequence holds in place of a password: a salt and a hash. SoupBinTCP allows ten characters, so passwords are
  * generated, not chosen, and their 60 random bits stand in for a slow hash that 60,000 logins could not afford.
+ * An operator's password opens far more, so its hash is slow as well.
  */
 public final class Credential {
     public static final int LENGTH = 48;
@@ -17,6 +20,10 @@ public final class Credential {
     private static final int SALT_LENGTH = 16;
     private static final int PASSWORD_LENGTH = 10;
     private static final String ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_.";
+    /** How the salt of a slow hash begins. */
+    private static final byte[] SLOW = "PBKDF2".getBytes(StandardCharsets.US_ASCII);
+
+    private static final int SLOW_ROUNDS = 10_000;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private Credential() {}
@@ -33,18 +40,41 @@ public final class Credential {
         return salted(salt, password);
     }
 
+    /** Each guess at this one costs 20,000 times as much, which is some milliseconds. */
+    public static byte[] slowOf(String password) {
+        byte[] salt = new byte[SALT_LENGTH];
+        RANDOM.nextBytes(salt);
+        System.arraycopy(SLOW, 0, salt, 0, SLOW.length);
+        return salted(salt, password);
+    }
+
+    public static boolean isSlow(byte[] credential) {
+        return Arrays.equals(credential, 0, SLOW.length, SLOW, 0, SLOW.length);
+    }
+
     public static boolean matches(byte[] credential, String password) {
         return MessageDigest.isEqual(credential, salted(Arrays.copyOf(credential, SALT_LENGTH), password));
     }
 
     private static byte[] salted(byte[] salt, String password) {
         try {
-            MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-            sha256.update(salt);
-            byte[] hash = sha256.digest(password.getBytes(StandardCharsets.US_ASCII));
+            byte[] hash = isSlow(salt) ? slowHash(salt, password) : fastHash(salt, password);
             return ByteBuffer.allocate(LENGTH).put(salt).put(hash).array();
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has SHA-256 and PBKDF2", e);
         }
+    }
+
+    private static byte[] fastHash(byte[] salt, String password) throws GeneralSecurityException {
+        MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+        sha256.update(salt);
+        return sha256.digest(password.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static byte[] slowHash(byte[] salt, String password) throws GeneralSecurityException {
+        return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                .generateSecret(
+                        new PBEKeySpec(password.toCharArray(), salt, SLOW_ROUNDS, (LENGTH - SALT_LENGTH) * Byte.SIZE))
+                .getEncoded();
     }
 }

@@ -82,6 +82,8 @@ final class ResponseRouter implements Role {
                 learnDesks(firstSessionId + SESSIONS_PER_LOOK);
             } else {
                 frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answer);
+                frontEnds.outlets().keepAudiencesTo(DeskAddress::nodeId);
+                frontEnds.keepReplaysTo(this::frontEndOf);
             }
         });
     }
@@ -93,6 +95,10 @@ final class ResponseRouter implements Role {
             return session == null ? 0 : session.gatewayId();
         });
         return desks;
+    }
+
+    private int frontEndOf(int sessionId) {
+        return sessionId < desksBySession.length ? DeskAddress.nodeId(desksBySession[sessionId]) : 0;
     }
 
     private void setDesk(int sessionId, int desk) {

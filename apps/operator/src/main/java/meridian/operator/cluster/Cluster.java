@@ -31,8 +31,12 @@ public final class Cluster {
     private final AdminClient admin;
 
     public Cluster(ClusterConfig config) {
+        this(config, new AdminClient(config.keys()));
+    }
+
+    public Cluster(ClusterConfig config, AdminClient admin) {
         this.config = config;
-        this.admin = new AdminClient(config.keys());
+        this.admin = admin;
     }
 
     public ClusterConfig config() {

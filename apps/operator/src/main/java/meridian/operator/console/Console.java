@@ -7,6 +7,8 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminRegistry;
+import meridian.platform.admin.Confidential;
+import meridian.platform.node.LiveNode;
 
 /** The web console. Every node serves all of it, and an open page moves to another when its node goes silent. */
 public final class Console {
@@ -23,7 +25,8 @@ public final class Console {
 
     private Console() {}
 
-    public static void serve(ClusterConfig cluster, AdminRegistry admin) {
+    public static void serve(ClusterConfig cluster, LiveNode host) {
+        AdminRegistry admin = host.admin();
         admin.file("/", Console.class.getResource("index.html"));
         FILES.forEach(name -> admin.file("/" + name, Console.class.getResource(name)));
         admin.publicView(
@@ -37,8 +40,12 @@ public final class Console {
                 parameters ->
                         cluster.nodes().stream().map(Console::scrapeTarget).toList());
         admin.action("disable-session", new DisableSessionAction(cluster));
-        Survey survey = new Survey(cluster);
-        admin.publicView("cluster", parameters -> survey.latest());
+        Survey survey = new Survey(cluster, host::newAdminClient);
+        admin.publicView(
+                "cluster",
+                parameters -> Boolean.parseBoolean(parameters.get(Confidential.MAY_SEE))
+                        ? survey.latest()
+                        : Survey.forStrangers(survey.latest()));
     }
 
     public static String address(ClusterConfig cluster) {
@@ -52,10 +59,12 @@ public final class Console {
                 "labels", Map.of("node", node.name(), "role", node.rolesLabel()));
     }
 
-    /** A page first asks those for which no order waits. */
+    /** A page first asks those for which no order waits. A front end's key shows it too little of the others. */
     private static List<NodeConfig> byPreference(ClusterConfig cluster) {
         return cluster.nodes().stream()
-                .sorted(Comparator.comparing(NodeConfig::carriesOrders)
+                .sorted(Comparator.comparing((NodeConfig node) ->
+                                node.isFrontEnd() && cluster.keys().isPresent())
+                        .thenComparing(NodeConfig::carriesOrders)
                         .thenComparing(node -> !node.has(NodeRole.MARKETDATA))
                         .thenComparing(node -> node.has(NodeRole.SEQUENCER)))
                 .toList();

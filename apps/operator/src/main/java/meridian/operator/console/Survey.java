@@ -8,9 +8,12 @@ import java.time.Duration;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.ClusterConfig;
+import meridian.platform.admin.AdminClient;
+import meridian.platform.admin.Confidential;
 
 /** Every node's status. The nodes are asked only while somebody looks, and about once a second however many do. */
 final class Survey {
@@ -19,6 +22,7 @@ final class Survey {
     private static final Duration STALE = Duration.ofSeconds(3);
 
     private final ClusterConfig config;
+    private final Supplier<AdminClient> newClient;
     private final Lock asking = new ReentrantLock();
     private Cluster cluster; // Made on first use: most nodes never need its TLS context and JSON parser.
     private volatile Result result;
@@ -29,8 +33,17 @@ final class Survey {
         }
     }
 
-    Survey(ClusterConfig config) {
+    Survey(ClusterConfig config, Supplier<AdminClient> newClient) {
         this.config = config;
+        this.newClient = newClient;
+    }
+
+    static JsonNode forStrangers(JsonNode survey) {
+        JsonNode copy = survey.deepCopy();
+        copy.path("nodes")
+                .forEach(
+                        node -> ((ObjectNode) node).remove(Confidential.FIGURES).putArray(Confidential.EVENTS));
+        return copy;
     }
 
     /** Only one caller waits for the nodes, so that a crowd cannot take up all the admin port's threads. */
@@ -54,7 +67,7 @@ final class Survey {
 
     private JsonNode ask() {
         if (cluster == null) {
-            cluster = new Cluster(config);
+            cluster = new Cluster(config, newClient.get());
         }
         ObjectNode survey = JsonNodeFactory.instance
                 .objectNode()

@@ -39,7 +39,7 @@ public final class KeyWarnings {
                 .max()
                 .orElse(0);
         List<NodeStatus> unaware = keyed.stream()
-                .filter(status -> status.number("keys_revoked") < revoked)
+                .filter(status -> status.json().has("keys_revoked") && status.number("keys_revoked") < revoked)
                 .toList();
         if (!unaware.isEmpty()) {
             warnings.add("Warning: the list of revoked keys is out of date at " + names(unaware) + "." + RUNBOOK);

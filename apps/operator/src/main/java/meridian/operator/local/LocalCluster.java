@@ -51,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new OperatorException(layout.directory() + " already holds a cluster");
         }
         String password = Credential.newPassword();
-        ClusterConfig config = layout.operatorCredential(HexFormat.of().formatHex(Credential.of(password)))
+        ClusterConfig config = layout.operatorCredential(HexFormat.of().formatHex(Credential.slowOf(password)))
                 .build();
         try {
             new ClusterFiles(layout.directory(), config).reserve();

@@ -58,6 +58,20 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId) {
         }
     }
 
+    /** Throws unless the venue takes this password. Another session's is tried with a query, which ends none of its connections. */
+    void logInOnce(int triedSessionId, String triedPassword) {
+        if (triedSessionId == sessionId) {
+            var config = new SessionConfig(cluster.addresses(NodeRole.GATEWAY), sessionId, triedPassword);
+            OperatorClient.connect(config.over(this::newNetwork), PATIENCE).close();
+            return;
+        }
+        try (Network network = newNetwork();
+                QueryClient client = new QueryClient(
+                        network, Clock.SYSTEM, cluster.addresses(NodeRole.RISK), triedSessionId, triedPassword)) {
+            client.reference();
+        }
+    }
+
     /** The book as market data shows it now. */
     public LocalBook book(int instrumentId) {
         LocalBook book = new LocalBook();

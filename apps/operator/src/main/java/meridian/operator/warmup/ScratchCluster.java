@@ -41,8 +41,13 @@ public final class ScratchCluster implements AutoCloseable {
 
     /** The venue has nothing but its first operator. */
     public ScratchCluster(Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories) throws IOException {
+        this(roles, factories, false);
+    }
+
+    ScratchCluster(Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories, boolean withKeys) throws IOException {
         try {
-            ClusterConfig cluster = layOut(roles, directory, Credential.of(market.password()));
+            ClusterConfig plain = layOut(roles, directory, Credential.of(market.password()));
+            ClusterConfig cluster = withKeys ? ScratchKeys.addTo(plain, directory) : plain;
             upstream = embed(cluster, "scratch-venue");
             replica = embed(cluster, "scratch-replica");
             Replica.start(replica, factories);

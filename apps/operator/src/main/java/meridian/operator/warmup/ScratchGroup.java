@@ -15,6 +15,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.platform.disk.OwnerOnly;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.sequencer.Sequencer;
@@ -39,8 +40,8 @@ final class ScratchGroup implements AutoCloseable {
     private final Path directory;
     private final ClusterConfig cluster;
     private final Map<String, LiveNode> members = new HashMap<>();
-    private LiveNode outside;
-    private ScratchSubmitters submitters;
+    private final List<LiveNode> outside = new ArrayList<>();
+    private ScratchReader reader;
 
     static boolean hasRoom() {
         return Files.isWritable(MEMORY) && MEMORY.toFile().getUsableSpace() >= SPARE_MEMORY_BYTES;
@@ -53,22 +54,35 @@ final class ScratchGroup implements AutoCloseable {
     }
 
     /** @param owner the real node's directory, which is not touched */
-    ScratchGroup(Path owner, Duration batchPeriod) throws IOException {
+    ScratchGroup(Path owner, boolean withKeys, Duration batchPeriod) throws IOException {
         directory = directoryOf(owner);
-        cluster = layOut(directory);
         Directories.delete(directory);
+        OwnerOnly.directory(directory);
+        cluster = withKeys ? ScratchKeys.addTo(layOut(directory), directory) : layOut(directory);
         try {
             for (NodeConfig member : cluster.nodes(NodeRole.SEQUENCER)) {
                 start(member.name(), true);
             }
-            outside = LiveNode.scratch(cluster, "scratch-gateway");
-            Network network = outside.newNetwork();
-            submitters = new ScratchSubmitters(outside, network, batchPeriod);
-            outside.run("submitters", network, submitters);
+            LiveNode gateway = startOutside("scratch-gateway");
+            Network forReading = gateway.newNetwork();
+            reader = new ScratchReader(gateway, forReading, batchPeriod);
+            gateway.run("reader", forReading, reader);
+            LiveNode frontEnd = startOutside("scratch-orders");
+            Network forWriting = frontEnd.newNetwork();
+            frontEnd.run(
+                    "submitters",
+                    forWriting,
+                    new ScratchSubmitters(frontEnd, forWriting, gateway.tickets(), batchPeriod));
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
         }
+    }
+
+    private LiveNode startOutside(String name) {
+        LiveNode node = LiveNode.scratch(cluster, name);
+        outside.add(node);
+        return node;
     }
 
     private void start(String name, boolean newCluster) throws IOException {
@@ -100,15 +114,17 @@ final class ScratchGroup implements AutoCloseable {
         start(name, false);
     }
 
+    ClusterConfig cluster() {
+        return cluster;
+    }
+
     long sequence() {
-        return submitters.sequence();
+        return reader.sequence();
     }
 
     @Override
     public void close() {
-        if (outside != null) {
-            outside.close();
-        }
+        outside.forEach(LiveNode::close);
         members.values().forEach(member -> member.isolate(true));
         // Together, since each takes up to a second, and the others would meanwhile complain of it.
         CompletableFuture.allOf(members.values().stream()
@@ -121,9 +137,9 @@ final class ScratchGroup implements AutoCloseable {
     private static ClusterConfig layOut(Path directory) throws IOException {
         SpareAddress spare = SpareAddress.find();
         List<NodeConfig> nodes = new ArrayList<>();
-        for (int i = 0; i <= MEMBERS; i++) {
-            NodeRole role = i < MEMBERS ? NodeRole.SEQUENCER : NodeRole.GATEWAY;
-            String name = i < MEMBERS ? "scratch-" + (FIRST_ID + i) : "scratch-gateway";
+        for (int i = 0; i < MEMBERS + 2; i++) {
+            NodeRole role = i < MEMBERS ? NodeRole.SEQUENCER : i == MEMBERS ? NodeRole.GATEWAY : NodeRole.ORDERS;
+            String name = "scratch-" + (i < MEMBERS ? FIRST_ID + i : role.label());
             int port = spare.port() - i * NodeConfig.PORTS;
             nodes.add(new NodeConfig(FIRST_ID + i, name, role, spare.host(), port, directory.resolve(name)));
         }

@@ -24,6 +24,7 @@ public final class SequencerWarmUp {
     /** A member that has just rejoined is compiling its own code, and the venue may be working off an outage. */
     private static final Duration QUIET_AFTER_REJOINING = Duration.ofSeconds(5);
 
+    private final boolean withKeys;
     private final BooleanSupplier stopping;
 
     /** @param reign how long each leader lasts */
@@ -37,7 +38,8 @@ public final class SequencerWarmUp {
         }
     }
 
-    SequencerWarmUp(BooleanSupplier stopping) {
+    SequencerWarmUp(boolean withKeys, BooleanSupplier stopping) {
+        this.withKeys = withKeys;
         this.stopping = stopping;
     }
 
@@ -55,7 +57,8 @@ public final class SequencerWarmUp {
         node.background().execute(() -> {
             try {
                 if (newCluster) {
-                    new SequencerWarmUp(over::isDone).run(node.config().directory(), Plan.thorough(duration));
+                    new SequencerWarmUp(node.cluster().keys().isPresent(), over::isDone)
+                            .run(node.config().directory(), Plan.thorough(duration));
                 } else {
                     afterRejoining(node, over);
                 }
@@ -72,6 +75,7 @@ public final class SequencerWarmUp {
     /** A member that comes to lead meanwhile has no more use for it, and no processor time to spare. */
     private static void afterRejoining(LiveNode node, CompletableFuture<?> over) throws IOException {
         SequencerWarmUp warmUp = new SequencerWarmUp(
+                node.cluster().keys().isPresent(),
                 () -> over.isDone() || node.admin().status().get("leader").equals(1L));
         while (!node.admin().reasonsNotReady().isEmpty()) {
             warmUp.pause(CHECK_INTERVAL);
@@ -83,7 +87,7 @@ public final class SequencerWarmUp {
     /** Returns how many records the last leader sequenced. */
     long run(Path owner, Plan plan) throws IOException {
         LOG.info("warming up with sequencers of its own, whose IDs are from 901");
-        try (ScratchGroup group = new ScratchGroup(owner, plan.batchPeriod())) {
+        try (ScratchGroup group = new ScratchGroup(owner, withKeys, plan.batchPeriod())) {
             String leader = awaitLeader(group);
             for (int takeover = 1; takeover <= plan.takeovers(); takeover++) {
                 pause(plan.reign());

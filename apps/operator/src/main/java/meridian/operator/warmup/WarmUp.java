@@ -47,7 +47,8 @@ public final class WarmUp {
         node.onStop(() -> over.complete(null));
         node.background().execute(() -> {
             try {
-                Result result = run(node.config().roles(), factories, duration, over::isDone);
+                Result result = run(
+                        node.config().roles(), factories, node.cluster().keys().isPresent(), duration, over::isDone);
                 LOG.info("warmed up with {} requests and {} messages to clients", result.requests(), result.received());
             } catch (IOException | RuntimeException e) {
                 LOG.warn("could not warm up", e);
@@ -66,10 +67,14 @@ public final class WarmUp {
     }
 
     static Result run(
-            Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories, Duration duration, BooleanSupplier stopping)
+            Set<NodeRole> roles,
+            Map<NodeRole, RoleFactory> factories,
+            boolean withKeys,
+            Duration duration,
+            BooleanSupplier stopping)
             throws IOException {
         long startNanos = System.nanoTime();
-        try (ScratchCluster cluster = new ScratchCluster(roles, factories)) {
+        try (ScratchCluster cluster = new ScratchCluster(roles, factories, withKeys)) {
             ScratchClients clients = null;
             long requests = 0;
             for (long spent = 0;

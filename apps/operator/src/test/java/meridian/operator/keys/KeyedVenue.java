@@ -51,7 +51,7 @@ final class KeyedVenue implements AutoCloseable {
                 .set(Setting.GATEWAY_DESKS, 1)
                 .set(Setting.FEEDS_THREADS, 1)
                 .set(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.min())
-                .operatorCredential(HexFormat.of().formatHex(Credential.of(password)))
+                .operatorCredential(HexFormat.of().formatHex(Credential.slowOf(password)))
                 .withKeys()
                 .build();
         keys = config.keys().orElseThrow();

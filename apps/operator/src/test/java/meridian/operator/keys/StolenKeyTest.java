@@ -16,6 +16,7 @@ import meridian.client.OperatorClient;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
+import meridian.delivery.topics.BookRange;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.history.Past;
 import meridian.operator.venue.Passwords;
@@ -31,6 +32,7 @@ import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeActionEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.Side;
 import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.IngressFrames;
 import org.agrona.DirectBuffer;
@@ -117,8 +119,10 @@ class StolenKeyTest {
                 .isFalse();
         assertThat(submit(STOLEN, own, batch -> service(batch, own, message(new LiquidateEncoder(), any -> {}))))
                 .isFalse();
-        DirectBuffer tinyHeap = message(new NodeAliveEncoder(), alive -> alive.heapMegabytes(1));
-        assertThat(submit(STOLEN, own, batch -> service(batch, own, tinyHeap))).isFalse();
+        DirectBuffer smallHeap = message(
+                new NodeAliveEncoder(),
+                alive -> alive.oldestRules((short) 1).newestRules((short) 255).heapMegabytes(1));
+        assertThat(submit(STOLEN, own, batch -> service(batch, own, smallHeap))).isFalse();
         assertThat(submit(STOLEN, own, batch -> batch.releaseHistoryBefore(2))).isFalse();
         assertThat(submit(STOLEN, own, batch -> batch.add(RecordKind.LOGOUT, ALICE, 1, 0, note, 0, 0)))
                 .isFalse();
@@ -170,6 +174,26 @@ class StolenKeyTest {
     }
 
     @Test
+    void aFrontEndReadsOnlyTheResponsesOfSessionsThatLoggedInThroughIt() {
+        InetSocketAddress gateway = venue.config("matching-1").serviceAddress(NodeRole.GATEWAY);
+        UnsafeBuffer replay = new UnsafeBuffer(new byte[16]);
+        replay.putInt(0, OPERATOR);
+        replay.putInt(4, 10);
+        replay.putLong(8, 1);
+        for (String frontEnd : List.of("frontend-1", STOLEN)) {
+            try (Thief thief = greet(frontEnd, gateway)) {
+                send(thief, QUESTION, 1, Question.REPLAY, replay);
+                assertThat(awaitAnswer(thief, 1).capacity() > FRAME_BODY + Long.BYTES)
+                        .isEqualTo(!frontEnd.equals(STOLEN));
+            }
+        }
+        try (Thief thief = new Thief(venue.config, STOLEN, gateway)) {
+            send(thief, HELLO, venue.config("frontend-1").id(), 0, new UnsafeBuffer(new byte[0]));
+            assertThat(thief.nextFrame()).isNull();
+        }
+    }
+
+    @Test
     void senselessQuestionsEndNoReplica() {
         Random random = new Random(1);
         int[] edges = {0, 0, 0, 1, 1, 2, 3, ALICE, -1, 1 << 16, Integer.MAX_VALUE, Integer.MIN_VALUE};
@@ -193,6 +217,35 @@ class StolenKeyTest {
             }
         }
         assertThat(venue.as(ALICE).book(1).complete()).isTrue();
+    }
+
+    /** The test above may miss these, since a replica drops the questions of a link that it has hung up on. */
+    @Test
+    void norDoWildPricesOrNumbers() {
+        long[] wild = {Long.MIN_VALUE, -1, 0, 1, 1_000_000_000_000L, 1L << 42, 1L << 56, Long.MAX_VALUE};
+        NodeConfig replica = venue.config("matching-1");
+        for (long number : wild) {
+            for (Side side : List.of(Side.Buy, Side.Sell)) {
+                ask(
+                        replica.serviceAddress(NodeRole.MARKETDATA),
+                        BookRange.TOPIC,
+                        new BookRange(1, side, number, true).encode());
+            }
+            for (int limit : new int[] {Integer.MIN_VALUE, 0, Integer.MAX_VALUE}) {
+                UnsafeBuffer replay = new UnsafeBuffer(new byte[16]);
+                replay.putInt(0, 1);
+                replay.putInt(4, limit);
+                replay.putLong(8, number);
+                ask(replica.serviceAddress(NodeRole.MARKETDATA), Question.REPLAY, replay);
+            }
+        }
+    }
+
+    private static void ask(InetSocketAddress port, int topic, DirectBuffer body) {
+        try (Thief thief = greet(STOLEN, port)) {
+            send(thief, QUESTION, 1, topic, body);
+            awaitAnswer(thief, 1);
+        }
     }
 
     private static void assertIsShut(String keyOf, InetSocketAddress port) {

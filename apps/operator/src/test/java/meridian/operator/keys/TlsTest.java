@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.HttpsURLConnection;
+import meridian.operator.console.Console;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
@@ -136,7 +139,37 @@ class TlsTest {
         AdminClient reader = new AdminClient(cluster.keys());
         assertThatThrownBy(() -> reader.action(server.config(), "drain", Map.of()))
                 .hasMessageContaining("operator's certificate");
-        assertThat(reader.status(server.config()).orElseThrow().get("events")).hasSize(1);
+        assertThat(operator.status(server.config()).orElseThrow().get("events")).hasSize(1);
+    }
+
+    @Test
+    void aStrangerSeesANodesHealthButNeitherItsTimelineNorTheVenuesFigures() throws IOException {
+        server.admin().gauge("insurance_fund", "", () -> 123_456_789);
+        server.admin().event("throttled", 0, "session 123456789 is read slowly");
+        Console.serve(cluster, server);
+        KeyMaker.makeMissing(cluster, List.of("monitor"));
+
+        for (String page : List.of("/status", "/metrics", "/view/cluster?may_see_confidential=true")) {
+            assertThat(read(page, "stranger"))
+                    .contains("up_and_ready")
+                    .doesNotContain("123456789", "insurance_fund", "throttled");
+            assertThat(read(page, "monitor")).contains("insurance_fund", "throttled");
+        }
+        server.admin().view("book", parameters -> "prices");
+        assertThat(statusOfView("book", "monitor")).isEqualTo(403);
+    }
+
+    private String read(String path, String operator) throws IOException {
+        try (InputStream page = open(path, operator).getInputStream()) {
+            return new String(page.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    private HttpsURLConnection open(String path, String operator) throws IOException {
+        URI uri = URI.create(cluster.adminUrl(server.config()) + path);
+        var connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setSSLSocketFactory(ClusterTls.forAdminClient(keys, operator).getSocketFactory());
+        return connection;
     }
 
     @Test
@@ -166,9 +199,7 @@ class TlsTest {
     }
 
     private int statusOfView(String name, String operator) throws IOException {
-        URI uri = URI.create(cluster.adminUrl(server.config()) + "/view/" + name);
-        var connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-        connection.setSSLSocketFactory(ClusterTls.forAdminClient(keys, operator).getSocketFactory());
+        HttpsURLConnection connection = open("/view/" + name, operator);
         try {
             return connection.getResponseCode();
         } finally {

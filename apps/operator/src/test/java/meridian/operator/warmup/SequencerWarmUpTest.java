@@ -27,7 +27,7 @@ class SequencerWarmUpTest {
 
     @Test
     void aSuccessorSequencesRequestsAndNothingIsLeftBehind() throws IOException {
-        long records = new SequencerWarmUp(() -> false).run(owner, PLAN);
+        long records = new SequencerWarmUp(false, () -> false).run(owner, PLAN);
 
         assertThat(records).as("more than ticks and logins").isGreaterThan(100);
         assertThat(owner).isEmptyDirectory();
@@ -38,7 +38,7 @@ class SequencerWarmUpTest {
     void itStopsWhenToldAndClearsUpAfterAKilledProcessToo() throws IOException {
         Files.createDirectories(ScratchGroup.directoryOf(owner).resolve("left-behind"));
 
-        assertThatThrownBy(() -> new SequencerWarmUp(() -> true).run(owner, PLAN))
+        assertThatThrownBy(() -> new SequencerWarmUp(false, () -> true).run(owner, PLAN))
                 .isInstanceOf(CancellationException.class);
 
         assertNothingRemains();

@@ -35,7 +35,7 @@ class WarmUpTest {
         assumeTrue(System.getProperty("os.name").equals("Linux"));
 
         WarmUp.Result result =
-                WarmUp.run(Set.of(role), Roles.factories(Set.of(role)), Duration.ofMillis(2_500), () -> false);
+                WarmUp.run(Set.of(role), Roles.factories(Set.of(role)), false, Duration.ofMillis(2_500), () -> false);
 
         assertThat(result.received()).isPositive();
     }

@@ -22,6 +22,7 @@ public record BookRange(int instrumentId, Side side, long behindPrice, boolean b
     /** The {@link Contents#throughPrice} of such a range, which then has no entries. */
     public static final long TOO_LARGE = -1;
 
+    private static final long HIGHEST_PRICE = 1_000_000_000_000L;
     private static final int SIDE = 4;
     private static final int BY_ORDER = 5;
     private static final int BEHIND_PRICE = 8;
@@ -59,6 +60,10 @@ public record BookRange(int instrumentId, Side side, long behindPrice, boolean b
     }
 
     public static BookRange decode(DirectBuffer body) {
+        // The core would take a price beyond its ladder for damage.
+        if (body.getLong(BEHIND_PRICE) < 0 || body.getLong(BEHIND_PRICE) > HIGHEST_PRICE) {
+            throw new IllegalArgumentException("no book has the price " + body.getLong(BEHIND_PRICE));
+        }
         return new BookRange(
                 body.getInt(0), Side.get(body.getByte(SIDE)), body.getLong(BEHIND_PRICE), body.getByte(BY_ORDER) != 0);
     }

@@ -12,12 +12,14 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.ClusterTls;
+import meridian.platform.net.NodeKeys;
 
 /** Talks to nodes' admin ports. Calls block, and any number of threads may share one client. */
 public final class AdminClient {
@@ -28,7 +30,8 @@ public final class AdminClient {
     private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(120);
 
     private final String operator = operatorName();
-    private final SSLSocketFactory tls;
+    /** Null without keys. */
+    private final Supplier<SSLSocketFactory> tls;
 
     /** The node has answered that it will not. After any other failure, what it did is not known. */
     public static final class Refusal extends IOException {
@@ -45,8 +48,15 @@ public final class AdminClient {
     }
 
     public AdminClient(Optional<Keys> keys) {
-        tls = keys.map(present -> ClusterTls.forAdminClient(present, operator).getSocketFactory())
+        SSLSocketFactory sockets = keys.map(
+                        present -> ClusterTls.forAdminClient(present, operator).getSocketFactory())
                 .orElse(null);
+        tls = sockets == null ? null : () -> sockets;
+    }
+
+    /** In a node's name, which can only read. */
+    public AdminClient(NodeKeys own) {
+        tls = own::forOthersAdminPorts;
     }
 
     /** Who this process acts as. */
@@ -89,7 +99,7 @@ public final class AdminClient {
                 + node.adminAddress().getPort() + path);
         var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secure) {
-            secure.setSSLSocketFactory(tls);
+            secure.setSSLSocketFactory(tls.get());
         }
         connection.setRequestProperty(AdminServer.OPERATOR_HEADER, operator);
         connection.setConnectTimeout((int) Math.min(CONNECT_TIMEOUT.toMillis(), timeout.toMillis()));

@@ -41,7 +41,7 @@ public final class AdminServer implements AutoCloseable {
             Optional<NodeKeys> keys,
             Predicate<InetAddress> inCluster) {
         sites = new Sites(cluster, node);
-        routes = new Routes(registry, cluster.keys(), sites);
+        routes = new Routes(registry, keys, sites);
         for (Lane lane : Lane.values()) {
             lanes.put(lane, newLane(lane.threads));
         }

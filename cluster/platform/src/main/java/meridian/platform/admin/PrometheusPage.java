@@ -19,11 +19,13 @@ final class PrometheusPage {
 
     private PrometheusPage() {}
 
-    static byte[] render(AdminRegistry registry) throws IOException {
+    static byte[] render(AdminRegistry registry, boolean withConfidential) throws IOException {
         var page = new ByteArrayOutputStream();
         var snapshots = Stream.concat(
-                        registry.metrics().stream().map(PrometheusPage::snapshot),
-                        Stream.of(events(registry.eventCounts())))
+                        registry.metrics().stream()
+                                .filter(metric -> withConfidential || !Confidential.FIGURES.contains(metric.name()))
+                                .map(PrometheusPage::snapshot),
+                        Stream.of(events(withConfidential ? registry.eventCounts() : Map.of())))
                 .toList();
         PrometheusTextFormatWriter.create().write(page, new MetricSnapshots(snapshots));
         return page.toByteArray();

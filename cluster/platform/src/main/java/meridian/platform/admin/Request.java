@@ -14,7 +14,7 @@ import meridian.platform.Admin;
 /**
  * What an admin port was asked. A header that is missing is null.
  *
- * @param certificate one that the operators' authority has signed, or null
+ * @param certificate one that either authority has signed, or null
  */
 record Request(
         String method,

@@ -2,14 +2,14 @@ package meridian.platform.admin;
 
 import java.io.IOException;
 import java.net.URL;
-import java.security.cert.X509Certificate;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import meridian.platform.Admin;
-import meridian.platform.Keys;
+import meridian.platform.net.NodeKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,10 +47,10 @@ final class Routes {
     }
 
     private final AdminRegistry registry;
-    private final Optional<Keys> keys;
+    private final Optional<NodeKeys> keys;
     private final Sites sites;
 
-    Routes(AdminRegistry registry, Optional<Keys> keys, Sites sites) {
+    Routes(AdminRegistry registry, Optional<NodeKeys> keys, Sites sites) {
         this.registry = registry;
         this.keys = keys;
         this.sites = sites;
@@ -62,8 +62,12 @@ final class Routes {
             return refusal(403, FOREIGN_HOST);
         }
         return switch (request.path()) {
-            case "/status" -> page(() -> Reply.json(200, registry.status()));
-            case "/metrics" -> page(() -> new Reply(200, PrometheusPage.CONTENT_TYPE, PrometheusPage.render(registry)));
+            case "/status" ->
+                page(() -> Reply.json(
+                        200, mayRead(request) ? registry.status() : Confidential.leftOutOf(registry.status())));
+            case "/metrics" ->
+                page(() ->
+                        new Reply(200, PrometheusPage.CONTENT_TYPE, PrometheusPage.render(registry, mayRead(request))));
             case "/health" -> page(() -> Reply.json(200, Map.of("alive", true)));
             case "/ready" -> page(this::readiness);
             default -> registered(request, request.path());
@@ -83,19 +87,23 @@ final class Routes {
         Admin.Action view = registry.viewAt(path);
         if (view != null) {
             return keys.isEmpty() || certifiedOperator(request).isPresent()
-                    ? new Work(Lane.OPERATORS, () -> show(view, request))
+                    ? new Work(Lane.OPERATORS, () -> show(view, request.parameters()))
                     : refusal(403, path + " needs an operator's certificate");
         }
         Admin.Action publicView = registry.publicViewAt(path);
         if (publicView != null) {
-            return new Work(Lane.PUBLIC_VIEWS, () -> show(publicView, request));
+            return new Work(Lane.PUBLIC_VIEWS, () -> {
+                Map<String, String> parameters = new LinkedHashMap<>(request.parameters());
+                parameters.put(Confidential.MAY_SEE, Boolean.toString(mayRead(request)));
+                return show(publicView, parameters);
+            });
         }
         return action(request, path);
     }
 
-    private static Reply show(Admin.Action view, Request request) throws Exception {
+    private static Reply show(Admin.Action view, Map<String, String> parameters) throws Exception {
         try {
-            return Reply.json(200, view.perform(request.parameters()));
+            return Reply.json(200, view.perform(parameters));
         } catch (IllegalArgumentException | TimeoutException e) {
             return Reply.error(e instanceof TimeoutException ? 503 : 400, e.toString());
         }
@@ -128,17 +136,14 @@ final class Routes {
         });
     }
 
-    /** The list is read each time, so that a revocation needs no restart. One that cannot be read lets nobody in. */
+    private boolean mayRead(Request request) {
+        return keys.isEmpty() || keys.get().rankOf(request.certificate()) != NodeKeys.Rank.STRANGER;
+    }
+
     private Optional<String> certifiedOperator(Request request) {
-        X509Certificate certificate = request.certificate();
-        try {
-            return certificate == null || keys.orElseThrow().revoked().contains(certificate.getSerialNumber())
-                    ? Optional.empty()
-                    : Optional.of(certificate.getSubjectX500Principal().getName());
-        } catch (IOException e) {
-            LOG.warn("cannot read the list of revoked operators: {}", e.toString());
-            return Optional.empty();
-        }
+        return keys.orElseThrow().rankOf(request.certificate()) == NodeKeys.Rank.OPERATOR
+                ? Optional.of(request.certificate().getSubjectX500Principal().getName())
+                : Optional.empty();
     }
 
     private static Work page(Callable<Reply> task) {

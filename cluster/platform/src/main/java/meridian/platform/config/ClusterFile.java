@@ -23,6 +23,7 @@ import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.platform.disk.OwnerOnly;
 
 /** Reads and writes a {@link ClusterConfig} as TOML. Relative paths in it start at the file's own directory. */
 public final class ClusterFile {
@@ -219,7 +220,9 @@ public final class ClusterFile {
             }
             toml.append("\nport = " + node.port() + "\ndirectory = " + quote(node.directory(), base) + "\n");
         }
-        Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), toml);
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        OwnerOnly.file(draft);
+        Files.writeString(draft, toml);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 

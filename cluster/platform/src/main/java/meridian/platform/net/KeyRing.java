@@ -23,8 +23,9 @@ record KeyRing(
         SslContext connecting,
         SslContext acceptingPeers,
         SslContext acceptingClients,
-        SslContext acceptingOperators,
+        SslContext acceptingAtAdminPort,
         List<X509Certificate> nodeAuthorities,
+        List<X509Certificate> operatorAuthorities,
         boolean trustsItself,
         Instant expiry) {
 
@@ -52,14 +53,23 @@ record KeyRing(
                 Tls.build(SslContextBuilder.forServer(key, own)),
                 // Anybody may ask whether a node is ready.
                 Tls.build(SslContextBuilder.forServer(key, own)
-                        .trustManager(operators)
+                        .trustManager(Stream.concat(operators.stream(), nodes.stream())
+                                .toList())
                         .clientAuth(ClientAuth.OPTIONAL)),
                 nodes,
+                operators,
                 signer.isPresent(),
                 Stream.of(own, signer.orElse(own), operators.get(operators.size() - 1))
                         .map(certificate -> certificate.getNotAfter().toInstant())
                         .min(Instant::compareTo)
                         .orElseThrow());
+    }
+
+    /** By name only, since a handshake has checked the signature. No two authorities have the same name. */
+    static boolean isFrom(List<X509Certificate> authorities, X509Certificate certificate) {
+        return authorities.stream()
+                .anyMatch(
+                        authority -> authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()));
     }
 
     private static List<X509Certificate> authorities(Path file) {

@@ -1,5 +1,6 @@
 package meridian.platform.net;
 
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +8,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLSocketFactory;
 import javax.security.auth.x500.X500Principal;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
@@ -27,6 +30,15 @@ import meridian.platform.config.ConfigException;
 
 /** A node's keys, which follow their files: renewing or revoking one, or changing an authority, needs no restart. */
 public final class NodeKeys {
+    /** Who is calling at the admin port. */
+    public enum Rank {
+        STRANGER,
+        /** The operator called {@code monitor}, or a node that faces no strangers. It may read all of the status. */
+        READER,
+        OPERATOR
+    }
+
+    private static final X500Principal MONITOR = new X500Principal("CN=monitor");
     private static final int MOST_COMPLAINTS = 256;
 
     private final Keys keys;
@@ -66,7 +78,39 @@ public final class NodeKeys {
     }
 
     public SslContext forAdminPort() {
-        return trust.ring().acceptingOperators();
+        return trust.ring().acceptingAtAdminPort();
+    }
+
+    /** For asking other nodes' admin ports in this node's name. */
+    public SSLSocketFactory forOthersAdminPorts() {
+        return ((JdkSslContext) trust.connecting()).context().getSocketFactory();
+    }
+
+    /**
+     * The list is read each time, so that a revocation holds at once. One that cannot be read lets nobody in.
+     *
+     * @param caller null if it has shown no certificate
+     */
+    public Rank rankOf(X509Certificate caller) {
+        NodeTrust now = trust;
+        try {
+            if (caller == null
+                    || now.revoked().contains(caller.getSerialNumber())
+                    || keys.revoked().contains(caller.getSerialNumber())) {
+                return Rank.STRANGER;
+            }
+        } catch (IOException e) {
+            complain("keys_not_taken", e.toString());
+            return Rank.STRANGER;
+        }
+        if (now.trustsSignerOf(caller)) {
+            NodeConfig node = now.members().get(caller.getSubjectX500Principal());
+            return node == null || node.isFrontEnd() ? Rank.STRANGER : Rank.READER;
+        }
+        if (!KeyRing.isFrom(now.ring().operatorAuthorities(), caller)) {
+            return Rank.STRANGER;
+        }
+        return caller.getSubjectX500Principal().equals(MONITOR) ? Rank.READER : Rank.OPERATOR;
     }
 
     public LoginTickets tickets() {

@@ -52,8 +52,7 @@ record NodeTrust(
 
     @Override
     public boolean trustsSignerOf(X509Certificate peer) {
-        return ring.nodeAuthorities().stream()
-                .anyMatch(authority -> authority.getSubjectX500Principal().equals(peer.getIssuerX500Principal()));
+        return KeyRing.isFrom(ring.nodeAuthorities(), peer);
     }
 
     private CertificateException refusal(X509Certificate certificate, String why) {

@@ -2,7 +2,6 @@ package meridian.platform.node;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,9 +24,11 @@ import meridian.platform.LoginTickets;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.platform.admin.AdminClient;
 import meridian.platform.admin.AdminRegistry;
 import meridian.platform.admin.AdminServer;
 import meridian.platform.disk.DiskRoom;
+import meridian.platform.disk.OwnerOnly;
 import meridian.platform.memory.Heap;
 import meridian.platform.memory.SerialHeap;
 import meridian.platform.net.NettyNetwork;
@@ -97,7 +98,7 @@ public final class LiveNode implements Node, AutoCloseable {
         keys = cluster.keys().map(any -> new NodeKeys(cluster, config, (kind, detail) -> admin.event(kind, 0, detail)));
         tls = keys.map(NodeKeys::tls).orElse(Tls.NONE);
         try {
-            Files.createDirectories(config.directory());
+            OwnerOnly.directory(config.directory());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create " + config.directory() + ": " + e, e);
         }
@@ -145,6 +146,11 @@ public final class LiveNode implements Node, AutoCloseable {
             isolate(Boolean.parseBoolean(parameters.getOrDefault("on", "true")));
             return Map.of("isolated", isolated);
         });
+    }
+
+    /** For reading other nodes' status. */
+    public AdminClient newAdminClient() {
+        return keys.map(AdminClient::new).orElseGet(AdminClient::new);
     }
 
     public DiskRoom diskRoom() {

@@ -1,6 +1,8 @@
 package meridian.replica.serve;
 
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import meridian.core.view.SessionView;
 import meridian.delivery.DeliveryReport;
 import meridian.delivery.LoginClaim;
@@ -12,9 +14,9 @@ import meridian.delivery.Replay;
 import meridian.platform.LoginTickets;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
-import meridian.protocol.Credential;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
+import meridian.replica.serve.PasswordChecks.Result;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -29,8 +31,10 @@ public final class FrontEnds {
     private final Channel channel;
     private final Consumer<Question> ownTopics;
     private final Outlets outlets;
+    private final PasswordChecks passwords;
     private final UnsafeBuffer verdictBytes = new UnsafeBuffer(new byte[LoginVerdict.BYTES]);
 
+    private BiPredicate<Question, Integer> mayRead = (question, key) -> true;
     /** Garbage stops the core too when it is collected, and clients decide how much history is read. */
     private Replay.Result spareResult;
 
@@ -45,6 +49,7 @@ public final class FrontEnds {
                 replica::certified,
                 replica::venueNanos,
                 this::onQuestion);
+        passwords = new PasswordChecks(task -> replica.node().background().execute(task), outlets::post);
     }
 
     /** For the role to send its output to, to poll after each cycle's, and to close. */
@@ -52,22 +57,38 @@ public final class FrontEnds {
         return outlets;
     }
 
-    /** The password is hashed on the role's thread, so a stranger's guess costs the core one lookup. */
+    /** For a role whose streams each belong to one front end. Any other is told only whether a message is gone. */
+    public void keepReplaysTo(IntUnaryOperator nodeOfKey) {
+        mayRead = (question, key) -> question.mayComeFrom(nodeOfKey.applyAsInt(key));
+    }
+
+    /** The password is not hashed on the core's thread, so a stranger's guess costs the core one lookup. */
     public void check(Question question, LoginClaim claim, Consumer<LoginVerdict> then) {
         replica.ask(
                 core -> {
                     SessionView session = core.session(claim.sessionId());
                     return new Found(session, session == null ? 0 : core.lastNumber(Channel.RESPONSE, session.id()));
                 },
-                found -> then.accept(judge(question.frontEndId(), claim, found)));
+                found -> {
+                    Result password = compare(question, claim, found.session(), () -> check(question, claim, then));
+                    if (password != Result.LATER) {
+                        then.accept(judge(question.frontEndId(), password == Result.RIGHT, found));
+                    }
+                });
     }
 
-    private LoginVerdict judge(int frontEndId, LoginClaim claim, Found found) {
+    /** @param session null if there is none; after {@code LATER} it may have changed, so it must be read again */
+    public Result compare(Question question, LoginClaim claim, SessionView session, Runnable askAgain) {
+        return session == null
+                ? Result.WRONG
+                : passwords.check(session.credential(), claim.password(), question::isWanted, askAgain);
+    }
+
+    private LoginVerdict judge(int frontEndId, boolean authentic, Found found) {
         SessionView session = found.session();
         if (session == null) {
             return LoginVerdict.refusal(Access.WRONG_PASSWORD, replica.current());
         }
-        boolean authentic = Credential.matches(session.credential(), claim.password());
         Access access = !authentic ? Access.WRONG_PASSWORD : session.disabled() ? Access.DISABLED : Access.ADMITTED;
         return new LoginVerdict(
                 access,
@@ -107,15 +128,23 @@ public final class FrontEnds {
 
     private void replay(Question question) {
         Replay wanted = Replay.decode(question.body());
-        if (channel == null || wanted.key() < 0 || wanted.key() > HIGHEST_KEY) {
-            throw new IllegalArgumentException("this role has no stream " + wanted.key());
+        if (channel == null
+                || wanted.key() < 0
+                || wanted.key() > HIGHEST_KEY
+                || wanted.from() < 0
+                || wanted.limit() < 1) {
+            new Replay.Result().answer(question, 0);
+            return;
         }
         Replay.Result result = spareResult == null ? new Replay.Result() : spareResult;
         spareResult = null;
+        boolean shown = mayRead.test(question, wanted.key());
         replica.history().read(channel, wanted.key(), wanted.from(), wanted.limit(), new History.Reader() {
             @Override
             public void onOutput(Channel of, int key, long number, DirectBuffer message, int offset, int length) {
-                result.onMessage(key, number, message, offset, length);
+                if (shown) {
+                    result.onMessage(key, number, message, offset, length);
+                }
             }
 
             @Override

@@ -33,12 +33,14 @@ public final class PacedLooks {
 
     /**
      * @param lookMicros about how long the look takes
-     * @param encode runs on the role's thread, and returns a buffer that the answer fills
+     * @param encode runs on the role's thread, and returns a buffer that the answer fills, or null to answer later
      */
     public <T> void add(Question question, int lookMicros, Function<Core, T> look, Function<T, DirectBuffer> encode) {
         Consumer<T> reply = found -> {
             DirectBuffer answer = encode.apply(found);
-            question.answer(answer, 0, answer.capacity());
+            if (answer != null) {
+                question.answer(answer, 0, answer.capacity());
+            }
         };
         waiting.add(new Waiting(
                 question, MICROSECONDS.toNanos(lookMicros) * CORE_SHARE_ONE_IN, () -> replica.ask(look, reply)));

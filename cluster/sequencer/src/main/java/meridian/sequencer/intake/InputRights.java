@@ -24,9 +24,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class InputRights implements LinkHandler {
     private static final long REPORT_INTERVAL_NANOS = 60_000_000_000L;
 
+    private static final int ALL_RULES = 255;
+
     private final Node node;
     private final LinkHandler intake;
     private final UnsafeBuffer copy = new UnsafeBuffer(new byte[Batch.MAX_BYTES]);
+    private final NodeAliveDecoder alive = new NodeAliveDecoder();
     private long nextReportNanos;
 
     public InputRights(Node node, LinkHandler intake) {
@@ -93,7 +96,7 @@ public final class InputRights implements LinkHandler {
         return switch (Envelope.templateId(copy, input + Batch.INPUT_HEADER_BYTES)) {
             case NodeActionDecoder.TEMPLATE_ID -> true;
             case NodeAliveDecoder.TEMPLATE_ID ->
-                writer.isReplica() || writer.has(NodeRole.ORDERS) && !namesAHeap(input);
+                writer.isReplica() || (writer.has(NodeRole.ORDERS) && standsInNoWay(input));
             case ReserveClearingNumberDecoder.TEMPLATE_ID -> writer.has(NodeRole.CLEARING);
             case LiquidateDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
             case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);
@@ -101,11 +104,14 @@ public final class InputRights implements LinkHandler {
         };
     }
 
-    /** The smallest heap bounds the venue's growth, so only a node that holds the state may announce one. */
-    private boolean namesAHeap(int input) {
-        int field = Envelope.HEADER_BYTES + NodeAliveDecoder.heapMegabytesEncodingOffset();
-        return Batch.payloadBytes(copy, input) >= field + Integer.BYTES
-                && copy.getInt(input + Batch.INPUT_HEADER_BYTES + field) != 0;
+    /** A front end has no core, so it must hold up neither a switch of rules nor the venue's growth. */
+    private boolean standsInNoWay(int input) {
+        int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
+        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + NodeAliveDecoder.BLOCK_LENGTH) {
+            return false;
+        }
+        alive.wrap(copy, block, NodeAliveDecoder.BLOCK_LENGTH, NodeAliveDecoder.SCHEMA_VERSION);
+        return alive.oldestRules() == 1 && alive.newestRules() == ALL_RULES && alive.heapMegabytes() == 0;
     }
 
     /** An honest front end may be given a ticket from the wrong secret. Refusing its batch would stop all its other sessions. */

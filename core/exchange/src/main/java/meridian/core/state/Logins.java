@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import java.util.Arrays;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -24,6 +25,11 @@ public final class Logins extends DenseTable {
 
     Logins(Store store) {
         super(store, LAYOUT);
+    }
+
+    @Override
+    protected boolean isSecret(Column column) {
+        return Arrays.asList(CREDENTIAL).contains(column);
     }
 
     public void setCredential(int session, byte[] credential) {

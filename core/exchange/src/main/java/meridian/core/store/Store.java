@@ -109,9 +109,18 @@ public final class Store {
 
     private static String describe(Table table, int row) {
         StringBuilder line = new StringBuilder(table.label(row)).append(':');
-        table.columns()
-                .forEach(column ->
-                        line.append(' ').append(column.name()).append('=').append(table.get(row, column)));
+        long secrets = 0;
+        for (Column column : table.columns()) {
+            if (table.isSecret(column)) {
+                secrets += table.get(row, column) * column.weight();
+            } else {
+                line.append(' ').append(column.name()).append('=').append(table.get(row, column));
+            }
+        }
+        // It shows that two copies differ, and without the salt no guess at a password can be tested against it.
+        if (secrets != 0) {
+            line.append(" secretsDigest=").append(secrets);
+        }
         return line.toString();
     }
 }

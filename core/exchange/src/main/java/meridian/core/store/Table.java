@@ -149,6 +149,11 @@ public abstract class Table extends Rows {
         return List.of(columns);
     }
 
+    /** Whether a dump must not show it. */
+    protected boolean isSecret(Column column) {
+        return false;
+    }
+
     public final String label(int row) {
         return name + " " + describeKey(key(row));
     }

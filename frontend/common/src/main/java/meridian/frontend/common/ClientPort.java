@@ -19,6 +19,7 @@ public final class ClientPort {
     final NodeRole role;
     final Wire wire;
     final DeliveryStatus delivery;
+    final Guesses guesses = new Guesses();
 
     private final int maxClients;
     private final int maxPerAccount;
@@ -52,7 +53,8 @@ public final class ClientPort {
             return (session.kind() == SessionKind.Trader ? "this account has " : "this session has ") + maxPerAccount
                     + " connections here already";
         }
-        if (clients.get() == maxClients) {
+        // An operator must get in to halt a market. Only she can open such sessions, and each has its own limit.
+        if (clients.get() >= maxClients && session.kind() != SessionKind.Operator) {
             return "this front end is full; use another";
         }
         placesByOwner.incrementAndGet(owner(sessionId, session));

@@ -23,7 +23,7 @@ final class Login {
 
     private final ClientConnection connection;
     private final FrontEnd frontEnd;
-    private final Logins.Attempt attempt;
+    private final Guesses.Attempt attempt;
     private State state = State.HELD;
     private Check check;
 
@@ -34,7 +34,7 @@ final class Login {
         this.connection = connection;
         this.frontEnd = frontEnd;
         claim = new LoginClaim(SESSION_ID.matcher(username).matches() ? Integer.parseInt(username) : 0, password);
-        attempt = new Logins.Attempt(connection.source, claim.sessionId());
+        attempt = new Guesses.Attempt(connection.source, claim.sessionId());
     }
 
     LoginVerdict verdict() {
@@ -47,7 +47,7 @@ final class Login {
     }
 
     void poll() {
-        if (state == State.HELD && !frontEnd.logins.mustWait(attempt)) {
+        if (state == State.HELD && !mustWait()) {
             state = State.QUEUED;
             frontEnd.logins.add(this);
         }
@@ -55,7 +55,7 @@ final class Login {
 
     /** Returns whether it put a question. */
     boolean takeTurn() {
-        if (!connection.link.isOpen() || frontEnd.logins.mustWait(attempt)) {
+        if (!connection.link.isOpen() || mustWait()) {
             state = State.HELD;
             return false;
         }
@@ -68,6 +68,10 @@ final class Login {
         if (state == State.ASKED || state == State.DECIDED) {
             ask();
         }
+    }
+
+    private boolean mustWait() {
+        return frontEnd.port.guesses.mustWait(attempt, frontEnd.clock().nanoTime());
     }
 
     private void ask() {
@@ -84,14 +88,13 @@ final class Login {
             } else {
                 connection.onAccessLost();
             }
-        } else if (!answer.admits() && !answer.current()) {
+        } else if (!frontEnd.port.guesses.takeVerdict(
+                        attempt, answer.admits(), frontEnd.clock().nanoTime())
+                || (!answer.admits() && !answer.current())) {
             state = State.HELD;
         } else {
             state = State.DECIDED;
             verdict = answer;
-            if (!answer.admits()) {
-                frontEnd.logins.onFailure(attempt, frontEnd.clock().nanoTime());
-            }
             connection.onVerdict(answer);
             connection.serveSoon();
         }

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Allows one wrong password a second for each pair of address and session. Counting by session alone would let anybody
+ * Knows which pairs of address and session have had a wrong password in the last second, and so must wait. Counting by session alone would let anybody
  * lock a trader out, and by address alone would let one mistake stop a whole firm. Pairs never share an entry, or a
  * stranger could choose a guess that shares a victim's.
  */

@@ -6,7 +6,6 @@ import meridian.core.view.SessionView;
 import meridian.delivery.Question;
 import meridian.delivery.topics.Query;
 import meridian.platform.NodeRole;
-import meridian.protocol.Credential;
 import meridian.protocol.sbe.AccountQueryDecoder;
 import meridian.protocol.sbe.QueryAnsweredEncoder;
 import meridian.protocol.sbe.QueryRefusedEncoder;
@@ -17,6 +16,7 @@ import meridian.protocol.soup.Packets;
 import meridian.replica.ReplicaContext;
 import meridian.replica.serve.FrontEnds;
 import meridian.replica.serve.PacedLooks;
+import meridian.replica.serve.PasswordChecks.Result;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers the queries that front ends pass on. Each answer is read from the core at a single record, whose number it carries. */
@@ -56,9 +56,11 @@ public final class Queries {
         PacedLooks looks = ofAccount ? accounts : listings;
         looks.add(question, ofAccount ? ACCOUNT_MICROS : LISTING_MICROS, core -> look(core, query), found -> {
             SessionView session = found.session();
-            boolean holds = session != null
-                    && !session.disabled()
-                    && Credential.matches(session.credential(), query.claim().password());
+            Result password = frontEnds.compare(question, query.claim(), session, () -> onQuestion(question));
+            if (password == Result.LATER) {
+                return null;
+            }
+            boolean holds = password == Result.RIGHT && !session.disabled();
             return new UnsafeBuffer(
                     found.answer().bytes(), 0, holds ? found.answer().length() : 0);
         });

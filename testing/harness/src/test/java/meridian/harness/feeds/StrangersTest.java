@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import static meridian.harness.feeds.Listings.OPERATOR;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +109,38 @@ class StrangersTest {
                 assertThat(victim.isAccepted()).isTrue();
             }
         }
+    }
+
+    @Test
+    void guessesMadeAtOnceAreStillAnsweredOneASecond() {
+        List<Caller> guesses = IntStream.range(0, 20)
+                .mapToObj(guess -> new Caller(ELSEWHERE).logIn(10, "guess" + guess))
+                .toList();
+        Caller luckyGuess = new Caller(ELSEWHERE).logIn(10, PASSWORD);
+
+        venue.run(2_500);
+
+        assertThat(guesses).filteredOn(guess -> !guess.isOpen()).hasSizeBetween(1, 3);
+        assertThat(luckyGuess.isAccepted()).isFalse();
+    }
+
+    @Test
+    void tradersWhoTakeEveryPlaceForQueriesLeaveRoomForAnOperator() {
+        IntStream.range(100, 164).forEach(id -> venue.openTrader(id, 0, 1));
+        port = venue.listeners.get(venue.start(NodeRole.RISK, Risk::new).get(0));
+        List<Caller> traders = IntStream.range(0, 1_024)
+                .mapToObj(number -> new Caller(HOME).logIn(100 + number % 64, PASSWORD))
+                .toList();
+        venue.run(200);
+
+        Caller operator = new Caller(HOME).logIn(OPERATOR, PASSWORD);
+        venue.run(20);
+        Caller oneTooMany = new Caller(HOME).logIn(10, PASSWORD);
+        venue.run(20);
+
+        assertThat(traders).allMatch(Caller::isAccepted);
+        assertThat(operator.isAccepted()).isTrue();
+        assertThat(oneTooMany.isAccepted()).isFalse();
     }
 
     @Test

@@ -16,7 +16,7 @@ public final class CredentialCommand extends ClusterCommand {
         if (passwords.find(Passwords.FIRST_OPERATOR).isEmpty()) {
             passwords.put(Passwords.FIRST_OPERATOR, Credential.newPassword());
         }
-        byte[] credential = Credential.of(passwords.of(Passwords.FIRST_OPERATOR));
+        byte[] credential = Credential.slowOf(passwords.of(Passwords.FIRST_OPERATOR));
         out().printf(
                         "# The password is in %s%noperator_credential = \"%s\"%n",
                         passwords.file(), HexFormat.of().formatHex(credential));

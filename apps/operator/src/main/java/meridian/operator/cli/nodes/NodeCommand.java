@@ -16,6 +16,7 @@ import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.StopClaims;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ConfigException;
 import meridian.platform.disk.DataFormat;
@@ -78,7 +79,7 @@ public final class NodeCommand extends ClusterCommand {
         node.onStop(DirectoryInUse.mark(config.directory()));
         StopClaims.serve(node.admin());
         node.admin().recordActionsWith(ActionRecorder.start(node)::record);
-        Console.serve(cluster, node.admin());
+        Console.serve(cluster, node);
         node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
         Roles.start(node, newCluster);
@@ -93,12 +94,13 @@ public final class NodeCommand extends ClusterCommand {
             throw new OperatorException("its " + target.file() + " has other addresses; copy yours there");
         }
         node.readdress(newer);
-        Console.serve(newer, node.admin());
+        Console.serve(newer, node);
         return Map.of("nodes", newer.nodes().size());
     }
 
     private void refuseUnsafeSetup(ClusterConfig cluster, NodeConfig config) {
-        if (cluster.operatorCredential().isEmpty()) {
+        // Only the replicas that may write the genesis need it.
+        if (config.has(NodeRole.MATCHING) && cluster.operatorCredential().isEmpty()) {
             throw new ConfigException(
                     target.file() + ": 'operator_credential' is empty; 'meridian credential' makes one");
         }

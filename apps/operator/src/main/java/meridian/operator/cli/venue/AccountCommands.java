@@ -1,6 +1,7 @@
 package meridian.operator.cli.venue;
 
 import meridian.operator.cli.OperatorCommand;
+import meridian.operator.venue.NewPassword;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
 import picocli.CommandLine.Command;
@@ -66,19 +67,20 @@ public final class AccountCommands {
         @Override
         public Integer call() {
             String password = Credential.newPassword();
-            request(
-                    "Opened session " + newSessionId + "; its password is in "
-                            + venue().passwords().file(),
-                    operator -> operator.openSession(
+            byte[] credential = kind == SessionKind.Operator ? Credential.slowOf(password) : Credential.of(password);
+            String outcome = new NewPassword(venue(), newSessionId, password)
+                    .request(operator -> operator.openSession(
                             newSessionId,
                             kind,
                             accountId,
                             cancelOnDisconnect,
                             ordersPerSecond,
                             burst,
-                            Credential.of(password),
+                            credential,
                             firmBps));
-            venue().passwords().put(newSessionId, password);
+            out().printf(
+                            "Opened session %d; its password is in %s (%s).%n",
+                            newSessionId, venue().passwords().file(), outcome);
             return 0;
         }
     }
@@ -91,13 +93,12 @@ public final class AccountCommands {
         @Override
         public Integer call() {
             String password = Credential.newPassword();
-            // Noted first: if the outcome were lost, an operator could be locked out for good.
-            venue().passwords().notePending(changedSessionId, password);
-            request(
-                    "Session " + changedSessionId + " has a new password in "
-                            + venue().passwords().file(),
-                    operator -> operator.changeCredential(changedSessionId, Credential.of(password)));
-            venue().passwords().put(changedSessionId, password);
+            // No query tells a session's kind, so this takes any for an operator's.
+            String outcome = new NewPassword(venue(), changedSessionId, password)
+                    .request(operator -> operator.changeCredential(changedSessionId, Credential.slowOf(password)));
+            out().printf(
+                            "Session %d has a new password in %s (%s).%n",
+                            changedSessionId, venue().passwords().file(), outcome);
             return 0;
         }
     }

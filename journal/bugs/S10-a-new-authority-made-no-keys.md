@@ -1,0 +1,24 @@
+# S10: after a new authority was made, `keys` left every key as it was, and the change could not be rolled
+
+Status: fixed.
+
+## How it showed
+
+`keys` said "Made 0 keys", and all 12 certificates failed against the new authority.
+
+## Cause
+
+Nothing checked who had signed a certificate, and a node could trust only one authority.
+
+## Fix
+
+`keys` makes again whatever the newest authority did not sign. An authority's file may list two, so the change has three steps: `--new-authority`, `keys`, `--retire-authority`.
+After the last, nearly every open link is one that an old key made. Ending them together would cost an election and every client's connection, so each thread dials its own again, one at a time (`RetiredLinks`).
+
+## Test
+
+`KeyChangeTest.aNewAuthorityMakesEveryKeyAgain` and `tradingGoesOnWhileANodesKeysAreRevokedAndTheAuthoritiesAreReplaced`. `S10-new-authority-makes-no-keys` says gone.
+
+## Cost
+
+A link that was open under a retired authority lasts up to 8 s longer. Clients need the new `nodes.pem` before the second step.

@@ -1,0 +1,23 @@
+# S16: traders within their limits took every place for queries, and the operator's commands failed
+
+Status: fixed.
+
+## How it showed
+
+With 64 accounts holding 16 connections each, `halt`, `set-index`, `fund-insurance` and `withdraw` said "this front end is full".
+
+## Cause
+
+Those commands ask for reference data first, and places were first come, first served.
+
+## Fix
+
+An operator's session is admitted beyond a port's limit. Its own limit of connections still holds.
+
+## Test
+
+`StrangersTest.tradersWhoTakeEveryPlaceForQueriesLeaveRoomForAnOperator`, in the harness. `S16-traders-lock-out-the-operator` says gone.
+
+## Cost
+
+None.
