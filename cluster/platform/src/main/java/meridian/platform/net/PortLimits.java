@@ -14,7 +14,7 @@ final class PortLimits {
 
     private static final int CLUSTER_NEWCOMERS = 256;
     private static final int OTHER_NEWCOMERS = 128;
-    private static final int CLIENT_NEWCOMERS = 4_096;
+    private static final int CLIENT_NEWCOMERS = 1_024;
     private static final int MAX_PEER_LINKS = 4_096;
 
     private static final int HALF_THE_PROCESSORS =
