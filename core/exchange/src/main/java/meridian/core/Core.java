@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.function.Consumer;
 import meridian.core.admin.Administration;
 import meridian.core.rules.RuleVersions;
+import meridian.core.snapshot.FrozenState;
 import meridian.core.snapshot.Snapshot;
 import meridian.core.state.State;
 import meridian.core.store.Damage;
@@ -163,6 +164,11 @@ public final class Core extends ExchangeView implements RecordHandler {
     /** Equal states give equal bytes. If this throws, what was written is no snapshot and will not load. */
     public void writeSnapshot(OutputStream out) throws IOException {
         Snapshot.write(state.store, chain(), out);
+    }
+
+    /** Checks every row and copies the state, in a fraction of the time that {@link #writeSnapshot} takes. */
+    public FrozenState freeze() {
+        return new FrozenState(state.store, chain());
     }
 
     /**

@@ -119,13 +119,11 @@ public final class SnapshotSources {
     /** For loading, which must not depend on room on this node's disk. The caller closes the result. */
     CompletableFuture<SnapshotInMemory> fetchIntoMemory(Copy copy) {
         SnapshotInMemory file = new SnapshotInMemory();
-        return fetchFrom(copy, 0, part -> file.write(part, 0, part.length))
-                .thenApply(done -> file)
-                .whenComplete((done, failure) -> {
-                    if (failure != null) {
-                        file.close();
-                    }
-                });
+        return fetchFrom(copy, 0, file::append).thenApply(done -> file).whenComplete((done, failure) -> {
+            if (failure != null) {
+                file.close();
+            }
+        });
     }
 
     /** One part is in flight at a time, which paces it. */

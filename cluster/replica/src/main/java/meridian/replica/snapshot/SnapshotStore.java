@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import meridian.core.Core;
+import meridian.core.snapshot.FrozenState;
 import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
@@ -106,12 +107,12 @@ public final class SnapshotStore {
         return unchecked(() -> Files.createTempFile(Files.createDirectories(directory), null, ".draft"));
     }
 
-    Path writeDraft(SnapshotInMemory snapshot) {
+    Path writeDraft(FrozenState state) {
         Path draft = newDraft();
         try (FileChannel channel = openOverSpare(draft)) {
             OutputStream file = SharedDisk.inBursts(Channels.newOutputStream(channel));
             CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
-            snapshot.copyTo(checked);
+            state.writeSnapshot(checked);
             checked.flush();
             new DataOutputStream(file).writeInt((int) checked.getChecksum().getValue());
             file.flush();

@@ -6,9 +6,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
+import meridian.core.snapshot.FrozenState;
 import meridian.platform.Node;
 
-/** Copies a core that has stopped at a marker, saves the copy while the core goes on, and publishes the file once the witnesses have certified that number. */
+/** Copies a core that has stopped, encodes and saves the copy while the core goes on, and publishes the file once the witnesses have certified that number. */
 public final class SnapshotWriter {
     private static final int MAX_DRAFTS = 2;
 
@@ -40,7 +41,7 @@ public final class SnapshotWriter {
     public CompletableFuture<Void> save(Core core) {
         long sequence = core.sequence();
         long startNanos = node.clock().nanoTime();
-        return sources.inBackground(() -> SnapshotInMemory.of(core)).thenAccept(copy -> {
+        return sources.inBackground(core::freeze).thenAccept(copy -> {
             stoppedMillis = TimeUnit.NANOSECONDS.toMillis(node.clock().nanoTime() - startNanos);
             write(copy, sequence);
         });
@@ -51,7 +52,7 @@ public final class SnapshotWriter {
         return writing;
     }
 
-    private void write(SnapshotInMemory copy, long sequence) {
+    private void write(FrozenState copy, long sequence) {
         int core = cores;
         writing = true;
         sources.inBackground(() -> {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import meridian.core.store.Column;
+import meridian.core.store.Records;
 import meridian.core.store.Store;
 import meridian.core.store.Table;
 
@@ -22,16 +23,20 @@ public final class Snapshot {
     private Snapshot() {}
 
     public static void write(Store store, long chain, OutputStream out) throws IOException {
+        write(store.savedTables(), store.hash(), chain, out);
+    }
+
+    static void write(List<? extends Records> tables, long stateHash, long chain, OutputStream out) throws IOException {
         NumberWriter writer = new NumberWriter(out);
         try {
             writer.text(MAGIC);
             writer.number(FORMAT);
             writer.number(chain);
             long hash = 0;
-            for (Table table : store.savedTables()) {
+            for (Records table : tables) {
                 hash += writeTable(table, writer);
             }
-            invariant(hash == store.hash(), "the records add up to the state hash");
+            invariant(hash == stateHash, "the records add up to the state hash");
             writer.number(hash);
             writer.flush();
         } catch (UncheckedIOException e) {
@@ -58,7 +63,7 @@ public final class Snapshot {
     }
 
     /** Returns the table's share of the hash. */
-    private static long writeTable(Table table, NumberWriter writer) {
+    private static long writeTable(Records table, NumberWriter writer) {
         List<Column> columns = table.columns();
         long[] hash = {0};
         writer.text(heading(table));
@@ -87,7 +92,7 @@ public final class Snapshot {
         table.finishRestoring();
     }
 
-    private static String heading(Table table) {
+    private static String heading(Records table) {
         return table.name() + table.columns().stream().map(Column::name).toList();
     }
 }

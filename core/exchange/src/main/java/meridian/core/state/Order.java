@@ -31,7 +31,7 @@ public final class Order extends Cursor {
     static final Column HOLDING = LAYOUT.derived("holding", Layout.ROW_BITS);
 
     static final Column ORDER_REF = LAYOUT.number("orderRef");
-    private static final Column PRICE = LAYOUT.unsigned("price", Layout.AMOUNT_BITS);
+    static final Column PRICE = LAYOUT.unsigned("price", Layout.AMOUNT_BITS);
     private static final Column OPEN = LAYOUT.unsigned("openQuantity", Layout.AMOUNT_BITS);
     static final Column SHOWN = LAYOUT.unsigned("shownQuantity", Layout.AMOUNT_BITS);
     private static final Column DISPLAY = LAYOUT.unsigned("displayQuantity", Layout.AMOUNT_BITS);

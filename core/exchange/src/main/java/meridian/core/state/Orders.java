@@ -2,11 +2,33 @@ package meridian.core.state;
 
 import java.util.List;
 import java.util.function.IntConsumer;
+import meridian.core.store.Layout;
 import meridian.core.store.PooledTable;
+import meridian.core.store.Records;
+import meridian.core.store.RowOrder;
 import meridian.protocol.sbe.Side;
 
 /** The table of {@link Order}s. */
 public final class Orders extends PooledTable {
+    /** The queues in the order of books, sides and prices. */
+    private static final RowOrder BY_PRIORITY = new RowOrder() {
+        @Override
+        public long rank(Records orders, int row) {
+            if (orders.get(row, Order.QUEUE.previous()) != NONE) {
+                return FOLLOWS_ANOTHER;
+            }
+            long sells = orders.get(row, Order.SELLS);
+            long price = orders.get(row, Order.PRICE);
+            long side = 2 * orders.get(row, Order.INSTRUMENT) + sells;
+            return side << Layout.AMOUNT_BITS | (sells == 1 ? price : Order.PRICE.ones() - price);
+        }
+
+        @Override
+        public int next(Records orders, int row) {
+            return (int) orders.get(row, Order.QUEUE.next());
+        }
+    };
+
     private final State state;
     private Ticket restored;
 
@@ -54,6 +76,11 @@ public final class Orders extends PooledTable {
                 state.openOrders.add(restored);
             }
         }
+    }
+
+    @Override
+    protected RowOrder rowOrder() {
+        return BY_PRIORITY;
     }
 
     @Override

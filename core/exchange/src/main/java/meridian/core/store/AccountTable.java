@@ -100,6 +100,11 @@ public abstract class AccountTable extends PooledTable {
     }
 
     @Override
+    protected final RowOrder rowOrder() {
+        return Records::key;
+    }
+
+    @Override
     final String describeKey(long key) {
         return account(key) + "/" + id(key);
     }

@@ -18,7 +18,7 @@ public class Slabs {
     static final int WORDS = 1 << BITS;
 
     /** With the array's header, this fills the two cache lines that a processor fetches as a pair. */
-    private static final int PADDING_WORDS = 14;
+    static final int PADDING_WORDS = 14;
 
     private static final long FIRST_OFFSET = UnsafeApi.arrayBaseOffset(long[].class) + PADDING_WORDS * Long.BYTES;
 

@@ -4,7 +4,6 @@ import static meridian.core.store.Invariant.invariant;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.IntConsumer;
 import meridian.core.DamagedStateException;
 
 /**
@@ -16,7 +15,7 @@ import meridian.core.DamagedStateException;
  * from the record's key. Both move by the difference that a write makes and are never recomputed from the row, so
  * writing to a damaged row leaves it visibly damaged.
  */
-public abstract class Table extends Rows {
+public abstract class Table extends Rows implements Records {
     /** No row. */
     public static final int NONE = 0;
 
@@ -31,8 +30,10 @@ public abstract class Table extends Rows {
         this.columns = layout.logicalColumns();
     }
 
-    /** Visits the records in an order that depends only on logical content. */
-    public abstract void forEach(IntConsumer visitor);
+    /** Null for a table that is quick enough to visit while the core stands still. */
+    protected RowOrder rowOrder() {
+        return null;
+    }
 
     /** Adds a record read from a snapshot, with its values in the order of {@link #columns()}. */
     public final void restore(long key, long[] values) {
@@ -51,6 +52,7 @@ public abstract class Table extends Rows {
     /** Rebuilds what follows from all the restored records together. */
     public void finishRestoring() {}
 
+    @Override
     public final long get(int row, Column column) {
         return column.read(slab(row, column.width()), start(row, column.width()));
     }
@@ -118,6 +120,7 @@ public abstract class Table extends Rows {
     }
 
     /** The record's share of the state hash, from scratch. */
+    @Override
     public final long hash(int row) {
         long sum = 0;
         for (Column column : columns) {
@@ -127,6 +130,7 @@ public abstract class Table extends Rows {
     }
 
     /** A record whose logical fields are all 0 means the same as no record. */
+    @Override
     public final boolean isBlank(int row) {
         for (Column column : columns) {
             if (get(row, column) != 0) {
@@ -137,14 +141,17 @@ public abstract class Table extends Rows {
     }
 
     /** Is 0 for an unused row. */
+    @Override
     public final long key(int row) {
         return word(row, Words.KEY);
     }
 
+    @Override
     public final String name() {
         return name;
     }
 
+    @Override
     public final List<Column> columns() {
         return List.of(columns);
     }

@@ -1,0 +1,39 @@
+package meridian.core.snapshot;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.core.store.FrozenTable;
+import meridian.core.store.Store;
+
+/** A copy of the state that any one thread can write as a snapshot while the core goes on. It must be closed. */
+public final class FrozenState implements AutoCloseable {
+    private final List<FrozenTable> tables = new ArrayList<>();
+    private final long hash;
+    private final long chain;
+
+    /** Throws if any row of the state is damaged. */
+    public FrozenState(Store store, long chain) {
+        store.scrub(Math.toIntExact(store.rows()));
+        this.hash = store.hash();
+        this.chain = chain;
+        try {
+            store.savedTables().forEach(table -> tables.add(new FrozenTable(table)));
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Gives the bytes that the core itself would have written at that moment. */
+    public void writeSnapshot(OutputStream out) throws IOException {
+        Snapshot.write(tables, hash, chain, out);
+    }
+
+    @Override
+    public void close() {
+        tables.forEach(FrozenTable::close);
+        tables.clear();
+    }
+}

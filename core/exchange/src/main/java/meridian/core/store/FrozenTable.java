@@ -1,0 +1,141 @@
+package meridian.core.store;
+
+import static meridian.core.store.Invariant.invariant;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.agrona.BufferUtil;
+import org.agrona.UnsafeApi;
+
+/**
+ * A table's rows as they were at one moment, for another thread to read while the core goes on. Copying slabs is many times
+ * quicker than visiting records. The copy lies outside the heap, where it would stay as old garbage, and must be closed.
+ */
+public final class FrozenTable implements Records, AutoCloseable {
+    private static final long START = UnsafeApi.arrayBaseOffset(long[].class);
+
+    private final String name;
+    private final Column[] columns;
+    private final int width;
+    private final int highestRow;
+    private final RowOrder order;
+    private final ByteBuffer[] memory;
+    private final LongBuffer[] slabs;
+    /** The row that was read last. */
+    private final long[] words;
+
+    private RankedRows rows;
+    private int loaded = -1;
+
+    /** For the thread that owns the table. */
+    public FrozenTable(Table table) {
+        name = table.name();
+        columns = table.columns().toArray(Column[]::new);
+        width = table.width;
+        highestRow = table.highestRow();
+        order = table.rowOrder();
+        words = new long[width];
+        memory = new ByteBuffer[highestRow * width / Slabs.WORDS + 1];
+        slabs = new LongBuffer[memory.length];
+        for (int index = 0; index < memory.length; index++) {
+            long[] slab = table.slabOrNull(index);
+            if (slab != null) {
+                int used = Math.min(Slabs.WORDS, (highestRow + 1) * width - index * Slabs.WORDS);
+                memory[index] = ByteBuffer.allocateDirect(used * Long.BYTES).order(ByteOrder.nativeOrder());
+                slabs[index] = memory[index].asLongBuffer().put(slab, Slabs.PADDING_WORDS, used);
+            }
+        }
+        if (order == null) {
+            rows = new RankedRows(highestRow + 1);
+            table.forEach(row -> rows.add(0, row));
+        }
+    }
+
+    @Override
+    public void forEach(IntConsumer visitor) {
+        if (rows == null) {
+            rank();
+        }
+        int visits = 0;
+        for (int index = 0; index < rows.size(); index++) {
+            for (int row = rows.row(index);
+                    row != Table.NONE;
+                    row = order == null ? Table.NONE : order.next(this, row)) {
+                invariant(++visits <= highestRow, "no record follows itself");
+                visitor.accept(row);
+            }
+        }
+    }
+
+    private void rank() {
+        rows = new RankedRows(highestRow);
+        for (int row = 1; row <= highestRow; row++) {
+            long rank = key(row) == 0 ? RowOrder.FOLLOWS_ANOTHER : order.rank(this, row);
+            if (rank != RowOrder.FOLLOWS_ANOTHER) {
+                rows.add(rank, row);
+            }
+        }
+        rows.sort();
+    }
+
+    private long[] load(int row) {
+        if (row != loaded) {
+            slabs[row * width / Slabs.WORDS].get(row * width % Slabs.WORDS, words);
+            invariant(Words.isSealed(words, START, row, width), "a copied row matches its seal");
+            loaded = row;
+        }
+        return words;
+    }
+
+    @Override
+    public long key(int row) {
+        return load(row)[Words.KEY];
+    }
+
+    @Override
+    public long get(int row, Column column) {
+        return column.read(load(row), START);
+    }
+
+    @Override
+    public boolean isBlank(int row) {
+        for (Column column : columns) {
+            if (get(row, column) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public long hash(int row) {
+        long sum = 0;
+        for (Column column : columns) {
+            sum += get(row, column) * column.weight();
+        }
+        return sum * Table.keyFactor(key(row));
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public List<Column> columns() {
+        return List.of(columns);
+    }
+
+    @Override
+    public void close() {
+        for (ByteBuffer slab : memory) {
+            BufferUtil.free(slab);
+        }
+        if (rows != null) {
+            rows.close();
+        }
+    }
+}

@@ -1,0 +1,24 @@
+# R15, K32: Saving a snapshot stopped a risk replica for 2.7 s at five million orders
+
+Status: fixed.
+
+## How it showed
+
+With 4.9 million orders the core stood still for 2.7 s. While the other risk replica was down, nobody liquidated meanwhile.
+
+## Cause
+
+The whole snapshot was encoded during the stop, in the order of the books, with a cache miss for each order.
+
+## Fix
+
+During the stop the rows are only checked and copied, slab by slab (`Core.freeze`). Another thread puts the copy in order and encodes it. The bytes of a snapshot are the same as before.
+
+## Test
+
+`FrozenStateTest` shows that a copy gives the snapshot of its moment while the core goes on. It asserts no time, and could not be run before the fix, since it uses the new method.
+The reproduction calls a method that is gone. Changed to call `Core.freeze`, with 4.9 million orders on an overloaded machine, it gave a stop of 878 ms the first time and 363 to 428 ms afterwards. The old encoding took 3,846 ms in the same run. The largest capacity, eight million, was not measured.
+
+## Cost
+
+While it saves, a replica takes about three quarters of its state's size outside the heap: 700 MB at five million orders. Encoding takes 10 to 50% more processor time.
