@@ -1,5 +1,6 @@
 package meridian.delivery;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
@@ -153,6 +154,15 @@ public final class ReplicaPair {
             best = source.isServing() ? Math.min(best, source.roundTripNanos(nowNanos)) : best;
         }
         return best;
+    }
+
+    /** Those of the two replicas that answer within this time just now. */
+    public void forEachPrompt(long nowNanos, long roundTripNanos, Consumer<NodeConfig> action) {
+        for (Source source : sources) {
+            if (source.isServing() && source.roundTripNanos(nowNanos) <= roundTripNanos) {
+                action.accept(source.replica);
+            }
+        }
     }
 
     public void close() {

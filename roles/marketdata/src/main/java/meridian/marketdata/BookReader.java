@@ -1,5 +1,6 @@
 package meridian.marketdata;
 
+import meridian.protocol.sbe.Side;
 import java.util.List;
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
@@ -16,6 +17,8 @@ final class BookReader {
     private static final int FEW_LEVELS = 1_024;
 
     private final LongArrayList entries = new LongArrayList();
+    private long lastJoined;
+    private boolean unfinished;
 
     private BookReader() {}
 
@@ -27,9 +30,16 @@ final class BookReader {
         BookReader reader = new BookReader();
         long throughPrice = triesLevels(range) && reader.readLevels(core, range) ? 0 : reader.readOrders(core, range);
         UnsafeBuffer state = state(core, range.instrumentId());
-        return reader.entries.size() > 3 * BookRange.MAX_ENTRIES
-                ? new BookRange.Contents(state, BookRange.TOO_LARGE, new long[0])
-                : new BookRange.Contents(state, throughPrice, reader.entries.toLongArray());
+        long[] entries = reader.entries.toLongArray();
+        return reader.unfinished
+                ? new BookRange.Contents(state, entries[entries.length - 2] - tick(core, range), reader.lastJoined, entries)
+                : new BookRange.Contents(state, throughPrice, 0, entries);
+    }
+
+    /** From one price to the next that is worse. */
+    private static long tick(Core core, BookRange range) {
+        long tickSize = core.instrument(range.instrumentId()).listing().tickSize();
+        return range.side() == Side.Buy ? -tickSize : tickSize;
     }
 
     /** The core lists levels without visiting their orders, but only from the best. */
@@ -47,7 +57,16 @@ final class BookReader {
     }
 
     private long readOrders(Core core, BookRange range) {
+        long resumedPrice = range.joinedAfter() == 0 ? 0 : range.behindPrice() + tick(core, range);
         return core.forEachOrder(range.instrumentId(), range.side(), range.behindPrice(), ORDERS_PER_RANGE, order -> {
+            if (order.price() == resumedPrice && order.joinedAtFeedNumber() <= range.joinedAfter()) {
+                return;
+            }
+            if (range.byOrder() && entries.size() == 3 * BookRange.MAX_ORDERS) {
+                unfinished = true;
+                return;
+            }
+            lastJoined = order.joinedAtFeedNumber();
             int last = entries.size() - 1;
             if (!range.byOrder() && last > 0 && entries.getLong(last - 1) == order.price()) {
                 entries.setLong(last, entries.getLong(last) + order.shownQuantity());

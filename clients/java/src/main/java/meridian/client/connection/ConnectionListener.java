@@ -7,6 +7,12 @@ public interface ConnectionListener {
     /** Logged in. */
     default void onConnected(InetSocketAddress replica) {}
 
+    /** The front end cannot keep up with the venue, so what comes is late, or nothing does. A better one is being looked for. */
+    default void onUnavailable(InetSocketAddress replica, String reason) {}
+
+    /** After that, the same front end is up to date again. */
+    default void onAvailable(InetSocketAddress replica) {}
+
     /** The connection, or the attempt at it, has ended. Another replica will be tried. */
     default void onDisconnected(InetSocketAddress replica, String reason) {}
 

@@ -1,5 +1,8 @@
 package meridian.client.connection;
 
+import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Notice;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
@@ -12,16 +15,21 @@ import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
 import org.agrona.DirectBuffer;
 
-/** Keeps a connection to one of a role's replicas, and moves to the next when it closes or falls silent. */
+/** Keeps a connection to one of a role's replicas, and moves to the next when it closes. One that falls silent or says that it is
+ * unavailable is left only for one that is better, if the protocol has a way to ask. */
 public abstract class ReplicaConnection implements Duty {
     /**
-     * Longer than the second between FIX heartbeats, and than a login is held up after a wrong password. Short enough to have
-     * caught up at another replica within two seconds.
+     * Longer than the second between FIX heartbeats, and than most attempts take. Short enough to have caught up at another
+     * replica within two seconds.
      */
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1250);
 
+    /** A connection that is silent for this long is given up even with nowhere better to go, since only it may be dead. */
+    private static final long DEAD_NANOS = SECONDS.toNanos(5);
+
     private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(900);
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
+    private static final String SILENT = "the replica is silent";
 
     protected final Clock clock;
 
@@ -31,6 +39,17 @@ public abstract class ReplicaConnection implements Duty {
     private final int refusalsTolerated;
     private final ConnectionListener listener;
     private final LinkHandler handler = new Handler();
+    private final Backoff backoff;
+
+    /** Null if there is no way to ask. */
+    private final Search search;
+
+    /** It doubles while attempts are given up for silence, or a slow venue would never be logged on to. */
+    private long attemptNanos = PATIENCE_NANOS;
+
+    /** Null unless the replica has said that it is unavailable. */
+    private Notice unavailable;
+
     private InetSocketAddress replica;
     private Link link;
     private boolean loggedIn;
@@ -41,6 +60,8 @@ public abstract class ReplicaConnection implements Duty {
     private long heardAtNanos;
     private long sentAtNanos;
 
+    /** No callback comes before the first {@link #doWork}. */
+    @SuppressWarnings("this-escape")
     protected ReplicaConnection(
             ClientNetwork network,
             Clock clock,
@@ -56,6 +77,8 @@ public abstract class ReplicaConnection implements Duty {
         this.listener = listener;
         connectAtNanos = clock.nanoTime();
         cycleAtNanos = connectAtNanos;
+        backoff = new Backoff(connectAtNanos * 31 + sessionId);
+        search = wire == Wire.SOUP ? new Search(network, rota, replicas.size(), backoff, this::onScoutsAnswer, handler) : null;
     }
 
     protected abstract void sendLogin();
@@ -77,16 +100,20 @@ public abstract class ReplicaConnection implements Duty {
     @Override
     public final int doWork(long nowNanos) {
         // If this process has not been listening, the silence says nothing about the replica.
-        if (nowNanos - cycleAtNanos > PATIENCE_NANOS / 2) {
+        if (nowNanos - cycleAtNanos > patienceNanos() / 2) {
             heardAtNanos = nowNanos;
         }
         cycleAtNanos = nowNanos;
         if (link == null) {
             return closed || nowNanos - connectAtNanos < 0 ? 0 : connect(nowNanos);
         }
-        if (nowNanos - heardAtNanos > PATIENCE_NANOS) {
-            moveOn("the replica is silent");
+        if (nowNanos - heardAtNanos > (search != null ? DEAD_NANOS : loggedIn ? PATIENCE_NANOS : attemptNanos)) {
+            attemptNanos = loggedIn ? attemptNanos : Math.min(2 * attemptNanos, DEAD_NANOS);
+            moveOn(SILENT);
             return 1;
+        }
+        if (search != null) {
+            reviewSearch(nowNanos);
         }
         if (loggedIn && nowNanos - sentAtNanos > HEARTBEAT_NANOS) {
             sendHeartbeat();
@@ -110,7 +137,7 @@ public abstract class ReplicaConnection implements Duty {
     public final void moveOn(String reason) {
         if (link != null) {
             disconnect();
-            connectAtNanos = cycleAtNanos + rota.failed();
+            connectAtNanos = cycleAtNanos + (rota.failed() == 0 ? 0 : backoff.next());
             listener.onDisconnected(replica, reason);
         }
     }
@@ -139,6 +166,8 @@ public abstract class ReplicaConnection implements Duty {
         refusalsLeft = refusalsTolerated;
         loggedIn = true;
         rota.succeeded();
+        backoff.reset();
+        attemptNanos = PATIENCE_NANOS;
         listener.onConnected(replica);
     }
 
@@ -149,15 +178,64 @@ public abstract class ReplicaConnection implements Duty {
         }
     }
 
+    /** @param notice {@code available} or {@code unavailable} */
+    final void onSupply(Notice notice) {
+        boolean wasUnavailable = unavailable != null;
+        unavailable = notice.code() == Notice.Code.UNAVAILABLE ? notice : null;
+        if (unavailable != null) {
+            listener.onUnavailable(replica, notice.text());
+        } else if (wasUnavailable) {
+            listener.onAvailable(replica);
+        }
+    }
+
+    /** Over SoupBinTCP a front end speaks four times a second. */
+    private long patienceNanos() {
+        return search != null && loggedIn ? OrderEntry.PATIENCE_NANOS : PATIENCE_NANOS;
+    }
+
+    private void reviewSearch(long nowNanos) {
+        if (nowNanos - heardAtNanos > patienceNanos()) {
+            search.poll(nowNanos, replica, 0);
+        } else if (unavailable != null) {
+            search.poll(nowNanos, replica, MILLISECONDS.toNanos(unavailable.number()));
+        } else {
+            search.stop();
+        }
+    }
+
+    /** In the end, any front end that answers is better than one that does not. */
+    private boolean onScoutsAnswer(InetSocketAddress other, Link scout, boolean available) {
+        long silentNanos = cycleAtNanos - heardAtNanos;
+        boolean silent = silentNanos > (available ? patienceNanos() : 2 * PATIENCE_NANOS);
+        if (!silent && !(available && unavailable != null)) {
+            return false;
+        }
+        String reason = silent ? SILENT : unavailable.text();
+        InetSocketAddress left = replica;
+        disconnect();
+        replica = other;
+        link = scout;
+        heardAtNanos = cycleAtNanos;
+        handler.onOpen(link);
+        listener.onDisconnected(left, reason);
+        return true;
+    }
+
     private int connect(long nowNanos) {
         heardAtNanos = nowNanos;
-        replica = rota.next();
+        InetSocketAddress next = rota.next();
+        replica = next.equals(replica) ? rota.next() : next; // A search may have brought it here out of turn.
         link = network.connect(replica, wire, handler);
         return 1;
     }
 
     private void disconnect() {
         loggedIn = false;
+        unavailable = null;
+        if (search != null) {
+            search.stop();
+        }
         if (link != null) {
             link.close();
             link = null;
@@ -168,6 +246,7 @@ public abstract class ReplicaConnection implements Duty {
         @Override
         public void onOpen(Link opened) {
             if (opened == link) {
+                heardAtNanos = cycleAtNanos;
                 sendLogin();
                 opened.flush();
             }

@@ -30,7 +30,7 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
             String password,
             ConnectionListener listener) {
         super(network, clock, Wire.SOUP, replicas, sessionId, listener);
-        login = new LoginRequest(Integer.toString(sessionId), password, "", 0).encode();
+        login = new LoginRequest(Integer.toString(sessionId), password, LoginRequest.SCOUTING, 0).encode();
         request.putByte(0, Soup.UNSEQUENCED_DATA);
     }
 
@@ -76,6 +76,8 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
     private void onNotice(Notice notice) {
         if (notice.code() == Notice.Code.NOT_AUTHORIZED) {
             onNotAuthorized(notice.text());
+        } else if (notice.code() == Notice.Code.AVAILABLE || notice.code() == Notice.Code.UNAVAILABLE) {
+            onSupply(notice);
         } else if (notice.code().closes()) {
             moveOn(notice.text());
         }

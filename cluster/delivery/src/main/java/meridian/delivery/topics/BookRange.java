@@ -1,5 +1,6 @@
 package meridian.delivery.topics;
 
+import meridian.platform.Miniature;
 import java.util.Arrays;
 import meridian.delivery.Question;
 import meridian.protocol.sbe.Side;
@@ -8,50 +9,52 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A question for whole price levels of one side of a book, as many as the replica finds it cheap to read at once.
+ * A question for whole price levels of one side of a book, as many as the replica finds it cheap to read at once. A level that is
+ * too long for one answer comes in parts.
  *
  * @param behindPrice 0 to start at the best
+ * @param joinedAfter if not 0, the level one tick behind that price has been read as far as the order that joined at this feed number
  * @param byOrder if not, each level comes as one entry with order ID 0
  */
-public record BookRange(int instrumentId, Side side, long behindPrice, boolean byOrder) {
+public record BookRange(int instrumentId, Side side, long behindPrice, long joinedAfter, boolean byOrder) {
     public static final int TOPIC = Question.FIRST_OWN_TOPIC;
 
-    /** As many as fit an answer. Only a single level that is nearly this long can make more. */
-    public static final int MAX_ENTRIES = 600_000;
-
-    /** The {@link Contents#throughPrice} of such a range, which then has no entries. */
-    public static final long TOO_LARGE = -1;
+    /** As many orders as fit an answer. */
+    public static final int MAX_ORDERS = Miniature.size(500_000, 8);
 
     private static final long HIGHEST_PRICE = 1_000_000_000_000L;
     private static final int SIDE = 4;
     private static final int BY_ORDER = 5;
     private static final int BEHIND_PRICE = 8;
-    private static final int BYTES = 16;
+    private static final int JOINED_AFTER = 16;
+    private static final int BYTES = 24;
 
     /**
      * The answer.
      *
      * @param state a {@code SnapshotStart} that says when the range was read; its number is 0 if the book is not listed
-     * @param throughPrice the price to go on from, or 0 if this was the last range of its side
+     * @param throughPrice the price to go on from, or 0 if this was the last range of its side and is finished
+     * @param joinedAfter if not 0, the last entry's level is unfinished, and this is where to go on from in it
      * @param entries an order ID, a price and a quantity for each, in priority
      */
-    public record Contents(UnsafeBuffer state, long throughPrice, long[] entries) {
+    public record Contents(UnsafeBuffer state, long throughPrice, long joinedAfter, long[] entries) {
         public static final int STATE_BYTES = SnapshotStartEncoder.BLOCK_LENGTH;
 
-        private static final int ENTRIES = STATE_BYTES + Long.BYTES;
+        private static final int ENTRIES = STATE_BYTES + 2 * Long.BYTES;
 
         public static Contents decode(DirectBuffer answer, int offset, int length) {
             UnsafeBuffer state = new UnsafeBuffer(new byte[STATE_BYTES]);
             state.putBytes(0, answer, offset, STATE_BYTES);
             long[] entries = new long[(length - ENTRIES) / Long.BYTES];
             Arrays.setAll(entries, index -> answer.getLong(offset + ENTRIES + index * Long.BYTES));
-            return new Contents(state, answer.getLong(offset + STATE_BYTES), entries);
+            return new Contents(state, answer.getLong(offset + STATE_BYTES), answer.getLong(offset + STATE_BYTES + Long.BYTES), entries);
         }
 
         public DirectBuffer encode() {
             UnsafeBuffer answer = new UnsafeBuffer(new byte[ENTRIES + entries.length * Long.BYTES]);
             answer.putBytes(0, state, 0, STATE_BYTES);
             answer.putLong(STATE_BYTES, throughPrice);
+            answer.putLong(STATE_BYTES + Long.BYTES, joinedAfter);
             for (int index = 0; index < entries.length; index++) {
                 answer.putLong(ENTRIES + index * Long.BYTES, entries[index]);
             }
@@ -65,7 +68,7 @@ public record BookRange(int instrumentId, Side side, long behindPrice, boolean b
             throw new IllegalArgumentException("no book has the price " + body.getLong(BEHIND_PRICE));
         }
         return new BookRange(
-                body.getInt(0), Side.get(body.getByte(SIDE)), body.getLong(BEHIND_PRICE), body.getByte(BY_ORDER) != 0);
+                body.getInt(0), Side.get(body.getByte(SIDE)), body.getLong(BEHIND_PRICE), body.getLong(JOINED_AFTER), body.getByte(BY_ORDER) != 0);
     }
 
     public DirectBuffer encode() {
@@ -74,6 +77,7 @@ public record BookRange(int instrumentId, Side side, long behindPrice, boolean b
         body.putByte(SIDE, (byte) side.value());
         body.putByte(BY_ORDER, (byte) (byOrder ? 1 : 0));
         body.putLong(BEHIND_PRICE, behindPrice);
+        body.putLong(JOINED_AFTER, joinedAfter);
         return body;
     }
 }

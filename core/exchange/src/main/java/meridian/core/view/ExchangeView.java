@@ -264,7 +264,8 @@ public abstract class ExchangeView {
                         side,
                         order.price(),
                         order.shown(),
-                        order.open())));
+                        order.open(),
+ order.joined())));
     }
 
     /** The best levels of one side of a book, best first. */

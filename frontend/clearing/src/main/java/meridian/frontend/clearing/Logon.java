@@ -1,5 +1,8 @@
 package meridian.frontend.clearing;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.DAYS;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.fix.FixMessage;
@@ -10,9 +13,11 @@ import meridian.protocol.fix.Tag;
  *
  * @param nextExpected 0 if it has not said
  */
-record Logon(String compId, long heartbeatSeconds, boolean resets, boolean lifelong, long nextExpected) {
+record Logon(String compId, long heartbeatSeconds, boolean resets, boolean lifelong, long nextExpected, long sentEpochSecond) {
     private static final int MAX_HEARTBEAT_SECONDS = 3600;
     private static final int MAX_IDENTIFIER_LENGTH = 64;
+    private static final long CLOSE_SECONDS = 10;
+    private static final long ABSURD_SECONDS = DAYS.toSeconds(3_650);
 
     static Logon read(FixMessage logon) {
         if (logon.type() != Fix.LOGON || !Fix.VENUE.equals(logon.text(Tag.TARGET_COMP_ID))) {
@@ -23,7 +28,8 @@ record Logon(String compId, long heartbeatSeconds, boolean resets, boolean lifel
                 logon.integer(Tag.HEART_BT_INT),
                 logon.flag(Tag.RESET_SEQ_NUM_FLAG),
                 logon.has(Tag.TARGET_SUB_ID) && Fix.LIFELONG.equals(logon.text(Tag.TARGET_SUB_ID)),
-                logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) ? logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0);
+                logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) ? logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0,
+ logon.epochSecond(Tag.SENDING_TIME));
     }
 
     static String identifier(FixMessage message, int tag) {
@@ -32,6 +38,13 @@ record Logon(String compId, long heartbeatSeconds, boolean resets, boolean lifel
             throw new FixFormatException("tag " + tag + " is longer than " + MAX_IDENTIFIER_LENGTH);
         }
         return text;
+    }
+
+    /** What the answer's SendingTime is to be. An engine rejects what is far from its own time, whoever's clock is the wrong one. */
+    long answerTimeNanos(long venueNanos) {
+        long apartSeconds = Math.abs(NANOSECONDS.toSeconds(venueNanos) - sentEpochSecond);
+        boolean disagree = apartSeconds > CLOSE_SECONDS && apartSeconds < ABSURD_SECONDS;
+        return disagree ? SECONDS.toNanos(sentEpochSecond) : venueNanos;
     }
 
     /** Null if it can be granted. */

@@ -57,7 +57,7 @@ final class ReportStream {
     private long token = NO_TOKEN;
     private long reservedAtNanos;
 
-    /** An engine rejects what is far from its own time, so SendingTime starts from the venue's and then cannot jump. */
+    /** An engine rejects what is far from its own time, so SendingTime is set at the Logon and then cannot jump. */
     private long venueMinusLocalNanos;
 
     /** 0 until the first message has gone out. */
@@ -177,7 +177,7 @@ final class ReportStream {
 
     void onLive(long number, DirectBuffer message, int offset) {
         if (cursor == null && isOurReservation(message, offset)) {
-            venueMinusLocalNanos = reserved.time() - clock.nanoTime();
+            venueMinusLocalNanos = logon.answerTimeNanos(reserved.time()) - clock.nanoTime();
             cursor = new Cursor(session, firm.stream(), number);
             originals = new Cursor(session, firm.stream(), number);
         }

@@ -80,6 +80,16 @@ public abstract class ClientConnection {
         close();
     }
 
+    /** It has changed, or is not prompt for a new connection. A client that cannot ask the other front ends may have to try them. */
+    protected void onSupply(Supply supply) {
+        if (supply.mayBeOwn) {
+            sendAway();
+        }
+    }
+
+    /** In place of {@link #serve}, while a login is being checked. */
+    protected void awaitVerdict(long nowNanos) {}
+
     /** Whether so many requests wait that no more are to be read. */
     protected boolean isBacklogged() {
         return false;
@@ -177,6 +187,24 @@ public abstract class ClientConnection {
         login.checkAgain();
     }
 
+    protected final Supply supply() {
+        return frontEnd.supply();
+    }
+
+    protected final void sendAway() {
+        drop(Notice.Code.CUT_OFF, "this front end is behind; use another");
+    }
+
+    public final void dropAsTooSlow() {
+        frontEnd.port.countSlowClient();
+        drop(Notice.Code.SLOW_READER, "too slow: log in again and resume");
+    }
+
+    /** Whom it counts against, once it has logged in: an account, or a session that has none. */
+    protected final int owner() {
+        return ClientPort.owner(login.claim.sessionId(), login.verdict());
+    }
+
     protected final void onAccessLost() {
         drop(Notice.Code.TRY_AGAIN, "the password has been changed, or the session disabled");
     }
@@ -228,7 +256,11 @@ public abstract class ClientConnection {
         int work = 0;
         if (login != null) {
             login.poll();
-            work = login.holds() && !retired ? serve(nowNanos) : 0;
+            if (!login.holds()) {
+                awaitVerdict(nowNanos);
+            } else if (!retired) {
+                work = serve(nowNanos);
+            }
         }
         if (unflushed) {
             link.flush();
@@ -237,8 +269,7 @@ public abstract class ClientConnection {
         }
         paceReading(nowNanos);
         if (nowNanos - hadRoomAtNanos > MAX_BACKED_UP_NANOS && link.isOpen()) {
-            frontEnd.port.countSlowClient();
-            drop(Notice.Code.SLOW_READER, "too slow: log in again and resume");
+            dropAsTooSlow();
         } else if (!loggedIn() && nowNanos - openedAtNanos > LOGIN_TIMEOUT_NANOS) {
             drop(Notice.Code.TIMED_OUT, "not logged in in time");
         }

@@ -78,7 +78,7 @@ public final class ClientPort {
     }
 
     /** Only a trader has an account. Any other session is counted by itself. */
-    private static int owner(int sessionId, LoginVerdict session) {
+    static int owner(int sessionId, LoginVerdict session) {
         return session.kind() == SessionKind.Trader ? session.accountId() : -sessionId;
     }
 }

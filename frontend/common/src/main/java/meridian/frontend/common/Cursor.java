@@ -88,7 +88,7 @@ public final class Cursor {
     /** Gives up any replay. Call it when the cursor is no longer behind, or no longer wanted. */
     public void stop() {
         if (replay != null) {
-            connection.replayTurns.giveBack(replay.run);
+            connection.replayTurns.giveBack(this, replay.run);
             replay = null;
         }
     }
@@ -113,7 +113,7 @@ public final class Cursor {
 
         @Override
         public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
-            run = run == null ? connection.replayTurns.emptyRun() : run;
+            run = run == null ? connection.replayTurns.emptyRun(Cursor.this) : run;
             run.append(number, message, offset, length, stream.encoding);
         }
 

@@ -12,7 +12,6 @@ import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.AccessChangingDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
-import meridian.protocol.soup.Notice;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 
@@ -27,11 +26,14 @@ public abstract class FrontEnd implements Duty {
     final Replays replays;
 
     private final ReplicaPair replicas;
-    private final SupplyWatch supply;
+    private final SupplyWatch watch;
     private final AutoCloseable listener;
     private final AccessChangingDecoder accessChanging = new AccessChangingDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private volatile boolean serving;
+
+    /** Null until it has first been prompt. */
+    private Supply supply;
 
     /** No callback comes before the network is first polled. */
     @SuppressWarnings("this-escape")
@@ -39,7 +41,7 @@ public abstract class FrontEnd implements Duty {
         this.port = port;
         long nowNanos = clock().nanoTime();
         replicas = new ReplicaPair(port.node, network, port.role.behind(), port.add(this), port.delivery, new Output());
-        supply = new SupplyWatch(replicas, nowNanos);
+        watch = new SupplyWatch(replicas, port.node.cluster().nodes(port.role.behind()).size(), nowNanos);
         logins = new Logins(nowNanos);
         replays = new Replays(replicas, nowNanos);
         listener = network.listenWithOthers(port.node.config().serviceAddress(port.role), port.wire, new Sockets());
@@ -74,12 +76,16 @@ public abstract class FrontEnd implements Duty {
     @Override
     public final int doWork(long nowNanos) {
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
-        String trouble = supply.trouble(nowNanos);
-        if (serving != (trouble == null)) {
-            serving = trouble == null;
-            if (!serving) {
-                port.node.admin().event("stopped_serving", replicas.position(), port.role.label() + ": " + trouble);
-                dropAll();
+        Supply found = watch.judge(nowNanos);
+        if (found != supply && (supply != null || found == Supply.PROMPT)) {
+            if (serving) {
+                port.node.admin().event("stopped_serving", replicas.position(), port.role.label() + ": " + found.trouble);
+            }
+            boolean isNews = serving || found == Supply.PROMPT || found.mayBeOwn != supply.mayBeOwn;
+            supply = found;
+            serving = found == Supply.PROMPT;
+            if (isNews) {
+                connections.forEach(client -> client.onSupply(found));
             }
         }
         int work = poll(nowNanos) + connections.poll(nowNanos) + logins.poll(nowNanos) + replays.poll(nowNanos);
@@ -105,8 +111,12 @@ public abstract class FrontEnd implements Duty {
         return serving;
     }
 
+    final Supply supply() {
+        return supply;
+    }
+
     private void dropAll() {
-        connections.forEach(client -> client.drop(Notice.Code.CUT_OFF, "this front end is behind; use another"));
+        connections.forEach(ClientConnection::sendAway);
     }
 
     private final class Output implements ReplicaPair.Listener {
@@ -137,13 +147,16 @@ public abstract class FrontEnd implements Duty {
     private final class Sockets implements LinkHandler {
         @Override
         public void onOpen(Link link) {
-            if (!serving) {
+            if (supply == null) {
                 link.close();
                 return;
             }
             ClientConnection connection = accept(link);
             link.attach(connection);
             connections.add(connection);
+            if (!serving) {
+                connection.onSupply(supply);
+            }
         }
 
         @Override

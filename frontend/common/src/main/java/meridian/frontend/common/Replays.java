@@ -1,5 +1,7 @@
 package meridian.frontend.common;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -27,11 +29,18 @@ final class Replays {
     /** All turns together are about this long, which bounds both their memory and the wait for the next. */
     private static final int MESSAGES_PER_ROUND = 65_536;
 
+    /** Runs that have come and wait to be sent. One beyond these is thrown away, and read again when its client has room. */
+    private static final int MAX_HELD_RUNS = 256;
+
     private record Waiting(Replay wanted, Replay.Reader reader) {}
 
     private final ReplicaPair replicas;
     private final Allowance allowance;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
+
+    /** Oldest first. */
+    private final Set<Cursor> holders = new LinkedHashSet<>();
+
     private int messagesAsked;
     private int turnsTaken;
 
@@ -57,12 +66,17 @@ final class Replays {
             waiting.add(new Waiting(wanted, reader));
         }
 
-        MessageRun emptyRun() {
-            return spareRuns.isEmpty() ? new MessageRun() : spareRuns.remove().clear();
+        MessageRun emptyRun(Cursor holder) {
+            if (holders.size() == MAX_HELD_RUNS) {
+                holders.iterator().next().stop();
+            }
+            holders.add(holder);
+            return spareRuns.isEmpty() ? new MessageRun() : spareRuns.remove().recycle();
         }
 
         /** @param run null if the turn brought nothing */
-        void giveBack(MessageRun run) {
+        void giveBack(Cursor holder, MessageRun run) {
+            holders.remove(holder);
             taken--;
             turnsTaken--;
             if (run != null) {

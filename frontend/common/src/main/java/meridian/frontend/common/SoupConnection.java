@@ -25,6 +25,10 @@ public abstract class SoupConnection extends ClientConnection {
     private static final int MAX_REQUEST_BYTES = 256;
     private static final int MAX_WAITING_REQUESTS = 2048;
     private static final int REQUESTS_PER_CYCLE = 16;
+
+    /** For trouble that is most likely everybody's: 10,000 clients then make fewer connections than a thread accepts. */
+    private static final int SCOUTING_PACE_MILLIS = 5_000;
+
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
     private static final DirectBuffer REJECTED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
     private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
@@ -33,6 +37,7 @@ public abstract class SoupConnection extends ClientConnection {
     private final Queue<DirectBuffer> requests = new ArrayDeque<>();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private boolean accepted;
+    private boolean scouting;
 
     protected SoupConnection(FrontEnd frontEnd, Link link) {
         super(frontEnd, link);
@@ -64,7 +69,14 @@ public abstract class SoupConnection extends ClientConnection {
         try {
             if (type == Soup.LOGIN_REQUEST && claim() == null) {
                 LoginRequest login = LoginRequest.decode(frame, offset, length);
+                scouting = login.session().equals(LoginRequest.SCOUTING);
                 logIn(login.username(), login.password());
+                if (supply() != Supply.PROMPT) {
+                    onSupply(supply());
+                }
+            } else if (type == Soup.CLIENT_HEARTBEAT && claim() == null) {
+                tell(supply());
+                serveSoon();
             } else if (type == Soup.UNSEQUENCED_DATA && loggedIn()) {
                 enqueue(frame, offset + 1, length - 1);
             } else if (type == Soup.LOGOUT_REQUEST) {
@@ -86,6 +98,26 @@ public abstract class SoupConnection extends ClientConnection {
             sendPacket(HEARTBEAT);
         }
         return work;
+    }
+
+    /** So that a client does not take a login that waits its turn for a front end that has frozen. */
+    @Override
+    protected final void awaitVerdict(long nowNanos) {
+        if (scouting && nanosSinceSent(nowNanos) >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
+            sendPacket(HEARTBEAT);
+        }
+    }
+
+    @Override
+    protected final void onSupply(Supply supply) {
+        if (claim() == null) {
+            return;
+        }
+        if (supply.mayBeOwn && !scouting) {
+            sendAway();
+        } else {
+            tell(supply);
+        }
     }
 
     @Override
@@ -117,6 +149,13 @@ public abstract class SoupConnection extends ClientConnection {
         } else {
             reject(Notice.Code.TRY_AGAIN, whyNoPlace, NOT_AVAILABLE);
         }
+    }
+
+    private void tell(Supply supply) {
+        Notice notice = supply == Supply.PROMPT
+                ? new Notice(Notice.Code.AVAILABLE, 0, "this front end is up to date")
+                : new Notice(Notice.Code.UNAVAILABLE, supply.mayBeOwn ? 0 : SCOUTING_PACE_MILLIS, supply.trouble);
+        sendPacket(notice.encode());
     }
 
     private void reject(Notice.Code code, String reason, DirectBuffer rejection) {

@@ -1,5 +1,8 @@
 package meridian.frontend.common;
 
+import org.agrona.collections.Long2LongHashMap;
+import meridian.platform.NodeConfig;
+import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,7 +13,7 @@ import meridian.delivery.Question;
 import meridian.delivery.ReplicaPair;
 import org.agrona.DirectBuffer;
 
-/** Tells whether a thread's replicas keep it up to date, or its clients would do better at another front end. */
+/** Tells whether a thread's replicas keep it up to date, and if not, whether any other front end could be better off. */
 final class SupplyWatch implements Asker {
     /** Longer than an election, after which every front end is current again and moving would have gained nothing. */
     private static final long MAX_STALLED_NANOS = MILLISECONDS.toNanos(1500);
@@ -23,25 +26,36 @@ final class SupplyWatch implements Asker {
 
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
+    private static final long PROMPT_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(250);
+
+    /** Links that fail stop counting before the output has stalled for long enough to matter. */
+    private static final long PROMPT_FOR_NANOS = SECONDS.toNanos(1);
+
     /** Even the refusal of a login says whether the replica is close behind the sequence. */
     private static final DirectBuffer PROBE = new LoginClaim(0, "").encode();
 
     private final ReplicaPair replicas;
+    private final int majority;
+
+    /** While the output stalls the pair tries one replica after another, so in time this hears of all. */
+    private final Long2LongHashMap promptAtNanos = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private final Consumer<NodeConfig> notePrompt = replica -> promptAtNanos.put(replica.id(), this.cycleAtNanos);
     private boolean probing;
     private long probedAtNanos;
     private long currentAtNanos;
     private long cycleAtNanos;
     private long heldUpAtNanos;
 
-    SupplyWatch(ReplicaPair replicas, long nowNanos) {
+    SupplyWatch(ReplicaPair replicas, int replicasInAll, long nowNanos) {
+        majority = replicasInAll / 2 + 1;
         this.replicas = replicas;
         probedAtNanos = nowNanos - PROBE_INTERVAL_NANOS;
         currentAtNanos = heldUpAtNanos = nowNanos - MAX_BEHIND_NANOS;
         cycleAtNanos = nowNanos;
     }
 
-    /** Why clients should go elsewhere, or null if they should not. */
-    String trouble(long nowNanos) {
+    Supply judge(long nowNanos) {
         if (!probing && replicas.hasStarted() && nowNanos - probedAtNanos >= PROBE_INTERVAL_NANOS) {
             probing = true;
             probedAtNanos = nowNanos;
@@ -49,13 +63,25 @@ final class SupplyWatch implements Asker {
         }
         heldUpAtNanos = nowNanos - cycleAtNanos > MAX_ROUND_TRIP_NANOS / 3 ? nowNanos : heldUpAtNanos;
         cycleAtNanos = nowNanos;
-        if (replicas.stalledNanos(nowNanos) > MAX_STALLED_NANOS) {
-            return "no output is coming";
-        }
+        replicas.forEachPrompt(nowNanos, PROMPT_ROUND_TRIP_NANOS, notePrompt);
         if (hasSlowLinks(nowNanos)) {
-            return "the links to its replicas are slow";
+            return Supply.SLOW_LINKS;
         }
-        return nowNanos - currentAtNanos < MAX_BEHIND_NANOS ? null : "its replicas are behind";
+        if (replicas.stalledNanos(nowNanos) > MAX_STALLED_NANOS) {
+            return hearsMost(nowNanos) ? Supply.STOPPED : Supply.CUT_OFF;
+        }
+        if (nowNanos - currentAtNanos < MAX_BEHIND_NANOS) {
+            return Supply.PROMPT;
+        }
+        return hearsMost(nowNanos) ? Supply.BEHIND : Supply.CUT_OFF;
+    }
+
+    private boolean hearsMost(long nowNanos) {
+        int heard = 0;
+        for (var times = promptAtNanos.values().iterator(); times.hasNext(); ) {
+            heard += nowNanos - times.nextValue() < PROMPT_FOR_NANOS ? 1 : 0;
+        }
+        return heard >= majority;
     }
 
     /** A round trip during which this thread was itself held up says nothing about a link. With no link at all, output soon stalls. */

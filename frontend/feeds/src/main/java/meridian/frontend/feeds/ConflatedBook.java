@@ -1,5 +1,6 @@
 package meridian.frontend.feeds;
 
+import meridian.frontend.feeds.snapshot.BookCopies;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ final class ConflatedBook {
     final int instrumentId;
     final List<Subscription> subscriptions = new ArrayList<>();
 
-    // These three belong to Conflation.
+    // These four belong to Conflation.
+    BookCopies.Job copying;
     int users;
     boolean queued;
     long publishedAtNanos;

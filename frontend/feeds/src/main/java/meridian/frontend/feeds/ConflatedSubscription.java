@@ -27,6 +27,6 @@ final class ConflatedSubscription extends Subscription {
     @Override
     void onEnd() {
         book.subscriptions.remove(this);
-        conflation.release(book);
+        conflation.release(book, subscriber.account());
     }
 }

@@ -33,23 +33,25 @@ final class Conflation {
     }
 
     /** Starts to keep the book, if need be. It is kept until it is released as often as it was taken. */
-    ConflatedBook take(int instrumentId) {
+    ConflatedBook take(int instrumentId, int owner) {
         if (books[instrumentId] == null) {
             ConflatedBook book = new ConflatedBook(instrumentId);
             books[instrumentId] = book;
-            copies.copy(instrumentId, false, copy -> {
+            book.copying = copies.copy(instrumentId, false, copy -> {
                 book.load(copy);
                 noteChange(book);
-                forgetIfUnused(book);
             });
         }
         books[instrumentId].users++;
+        books[instrumentId].copying.join(owner);
         return books[instrumentId];
     }
 
-    void release(ConflatedBook book) {
-        book.users--;
-        forgetIfUnused(book);
+    void release(ConflatedBook book, int owner) {
+        book.copying.leave(owner);
+        if (--book.users == 0 && books[book.instrumentId] == book) {
+            books[book.instrumentId] = null;
+        }
     }
 
     void onFeed(int instrumentId, DirectBuffer message, int offset) {
@@ -88,13 +90,6 @@ final class Conflation {
         if (!book.queued && book.number() > book.publishedNumber()) {
             book.queued = true;
             due.add(book);
-        }
-    }
-
-    /** One that is being copied is kept until then, or subscribing over and over would queue copies without end. */
-    private void forgetIfUnused(ConflatedBook book) {
-        if (book.users == 0 && book.isLoaded() && books[book.instrumentId] == book) {
-            books[book.instrumentId] = null;
         }
     }
 }

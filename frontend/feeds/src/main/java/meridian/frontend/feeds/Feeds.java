@@ -42,9 +42,14 @@ public final class Feeds extends FrontEnd {
     private long publishAtNanos;
 
     public Feeds(ClientPort port, Network network) {
+        this(port, network, Runtime.getRuntime().maxMemory() / (4 * MOST_THREADS_BY_DEFAULT));
+    }
+
+    /** @param snapshotBudgetBytes how much slow readers may hold of snapshots that are no longer the newest */
+    public Feeds(ClientPort port, Network network, long snapshotBudgetBytes) {
         super(port, network);
         copies = new BookCopies(replicas());
-        snapshots = new Snapshots(copies, clock());
+        snapshots = new Snapshots(copies, clock(), snapshotBudgetBytes);
         conflation = new Conflation(copies);
         publishAtNanos = clock().nanoTime();
     }

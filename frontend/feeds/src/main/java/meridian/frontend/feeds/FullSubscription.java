@@ -1,5 +1,6 @@
 package meridian.frontend.feeds;
 
+import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.protocol.sbe.BookView;
@@ -16,11 +17,11 @@ final class FullSubscription extends Subscription {
     private final Cursor cursor;
 
     /** Null once it has been sent. */
-    private Packets snapshot;
+    private Snapshots.Claim snapshot;
 
     private int snapshotSent;
 
-    FullSubscription(Subscriber subscriber, int instrumentId, Book book, BookView view, Packets snapshot, long from) {
+    FullSubscription(Subscriber subscriber, int instrumentId, Book book, BookView view, Snapshots.Claim snapshot, long from) {
         super(subscriber, instrumentId);
         this.book = book;
         this.view = view;
@@ -48,21 +49,29 @@ final class FullSubscription extends Subscription {
 
     @Override
     void onEnd() {
-        snapshot = null;
+        releaseSnapshot();
         cursor.stop();
         book.leave(view, this);
     }
 
     private boolean sendSnapshot() {
+        Packets packets = snapshot.snapshot().packets();
         int from = snapshotSent;
-        while (snapshotSent < snapshot.length() && snapshotSent - from < SNAPSHOT_BYTES_PER_TURN) {
-            snapshotSent = Packets.next(snapshot.bytes(), snapshotSent);
+        while (snapshotSent < packets.length() && snapshotSent - from < SNAPSHOT_BYTES_PER_TURN) {
+            snapshotSent = Packets.next(packets.bytes(), snapshotSent);
         }
-        subscriber.sendPackets(snapshot.bytes(), from, snapshotSent - from);
-        if (snapshotSent == snapshot.length()) {
-            snapshot = null;
+        subscriber.sendPackets(packets.bytes(), from, snapshotSent - from);
+        if (snapshotSent == packets.length()) {
+            releaseSnapshot();
         }
         return true;
+    }
+
+    private void releaseSnapshot() {
+        if (snapshot != null) {
+            snapshot.release();
+            snapshot = null;
+        }
     }
 
     private boolean sendFeed(long nowNanos) {

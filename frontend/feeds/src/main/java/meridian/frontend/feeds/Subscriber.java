@@ -1,8 +1,8 @@
 package meridian.frontend.feeds;
 
+import meridian.frontend.feeds.snapshot.Snapshots;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import meridian.frontend.common.SoupConnection;
 import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.platform.net.Link;
@@ -27,7 +27,7 @@ final class Subscriber extends SoupConnection {
     private final Queue<Subscription> withNews = new ArrayDeque<>(1);
 
     // What the oldest request waits for. Later ones wait behind it, so a connection costs one copy of a book at a time.
-    private CompletableFuture<Snapshot> awaitedSnapshot;
+    private Snapshots.Claim awaitedSnapshot;
     private ConflatedBook awaitedBook;
     private FullSubscription newest;
 
@@ -64,8 +64,15 @@ final class Subscriber extends SoupConnection {
     protected void onClosed() {
         subscriptions.values().forEach(Subscription::end);
         if (awaitedBook != null) {
-            feeds.conflation().release(awaitedBook);
+            feeds.conflation().release(awaitedBook, owner());
         }
+        if (awaitedSnapshot != null) {
+            awaitedSnapshot.release();
+        }
+    }
+
+    int account() {
+        return owner();
     }
 
     /** Returns whether there was nothing else to send. */
@@ -112,18 +119,20 @@ final class Subscriber extends SoupConnection {
 
     private boolean subscribeFromSnapshot(int instrumentId, BookView view) {
         if (awaitedSnapshot == null) {
-            awaitedSnapshot = feeds.snapshots().of(instrumentId, view);
+            awaitedSnapshot = feeds.snapshots().claim(instrumentId, view, owner(), this::dropAsTooSlow);
         }
-        Snapshot snapshot = awaitedSnapshot.getNow(null);
+        Snapshot snapshot = awaitedSnapshot.snapshot();
         if (snapshot == null) {
             return false;
         }
+        Snapshots.Claim claim = awaitedSnapshot;
         awaitedSnapshot = null;
         if (snapshot.refusal() != null) {
+            claim.release();
             refuse(instrumentId, snapshot.refusal(), 0);
         } else {
             Book book = feeds.book(instrumentId);
-            newest = new FullSubscription(this, instrumentId, book, view, snapshot.packets(), snapshot.number() + 1);
+            newest = new FullSubscription(this, instrumentId, book, view, claim, snapshot.number() + 1);
             accept(newest, view, 0);
         }
         return true;
@@ -131,7 +140,7 @@ final class Subscriber extends SoupConnection {
 
     private boolean subscribeConflated(int instrumentId, long from) {
         if (awaitedBook == null) {
-            awaitedBook = feeds.conflation().take(instrumentId);
+            awaitedBook = feeds.conflation().take(instrumentId, owner());
         }
         ConflatedBook book = awaitedBook;
         if (!book.isLoaded()) {
@@ -139,7 +148,7 @@ final class Subscriber extends SoupConnection {
         }
         awaitedBook = null;
         if (book.number() == 0 && from == 0) {
-            feeds.conflation().release(book);
+            feeds.conflation().release(book, owner());
             refuse(instrumentId, RefusalReason.UnknownInstrument, 0);
         } else {
             accept(new ConflatedSubscription(this, feeds.conflation(), book, from), BookView.Conflated, from);

@@ -91,6 +91,17 @@ public final class FixMessage {
         return digits(tag, start, end, false);
     }
 
+    /** A UTC timestamp of any precision, in seconds since the epoch, or 0 if there is none. */
+    public long epochSecond(int tag) {
+        try {
+            return has(tag) && ends[tag] - starts[tag] >= SECOND_BYTES
+                    ? Instant.from(FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES))).getEpochSecond()
+                    : 0;
+        } catch (DateTimeException e) {
+            return 0;
+        }
+    }
+
     /** A UTC timestamp with milliseconds, in nanoseconds since the epoch. */
     public long time(int tag) {
         int start = startOf(tag);

@@ -10,6 +10,9 @@ import org.agrona.DirectBuffer;
  * @param nextNumber the first sequenced message wanted, or 0 to start with the newest
  */
 public record LoginRequest(String username, String password, String session, long nextNumber) {
+    /** As the session, for market data and queries: the client looks for a better front end by itself, and is not to be sent away. */
+    public static final String SCOUTING = "SCOUTING";
+
     private static final int USERNAME_BYTES = 6;
     private static final int PASSWORD_BYTES = 10;
     private static final int PASSWORD_OFFSET = 1 + USERNAME_BYTES;

@@ -40,6 +40,7 @@ class DropCopyTest {
 
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private List<InetSocketAddress> frontEnds;
+    private long firmsClockErrorNanos;
 
     @BeforeEach
     void twoFirmsHaveTwoFillsEach() {
@@ -173,6 +174,16 @@ class DropCopyTest {
         firm.expect("4 8 3-1");
 
         assertThat(firm.sendingNanos - logonNanos).isBetween(0L, MINUTES.toNanos(1));
+    }
+
+    @Test
+    void aFirmWhoseClockIsFarFromVenueTimeIsAnsweredInItsOwn() {
+        firmsClockErrorNanos = HOURS.toNanos(1);
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+
+        assertThat(Math.abs(firm.sendingNanos - venue.epochNanos() - firmsClockErrorNanos))
+                .isLessThan(MINUTES.toNanos(1));
     }
 
     @Test
@@ -422,7 +433,7 @@ class DropCopyTest {
         }
 
         void send(char type, Consumer<FixWriter> body) {
-            body.accept(writer.begin(type, ++number, venue.epochNanos()));
+            body.accept(writer.begin(type, ++number, venue.epochNanos() + firmsClockErrorNanos));
             link.send(writer.finish(), writer.offset(), writer.length());
             link.flush();
         }

@@ -42,8 +42,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MarketDataTest {
-    private static final String BEHIND = "this front end is behind; use another";
-
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private final Subscriber subscriber = new Subscriber();
     private List<InetSocketAddress> frontEnds;
@@ -101,6 +99,29 @@ class MarketDataTest {
                 .number();
         assertThat(numberCopied - numberAsked).as("messages during the copy").isGreaterThan(2_000);
         assertMatchesCore(subscriber.book(1), view);
+    }
+
+    @Test
+    void aLevelThatIsTooLongForOneAnswerIsCopiedInPartsWhileItTrades() {
+        venue.openTrader(12, 0, 1_000_000_000_000L);
+        venue.replicas.forEach(ScriptedReplica::fence);
+        for (int order = 0; order < 610_000; order++) {
+            venue.place(12, 1, Side.Buy, MID, 2);
+        }
+        venue.replicas.forEach(ScriptedReplica::open);
+        venue.restartFrontEnds();
+        client.subscribe(1, BookView.Orders, FROM_SNAPSHOT);
+        venue.runUntil("the snapshot", () -> {
+            if (subscriber.received.isEmpty()) {
+                venue.place(11, 1, Side.Sell, MID, 3);
+                venue.place(10, 1, Side.Buy, MID, 1);
+            }
+            return subscriber.book(1).complete() || !subscriber.refusals.isEmpty();
+        });
+        assertThat(subscriber.refusals).isEmpty();
+
+        awaitEnd(subscriber, 1);
+        assertMatchesCore(subscriber.book(1), BookView.Orders);
     }
 
     @Test
@@ -211,7 +232,8 @@ class MarketDataTest {
         venue.replicas.forEach(failure.strike);
         tradeFor(20);
         venue.run(1_500);
-        assertThat(subscriber.disconnections).first().isEqualTo(BEHIND);
+        assertThat(subscriber.warnings).isNotEmpty();
+        assertThat(subscriber.disconnections).isEmpty();
         assertThat(venue.frontEnds).noneMatch(ScriptedFrontEnd::isReady);
 
         for (ScriptedReplica replica : venue.replicas) {
@@ -263,15 +285,18 @@ class MarketDataTest {
     }
 
     @Test
-    void replicasThatAreBehindButMovingKeepTheSubscribersForAWhile() {
+    void replicasThatStayBehindButMoveKeepTheSubscribersWhoAreToldOfIt() {
         client.subscribe(1, BookView.Orders, 1);
         venue.replicas.forEach(replica -> replica.current = false);
         for (int second = 1; second <= 10; second++) {
-            assertThat(subscriber.disconnections).isEmpty();
+            assertThat(subscriber.warnings).isEmpty();
             venue.churn(10, 1);
             venue.run(1_050);
         }
-        assertThat(subscriber.disconnections).first().isEqualTo(BEHIND);
+        assertThat(subscriber.warnings).containsExactly("its replicas are behind");
+        assertThat(subscriber.disconnections).isEmpty();
+        venue.churn(10, 1);
+        awaitEnd(subscriber, 1);
     }
 
     @Test

@@ -15,6 +15,8 @@ import meridian.protocol.RecordKind;
 
 /** A real front end of one thread, which the venue steps. */
 final class ScriptedFrontEnd implements Clock {
+    private static final long SNAPSHOT_BUDGET_BYTES = 1_000_000;
+
     final AdminRegistry admin;
     final NarrowNetwork network;
     boolean frozen;
@@ -44,7 +46,7 @@ final class ScriptedFrontEnd implements Clock {
         Node node = Stubs.node(cluster, config, this, admin, ++incarnation);
         DeliveryStatus delivery = new DeliveryStatus(admin);
         duty = switch (config.role()) {
-            case FEEDS -> new Feeds(Feeds.port(node, delivery), network);
+            case FEEDS -> new Feeds(Feeds.port(node, delivery), network, SNAPSHOT_BUDGET_BYTES);
             case QUERIES -> new QueryFrontEnd(node, network, delivery);
             default ->
                 new Clearing(

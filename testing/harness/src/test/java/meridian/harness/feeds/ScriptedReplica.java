@@ -38,6 +38,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     int looks;
     int replays;
     int replaySteps = 1;
+    int lookSteps = 1;
     int mostMessagesAsked;
 
     private final ScriptedVenue venue;
@@ -155,7 +156,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     @Override
     public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
         looks++;
-        nextStep.add(() -> {
+        after(lookSteps, () -> {
             T seen = look.apply(venue.core);
             answers.add(new Held(venue.core.sequence(), () -> answer.accept(seen)));
         });

@@ -83,6 +83,8 @@ final class ScriptedVenue implements Clock, Network {
     /** As if each clearing session had had so many messages before its first. */
     long earlierClearingMessages;
 
+    int clientDials;
+
     private final Network sockets = new NettyNetwork();
     private final Map<List<Object>, List<Output>> streams = new HashMap<>();
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[512]);
@@ -314,6 +316,7 @@ final class ScriptedVenue implements Clock, Network {
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        clientDials += wire == Wire.PEER ? 0 : 1;
         return sockets.connect(address, wire, handler);
     }
 

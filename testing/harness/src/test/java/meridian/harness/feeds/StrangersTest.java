@@ -1,6 +1,9 @@
 package meridian.harness.feeds;
 
 import static meridian.harness.feeds.Listings.OPERATOR;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.SnapshotStartDecoder;
+import java.util.ArrayList;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +43,7 @@ class StrangersTest {
 
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private LinkHandler port;
+    private int callers;
 
     @BeforeEach
     void openMarket() {
@@ -281,6 +285,104 @@ class StrangersTest {
         assertThat(trader.messages).isPositive();
     }
 
+    @Test
+    void copiesThatNobodyWaitsForAnyMoreDelayNobody() {
+        IntStream.range(3, 1_000).forEach(venue::list);
+        for (int instrumentId = 3; instrumentId < 1_000; ) {
+            List<Caller> fickle = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, PASSWORD))
+                    .limit(30)
+                    .toList();
+            venue.run(10);
+            for (Caller caller : fickle) {
+                caller.subscribe(instrumentId, instrumentId++ % 2 == 0 ? BookView.Orders : BookView.Conflated, 0);
+            }
+            venue.run(2);
+            fickle.forEach(Caller::close);
+        }
+
+        assertThat(millisForASnapshot()).isLessThan(50);
+    }
+
+    @Test
+    void oneAccountsSnapshotsDelayAnothersLittle() {
+        IntStream.range(3, 1_000).forEach(venue::list);
+        for (int count = 0; count < 32; count++) {
+            Caller greedy = new Caller(ELSEWHERE).logIn(10, PASSWORD);
+            venue.run(10);
+            IntStream.range(0, 997).forEach(step -> greedy.subscribe(3 + (step + greedy.number * 31) % 997, 0));
+        }
+        venue.run(100);
+
+        assertThat(millisForASnapshot()).isLessThan(50);
+    }
+
+    private long millisForASnapshot() {
+        Caller trader = new Caller(HOME).logIn(11, PASSWORD);
+        venue.runUntil("the login", trader::isAccepted);
+        long askedNanos = venue.nanoTime();
+        trader.subscribe(1, 0);
+        venue.runUntil("the snapshot", () -> trader.messages > 1);
+        return (venue.nanoTime() - askedNanos) / 1_000_000;
+    }
+
+    /** Each snapshot is about 400 kB, and the budget for those that have been superseded is 1 MB. */
+    @Test
+    void slowReadersOfSnapshotsHoldOnlySoManyAndTheOldestMakesWay() {
+        for (int order = 0; order < 10_000; order++) {
+            venue.place(10, 1, Side.Buy, 9_000 - order % 100, 1);
+        }
+        List<Caller> slow = new ArrayList<>();
+        for (int count = 0; count < 12; count++) {
+            venue.place(10, 1, Side.Buy, 9_000, 1);
+            Caller caller = new Caller(ELSEWHERE).logIn(10, PASSWORD);
+            caller.readsSlowly = true;
+            slow.add(caller);
+            venue.run(20);
+            caller.subscribe(1, 0);
+            venue.run(1_200);
+            slow.forEach(reader -> reader.write(HEARTBEAT));
+        }
+        assertThat(slow).allMatch(caller -> caller.isOpen() && caller.snapshotNumber > 0);
+        assertThat(slow.stream().map(caller -> caller.snapshotNumber).distinct()).hasSize(3);
+
+        for (int second = 0; second < 20; second++) {
+            venue.run(1_000);
+            slow.forEach(reader -> reader.write(HEARTBEAT));
+        }
+        Caller trader = new Caller(HOME).logIn(11, PASSWORD);
+        venue.run(20);
+        trader.subscribe(1, 0);
+        venue.run(200);
+        assertThat(trader.snapshotNumber).isEqualTo(venue.core.lastNumber(Channel.FEED, 1));
+        assertThat(slow).filteredOn(caller -> !caller.isOpen()).containsExactly(slow.get(0));
+    }
+
+    @Test
+    void slowReadersHoldOnlySoMuchHistoryAndLoseNoneOfIt() {
+        IntStream.range(100, 110).forEach(id -> venue.openTrader(id, 0, 1));
+        venue.churn(1_000, 1);
+        makeItHistory();
+        List<Caller> slow = IntStream.range(0, 300)
+                .mapToObj(count -> new Caller(ELSEWHERE).logIn(100 + count % 10, PASSWORD))
+                .toList();
+        venue.run(100);
+        venue.replicas.forEach(replica -> replica.replaySteps = 10);
+        for (Caller caller : slow) {
+            caller.subscribe(1, venue.core.lastNumber(Channel.FEED, 1) - 99);
+            venue.runUntil("the answer", () -> caller.messages == 1);
+            caller.unread = Integer.MAX_VALUE;
+        }
+        venue.run(100);
+        venue.replicas.forEach(replica -> replica.replays = 0);
+
+        slow.forEach(caller -> caller.unread = 0);
+        venue.run(200);
+        assertThat(slow).allMatch(caller -> caller.messages == 1 + 100);
+        assertThat(venue.replicas.stream().mapToInt(replica -> replica.replays).sum())
+                .as("read again, since only 256 are held")
+                .isGreaterThanOrEqualTo(300 - 256);
+    }
+
     private void makeItHistory() {
         venue.restartFrontEnds();
         port = venue.listeners.get(venue.frontEnds.get(0).address());
@@ -295,6 +397,14 @@ class StrangersTest {
         private boolean accepted;
         private int messages;
         private int heartbeats;
+        private final int number = callers++;
+        private long snapshotNumber;
+        private long unread;
+
+        /** It has room for one write every four seconds. */
+        private boolean readsSlowly;
+
+        private long fullUntilNanos;
 
         Caller(String host) {
             address = new InetSocketAddress(host, 1);
@@ -307,12 +417,16 @@ class StrangersTest {
         }
 
         void subscribe(int instrumentId, long from) {
+            subscribe(instrumentId, BookView.Orders, from);
+        }
+
+        void subscribe(int instrumentId, BookView view, long from) {
             UnsafeBuffer packet = new UnsafeBuffer(new byte[1 + Envelope.HEADER_BYTES + SubscribeEncoder.BLOCK_LENGTH]);
             packet.putByte(0, Soup.UNSEQUENCED_DATA);
             new SubscribeEncoder()
                     .wrapAndApplyHeader(packet, 1, new MessageHeaderEncoder())
                     .instrumentId((short) instrumentId)
-                    .view(BookView.Orders)
+                    .view(view)
                     .fromNumber(from);
             write(packet);
         }
@@ -350,6 +464,15 @@ class StrangersTest {
             accepted |= frame.getByte(offset) == Soup.LOGIN_ACCEPTED;
             heartbeats += frame.getByte(offset) == Soup.SERVER_HEARTBEAT ? 1 : 0;
             messages += frame.getByte(offset) == Soup.SEQUENCED_DATA ? 1 : 0;
+            if (frame.getByte(offset) == Soup.SEQUENCED_DATA
+                    && Envelope.templateId(frame, offset + 1) == SnapshotStartDecoder.TEMPLATE_ID) {
+                snapshotNumber = new SnapshotStartDecoder()
+                        .wrapAndApplyHeader(frame, offset + 1, new MessageHeaderDecoder())
+                        .number();
+            }
+            if (readsSlowly && snapshotNumber > 0 && frame.getByte(offset) == Soup.SEQUENCED_DATA) {
+                fullUntilNanos = venue.nanoTime() + 4_000_000_000L;
+            }
         }
 
         @Override
@@ -365,7 +488,7 @@ class StrangersTest {
 
         @Override
         public long queuedBytes() {
-            return 0;
+            return venue.nanoTime() < fullUntilNanos ? Integer.MAX_VALUE : unread;
         }
 
         @Override

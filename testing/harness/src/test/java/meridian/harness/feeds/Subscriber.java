@@ -17,6 +17,7 @@ final class Subscriber implements MarketDataListener {
     final List<DirectBuffer> received = new ArrayList<>();
     final List<String> refusals = new ArrayList<>();
     final List<String> disconnections = new ArrayList<>();
+    final List<String> warnings = new ArrayList<>();
     String failure;
 
     private final Map<Integer, LocalBook> books = new HashMap<>();
@@ -45,6 +46,11 @@ final class Subscriber implements MarketDataListener {
     @Override
     public void onDisconnected(InetSocketAddress replica, String reason) {
         disconnections.add(reason);
+    }
+
+    @Override
+    public void onUnavailable(InetSocketAddress replica, String reason) {
+        warnings.add(reason);
     }
 
     @Override

@@ -2,7 +2,9 @@ package meridian.frontend.feeds.snapshot;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import meridian.delivery.Asker;
@@ -10,13 +12,19 @@ import meridian.delivery.ReplicaPair;
 import meridian.delivery.topics.BookRange;
 import org.agrona.DirectBuffer;
 
-/** The books that one thread is copying, a few at a time and in the order asked for. */
+/** The books that one thread is copying, a few at a time. Accounts take turns, and a copy lasts only while somebody waits for it. */
 public final class BookCopies {
     /** Every feed message is shown to each of these. */
     private static final int MAX_RUNNING = 32;
 
+    /** A replica reads books in the order asked, so these are what one account can put ahead of another's. */
+    private static final int MAX_RUNNING_PER_OWNER = 4;
+
     private final ReplicaPair replicas;
-    private final Queue<Job> waiting = new ArrayDeque<>();
+
+    /** By owner, in the order of their turns. A job is in the queue of each who waits for it. */
+    private final Map<Integer, Queue<Job>> waiting = new LinkedHashMap<>();
+
     private final List<Job> running = new ArrayList<>();
 
     public BookCopies(ReplicaPair replicas) {
@@ -24,9 +32,8 @@ public final class BookCopies {
     }
 
     /** When the copy is handed over, the next message of its feed is the next that this thread gets. */
-    public void copy(int instrumentId, boolean byOrder, Consumer<BookCopy> then) {
-        waiting.add(new Job(new BookCopy(instrumentId, byOrder), then));
-        startNext();
+    public Job copy(int instrumentId, boolean byOrder, Consumer<BookCopy> then) {
+        return new Job(new BookCopy(instrumentId, byOrder), then);
     }
 
     public void onFeed(int instrumentId, DirectBuffer message, int offset, int length) {
@@ -43,25 +50,58 @@ public final class BookCopies {
         running.clear();
     }
 
-    private void startNext() {
-        if (running.size() < MAX_RUNNING && !waiting.isEmpty()) {
-            Job job = waiting.remove();
-            running.add(job);
-            job.askForNextRange();
+    private void startMore() {
+        for (Integer owner; running.size() < MAX_RUNNING && (owner = nextOwner()) != null; ) {
+            Queue<Job> jobs = waiting.remove(owner);
+            jobs.remove().start(owner);
+            if (!jobs.isEmpty()) {
+                waiting.put(owner, jobs);
+            }
         }
     }
 
-    private final class Job implements Asker {
-        final BookCopy copy;
-        final Consumer<BookCopy> then;
+    private Integer nextOwner() {
+        for (int owner : waiting.keySet()) {
+            if (running.stream().filter(job -> job.startedFor == owner).count() < MAX_RUNNING_PER_OWNER) {
+                return owner;
+            }
+        }
+        return null;
+    }
 
-        Job(BookCopy copy, Consumer<BookCopy> then) {
+    public final class Job implements Asker {
+        private final Consumer<BookCopy> then;
+
+        /** Null once it is over. */
+        private BookCopy copy;
+
+        private boolean started;
+        private int startedFor;
+        private int waiters;
+
+        private Job(BookCopy copy, Consumer<BookCopy> then) {
             this.copy = copy;
             this.then = then;
         }
 
-        void askForNextRange() {
-            replicas.ask(BookRange.TOPIC, copy.nextRange().encode(), this);
+        /** Each call must be undone by {@link #leave}. Once the last has been, the job is over. */
+        public void join(int owner) {
+            waiters++;
+            if (!started) {
+                waiting.computeIfAbsent(owner, absent -> new ArrayDeque<>()).add(this);
+                startMore();
+            }
+        }
+
+        public void leave(int owner) {
+            Queue<Job> jobs = waiting.get(owner);
+            if (jobs != null && jobs.remove(this) && jobs.isEmpty()) {
+                waiting.remove(owner);
+            }
+            if (--waiters == 0 && running.remove(this)) {
+                copy = null;
+                startMore();
+            }
         }
 
         @Override
@@ -77,10 +117,24 @@ public final class BookCopies {
             if (copy.add(BookRange.Contents.decode(answer, offset, length))) {
                 running.remove(this);
                 then.accept(copy);
-                startNext();
+                copy = null;
+                startMore();
             } else {
                 askForNextRange();
             }
+        }
+
+        private void start(int owner) {
+            if (!started) {
+                started = true;
+                startedFor = owner;
+                running.add(this);
+                askForNextRange();
+            }
+        }
+
+        private void askForNextRange() {
+            replicas.ask(BookRange.TOPIC, copy.nextRange().encode(), this);
         }
     }
 }

@@ -32,7 +32,6 @@ public final class BookCopy {
     private final IntArrayList feedOffsets = new IntArrayList();
     private int feedBytes;
     private UnsafeBuffer state;
-    private boolean tooLarge;
 
     BookCopy(int instrumentId, boolean byOrder) {
         this.instrumentId = instrumentId;
@@ -46,18 +45,18 @@ public final class BookCopy {
     }
 
     BookRange nextRange() {
-        return new BookRange(instrumentId, unfinished().side, unfinished().copiedThroughPrice(), byOrder);
+        return new BookRange(instrumentId, unfinished().side, unfinished().copiedThroughPrice(), unfinished().joinedAfter(), byOrder);
     }
 
     /** Returns whether that was the last. An answer comes after all output that it reflects, and between records. */
     boolean add(BookRange.Contents range) {
         state = range.state();
-        tooLarge = range.throughPrice() == BookRange.TOO_LARGE;
         unfinished().add(range, number());
         if (asks.complete()) {
             catchUp();
         }
-        return asks.complete() || tooLarge;
+        boolean unlisted = number() == 0 && feedOffsets.isEmpty();
+        return asks.complete() || unlisted;
     }
 
     /** The last feed message that the copy reflects; 0 if the instrument is not listed. */
@@ -68,10 +67,6 @@ public final class BookCopy {
     /** It begins with the fields of an {@code InstrumentUpdate}, with no header. */
     public DirectBuffer state() {
         return state;
-    }
-
-    boolean isTooLarge() {
-        return tooLarge;
     }
 
     /** Bids, then asks, each best first. */

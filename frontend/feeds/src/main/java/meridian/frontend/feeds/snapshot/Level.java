@@ -1,5 +1,8 @@
 package meridian.frontend.feeds.snapshot;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Arrays;
 import meridian.protocol.sbe.Side;
 
@@ -13,6 +16,9 @@ final class Level {
     private long[] queue = new long[2];
 
     private int places;
+
+    /** For each part but the last of a level that came in parts: the feed's number when it was read, and the places so far. */
+    private NavigableMap<Long, Integer> parts;
 
     Level(Side side, long price) {
         this.side = side;
@@ -48,12 +54,34 @@ final class Level {
         total += quantity;
     }
 
-    /** From the back: an order that has rejoined is there more than once, and only its last place counts. */
+    void endPart(long number) {
+        parts = parts == null ? new TreeMap<>() : parts;
+        parts.put(number, places);
+    }
+
+    /** For a change from before the last part was read. Unless the order rests in a part from before the change, a later part reflects it. */
+    void reduceInEarlierPart(long number, long orderId, long quantity) {
+        Map.Entry<Long, Integer> part = parts == null ? null : parts.lowerEntry(number);
+        int place = part == null ? -1 : lastPlace(orderId, part.getValue());
+        if (place >= 0 && quantity(place) > 0) {
+            reduce(place, orderId, quantity);
+        }
+    }
+
     void reduce(long orderId, long quantity) {
-        int place = places - 1;
+        reduce(lastPlace(orderId, places), orderId, quantity);
+    }
+
+    /** From the back: an order that has rejoined is there more than once, and only its last place counts. */
+    private int lastPlace(long orderId, int end) {
+        int place = end - 1;
         while (place >= 0 && orderId(place) != orderId) {
             place--;
         }
+        return place;
+    }
+
+    private void reduce(int place, long orderId, long quantity) {
         if (place < 0 || quantity(place) < quantity) {
             throw new IllegalStateException("the feed reduces more of order " + orderId + " than rests");
         }

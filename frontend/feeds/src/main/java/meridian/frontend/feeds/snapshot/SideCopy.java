@@ -18,6 +18,7 @@ final class SideCopy {
     private final NavigableMap<Long, Long> copiedAt;
 
     private long copiedThroughPrice;
+    private long joinedAfter;
     private boolean complete;
 
     SideCopy(Side side) {
@@ -35,6 +36,10 @@ final class SideCopy {
         return copiedThroughPrice;
     }
 
+    long joinedAfter() {
+        return joinedAfter;
+    }
+
     void add(BookRange.Contents range, long number) {
         long[] entries = range.entries();
         Level filling = null;
@@ -45,14 +50,22 @@ final class SideCopy {
             filling.add(entries[at], entries[at + 2]);
         }
         copiedThroughPrice = range.throughPrice();
-        complete = copiedThroughPrice == 0;
+        joinedAfter = range.joinedAfter();
+        complete = copiedThroughPrice == 0 && joinedAfter == 0;
+        if (joinedAfter != 0) {
+            filling.endPart(number);
+        }
         long worstPossible = side == Side.Buy ? 0 : Long.MAX_VALUE;
-        copiedAt.put(complete ? worstPossible : copiedThroughPrice, number);
+        copiedAt.putIfAbsent(complete ? worstPossible : copiedThroughPrice, number);
     }
 
-    /** For when the side is complete. A change from before its range was read is in that range already. */
+    /** For when the side is complete. A change from before its range was read is in that range already, but not in the earlier parts of a level. */
     void apply(BookOrderAddedDecoder change, boolean added, boolean byOrder) {
         if (change.number() <= copiedAt.ceilingEntry(change.price()).getValue()) {
+            Level inParts = added ? null : levels.get(change.price());
+            if (inParts != null) {
+                inParts.reduceInEarlierPart(change.number(), change.orderId(), change.quantity());
+            }
             return;
         }
         Level level = levelAt(change.price());

@@ -14,9 +14,8 @@ import meridian.protocol.soup.Packets;
  */
 public record Snapshot(long number, Packets packets, RefusalReason refusal) {
     static Snapshot of(BookCopy copy) {
-        if (copy.number() == 0 || copy.isTooLarge()) {
-            return new Snapshot(
-                    0, null, copy.number() == 0 ? RefusalReason.UnknownInstrument : RefusalReason.NotPermitted);
+        if (copy.number() == 0) {
+            return new Snapshot(0, null, RefusalReason.UnknownInstrument);
         }
         int[] entries = {0};
         copy.forEach((side, orderId, price, quantity) -> entries[0]++);
