@@ -1,5 +1,7 @@
 package meridian.frontend.clearing;
 
+import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.Fix;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -52,7 +54,7 @@ public final class Clearing extends FrontEnd {
     private boolean awaitsNotations;
 
     public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
-        super(new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Firm.MAX_CONNECTIONS), network);
+        super(new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Firm.MAX_CONNECTIONS), network, heartbeat());
         this.ingress = ingress;
         delivered = new DeliveryReport(replicas(), clock().nanoTime());
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
@@ -146,6 +148,11 @@ public final class Clearing extends FrontEnd {
             });
         }
         return notation;
+    }
+
+    private static DirectBuffer heartbeat() {
+        FixWriter writer = new FixWriter(Fix.VENUE, Fix.VENUE).begin(Fix.HEARTBEAT, 1, 0);
+        return new UnsafeBuffer(writer.finish(), writer.offset(), writer.length());
     }
 
     private boolean hasRoomInSequence() {

@@ -148,7 +148,7 @@ final class FixSession extends ClientConnection {
     }
 
     private FixWriter refusalOf(String reason) {
-        return new FixWriter(Fix.VENUE, logon.compId())
+        return new FixWriter(Fix.VENUE, logon == null ? Fix.VENUE : logon.compId())
                 .begin(Fix.REJECT, Fix.NO_NUMBER, clearing.replicas().venueNanos())
                 .integer(Tag.REF_SEQ_NUM, lastReceived)
                 .text(Tag.TEXT, reason);
@@ -181,7 +181,10 @@ final class FixSession extends ClientConnection {
         boolean isNew = number > lastReceived;
         long expected = lastReceived + 1;
         lastReceived = Math.max(lastReceived, number);
-        if (logon == null) {
+        if (logon == null && message.type() == Fix.HEARTBEAT) {
+            send(refusalOf(isAvailable() ? "available" : "unavailable"));
+            close();
+        } else if (logon == null) {
             logon = Logon.read(message);
             logIn(message.text(Tag.USERNAME), message.text(Tag.PASSWORD));
         } else if (!loggedIn()) {

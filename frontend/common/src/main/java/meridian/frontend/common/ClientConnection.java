@@ -80,9 +80,9 @@ public abstract class ClientConnection {
         close();
     }
 
-    /** It has changed, or is not prompt for a new connection. A client that cannot ask the other front ends may have to try them. */
-    protected void onSupply(Supply supply) {
-        if (supply.mayBeOwn) {
+    /** The supply has changed, or is not prompt at a login. A client that cannot ask the other front ends may have to try them. */
+    protected void onSupply(Supply supply, boolean anotherMayBeBetter) {
+        if (anotherMayBeBetter) {
             sendAway();
         }
     }
@@ -159,6 +159,9 @@ public abstract class ClientConnection {
         login = new Login(this, frontEnd, username, password);
         frontEnd.connections.onClaim(this);
         login.poll();
+        if (frontEnd.supply() != Supply.PROMPT) {
+            onSupplyChanged();
+        }
     }
 
     /** Null until the client has asked to log in. */
@@ -187,8 +190,9 @@ public abstract class ClientConnection {
         login.checkAgain();
     }
 
-    protected final Supply supply() {
-        return frontEnd.supply();
+    /** What to answer a scout. */
+    protected final boolean isAvailable() {
+        return frontEnd.isAvailable();
     }
 
     protected final void sendAway() {
@@ -222,6 +226,12 @@ public abstract class ClientConnection {
 
     protected final long nanosSinceSent(long nowNanos) {
         return unflushed ? 0 : nowNanos - sentAtNanos;
+    }
+
+    final void onSupplyChanged() {
+        if (login != null) {
+            onSupply(frontEnd.supply(), frontEnd.anotherMayBeBetter());
+        }
     }
 
     final void onAccessChanging(int sessionId) {

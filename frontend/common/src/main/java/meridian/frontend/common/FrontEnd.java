@@ -27,6 +27,7 @@ public abstract class FrontEnd implements Duty {
 
     private final ReplicaPair replicas;
     private final SupplyWatch watch;
+    private final OtherFrontEnds others;
     private final AutoCloseable listener;
     private final AccessChangingDecoder accessChanging = new AccessChangingDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -35,13 +36,21 @@ public abstract class FrontEnd implements Duty {
     /** Null until it has first been prompt. */
     private Supply supply;
 
-    /** No callback comes before the network is first polled. */
+    private boolean anotherMayBeBetter;
+    private boolean inDoubt;
+
+    /**
+     * No callback comes before the network is first polled.
+     *
+     * @param heartbeat in the clients' protocol; in place of a login it asks a front end whether it is available
+     */
     @SuppressWarnings("this-escape")
-    protected FrontEnd(ClientPort port, Network network) {
+    protected FrontEnd(ClientPort port, Network network, DirectBuffer heartbeat) {
         this.port = port;
         long nowNanos = clock().nanoTime();
         replicas = new ReplicaPair(port.node, network, port.role.behind(), port.add(this), port.delivery, new Output());
         watch = new SupplyWatch(replicas, port.node.cluster().nodes(port.role.behind()).size(), nowNanos);
+        others = new OtherFrontEnds(port, network, heartbeat);
         logins = new Logins(nowNanos);
         replays = new Replays(replicas, nowNanos);
         listener = network.listenWithOthers(port.node.config().serviceAddress(port.role), port.wire, new Sockets());
@@ -77,16 +86,10 @@ public abstract class FrontEnd implements Duty {
     public final int doWork(long nowNanos) {
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
         Supply found = watch.judge(nowNanos);
-        if (found != supply && (supply != null || found == Supply.PROMPT)) {
-            if (serving) {
-                port.node.admin().event("stopped_serving", replicas.position(), port.role.label() + ": " + found.trouble);
-            }
-            boolean isNews = serving || found == Supply.PROMPT || found.mayBeOwn != supply.mayBeOwn;
-            supply = found;
-            serving = found == Supply.PROMPT;
-            if (isNews) {
-                connections.forEach(client -> client.onSupply(found));
-            }
+        if (supply != null || found == Supply.PROMPT) {
+            inDoubt = found.mayBeOwn || watch.hasDoubts(nowNanos);
+            others.poll(nowNanos, inDoubt);
+            onSupply(found, found.mayBeOwn && others.oneMayBeBetter());
         }
         int work = poll(nowNanos) + connections.poll(nowNanos) + logins.poll(nowNanos) + replays.poll(nowNanos);
         replicas.poll(nowNanos);
@@ -103,6 +106,7 @@ public abstract class FrontEnd implements Duty {
         serving = false;
         CloseHelper.close(listener);
         connections.forEach(ClientConnection::close);
+        others.close();
         replicas.close();
     }
 
@@ -113,6 +117,29 @@ public abstract class FrontEnd implements Duty {
 
     final Supply supply() {
         return supply;
+    }
+
+    /** Sooner than it tells its own clients, or of two front ends with the same trouble the first would send its clients to the second. */
+    final boolean isAvailable() {
+        return serving && !inDoubt;
+    }
+
+    final boolean anotherMayBeBetter() {
+        return anotherMayBeBetter;
+    }
+
+    private void onSupply(Supply found, boolean mayDoBetter) {
+        boolean prompt = found == Supply.PROMPT;
+        if (serving && !prompt) {
+            port.node.admin().event("stopped_serving", replicas.position(), port.role.label() + ": " + found.trouble);
+        }
+        boolean isNews = serving != prompt || mayDoBetter != anotherMayBeBetter;
+        supply = found;
+        anotherMayBeBetter = mayDoBetter;
+        if (isNews) {
+            serving = prompt;
+            connections.forEach(ClientConnection::onSupplyChanged);
+        }
     }
 
     private void dropAll() {
@@ -154,9 +181,6 @@ public abstract class FrontEnd implements Duty {
             ClientConnection connection = accept(link);
             link.attach(connection);
             connections.add(connection);
-            if (!serving) {
-                connection.onSupply(supply);
-            }
         }
 
         @Override

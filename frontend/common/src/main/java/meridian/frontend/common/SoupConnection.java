@@ -22,14 +22,18 @@ import org.agrona.sbe.MessageDecoderFlyweight;
  * start at 1 on every connection and mean nothing here.
  */
 public abstract class SoupConnection extends ClientConnection {
+    public static final DirectBuffer CLIENT_HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
+
     private static final int MAX_REQUEST_BYTES = 256;
     private static final int MAX_WAITING_REQUESTS = 2048;
     private static final int REQUESTS_PER_CYCLE = 16;
 
-    /** For trouble that is most likely everybody's: 10,000 clients then make fewer connections than a thread accepts. */
+    /** For trouble that is everybody's, as far as this front end can tell: 10,000 clients then make fewer connections than a thread accepts. */
     private static final int SCOUTING_PACE_MILLIS = 5_000;
 
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
+    private static final DirectBuffer AVAILABLE = new Notice(Notice.Code.AVAILABLE, 0, "up to date").encode();
+    private static final DirectBuffer UNAVAILABLE = new Notice(Notice.Code.UNAVAILABLE, 0, "not up to date").encode();
     private static final DirectBuffer REJECTED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
     private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
     private static final DirectBuffer ACCEPTED = new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode();
@@ -71,11 +75,8 @@ public abstract class SoupConnection extends ClientConnection {
                 LoginRequest login = LoginRequest.decode(frame, offset, length);
                 scouting = login.session().equals(LoginRequest.SCOUTING);
                 logIn(login.username(), login.password());
-                if (supply() != Supply.PROMPT) {
-                    onSupply(supply());
-                }
             } else if (type == Soup.CLIENT_HEARTBEAT && claim() == null) {
-                tell(supply());
+                sendPacket(isAvailable() ? AVAILABLE : UNAVAILABLE);
                 serveSoon();
             } else if (type == Soup.UNSEQUENCED_DATA && loggedIn()) {
                 enqueue(frame, offset + 1, length - 1);
@@ -109,14 +110,14 @@ public abstract class SoupConnection extends ClientConnection {
     }
 
     @Override
-    protected final void onSupply(Supply supply) {
-        if (claim() == null) {
-            return;
-        }
-        if (supply.mayBeOwn && !scouting) {
+    protected final void onSupply(Supply supply, boolean anotherMayBeBetter) {
+        if (anotherMayBeBetter && !scouting) {
             sendAway();
+        } else if (supply == Supply.PROMPT) {
+            sendPacket(AVAILABLE);
         } else {
-            tell(supply);
+            int paceMillis = anotherMayBeBetter ? 0 : SCOUTING_PACE_MILLIS;
+            sendPacket(new Notice(Notice.Code.UNAVAILABLE, paceMillis, supply.trouble).encode());
         }
     }
 
@@ -149,13 +150,6 @@ public abstract class SoupConnection extends ClientConnection {
         } else {
             reject(Notice.Code.TRY_AGAIN, whyNoPlace, NOT_AVAILABLE);
         }
-    }
-
-    private void tell(Supply supply) {
-        Notice notice = supply == Supply.PROMPT
-                ? new Notice(Notice.Code.AVAILABLE, 0, "this front end is up to date")
-                : new Notice(Notice.Code.UNAVAILABLE, supply.mayBeOwn ? 0 : SCOUTING_PACE_MILLIS, supply.trouble);
-        sendPacket(notice.encode());
     }
 
     private void reject(Notice.Code code, String reason, DirectBuffer rejection) {

@@ -76,6 +76,12 @@ final class SupplyWatch implements Asker {
         return hearsMost(nowNanos) ? Supply.BEHIND : Supply.CUT_OFF;
     }
 
+    /** Half way to trouble that may be its own, so that the other front ends have been asked by then. */
+    boolean hasDoubts(long nowNanos) {
+        return replicas.roundTripNanos(nowNanos) > MAX_ROUND_TRIP_NANOS / 2
+                || (replicas.stalledNanos(nowNanos) > MAX_STALLED_NANOS / 2 && !hearsMost(nowNanos));
+    }
+
     private boolean hearsMost(long nowNanos) {
         int heard = 0;
         for (var times = promptAtNanos.values().iterator(); times.hasNext(); ) {

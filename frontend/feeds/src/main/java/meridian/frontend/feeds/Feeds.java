@@ -1,5 +1,6 @@
 package meridian.frontend.feeds;
 
+import meridian.frontend.common.SoupConnection;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -47,7 +48,7 @@ public final class Feeds extends FrontEnd {
 
     /** @param snapshotBudgetBytes how much slow readers may hold of snapshots that are no longer the newest */
     public Feeds(ClientPort port, Network network, long snapshotBudgetBytes) {
-        super(port, network);
+        super(port, network, SoupConnection.CLIENT_HEARTBEAT);
         copies = new BookCopies(replicas());
         snapshots = new Snapshots(copies, clock(), snapshotBudgetBytes);
         conflation = new Conflation(copies);

@@ -1,5 +1,6 @@
 package meridian.frontend.queries;
 
+import meridian.frontend.common.SoupConnection;
 import meridian.delivery.DeliveryStatus;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.ClientPort;
@@ -16,7 +17,7 @@ public final class QueryFrontEnd extends FrontEnd {
     private static final int MAX_PER_ACCOUNT = 16;
 
     public QueryFrontEnd(Node node, Network network, DeliveryStatus delivery) {
-        super(new ClientPort(node, NodeRole.QUERIES, Wire.SOUP, delivery, MAX_CLIENTS, MAX_PER_ACCOUNT), network);
+        super(new ClientPort(node, NodeRole.QUERIES, Wire.SOUP, delivery, MAX_CLIENTS, MAX_PER_ACCOUNT), network, SoupConnection.CLIENT_HEARTBEAT);
     }
 
     public static void start(Node node, DeliveryStatus delivery) {

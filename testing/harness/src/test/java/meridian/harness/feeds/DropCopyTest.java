@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static meridian.harness.feeds.Listings.MID;
@@ -220,6 +221,31 @@ class DropCopyTest {
                 .expect("9 A", "8 8 again repeat 1-1", "9 4 again 10");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
                 .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "F3: engines send a Reject only once", withExceptions = AssertionError.class)
+    void aRejectThatIsLostWithItsFrontEndStillCounts() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2));
+        venue.runUntil("the report", () -> firm.heard.contains("2 8 again 2-2"));
+        firm.reject(2, Fix.BAD_SENDING_TIME);
+        venue.restartFrontEnds();
+
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 4))
+                .expectOnlyReports("4 8 again repeat 2-2");
+    }
+
+    @Test
+    void aFirmIsSentAwayOnlyIfAnotherFrontEndMayBeBetter() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        firm.expect("3 A");
+        venue.frontEnds.forEach(frontEnd -> frontEnd.network.bytesPerStep = 0);
+        venue.run(4_000);
+        firm.expect();
+
+        venue.frontEnds.get(1).network.bytesPerStep = Integer.MAX_VALUE;
+        venue.run(1_000);
+        assertThat(firm.heard).containsExactly("closed");
     }
 
     @Test

@@ -89,6 +89,20 @@ class MovingTest {
     }
 
     @Test
+    void butNotWhileAllTheOthersAreCutOffToo() {
+        PlainClient plain = new PlainClient();
+        venue.frontEnds.forEach(frontEnd -> frontEnd.network.bytesPerStep = 0);
+        venue.run(4_000);
+        assertThat(plain.notices).containsExactly(Notice.Code.UNAVAILABLE);
+
+        venue.frontEnds.stream()
+                .filter(frontEnd -> frontEnd != first)
+                .forEach(frontEnd -> frontEnd.network.bytesPerStep = Integer.MAX_VALUE);
+        venue.run(1_000);
+        assertThat(plain.notices).containsExactly(Notice.Code.UNAVAILABLE, Notice.Code.CUT_OFF);
+    }
+
+    @Test
     void aFrozenFrontEndCostsLessThanASecond() {
         first.frozen = true;
         long frozenNanos = venue.nanoTime();

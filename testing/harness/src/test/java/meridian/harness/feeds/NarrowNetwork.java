@@ -33,6 +33,9 @@ final class NarrowNetwork implements Network {
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        if (wire != Wire.PEER) {
+            return network.connect(address, wire, handler);
+        }
         return network.connect(address, wire, new LinkHandler() {
             @Override
             public void onOpen(Link link) {

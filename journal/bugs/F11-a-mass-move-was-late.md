@@ -1,0 +1,23 @@
+# F11, K33: The subscribers of a lost front end were more than 2 s behind
+
+Status: fixed.
+
+## How it showed
+
+`audience-faults.toml` failed when a front end was paused.
+
+## Cause
+
+The library waited 1,250 ms before it moved, and gave up each new attempt after as long, however busy the front end was. Only 16 sockets were accepted in a cycle.
+
+## Fix
+
+The library scouts after 700 ms. A front end sends heartbeats while a login waits, and an attempt is left only for a front end that has answered. `DropCopyClient` doubles its patience for Logons in a row. Clients' ports accept 256 sockets in a cycle (O3).
+
+## Test
+
+`MovingTest.aFrozenFrontEndCostsLessThanASecond`, `aLoginThatTakesLongIsNotAbandoned` and `aPauseOfAllFrontEndsMovesNobody`, which failed before. F11RESULT
+
+## Cost
+
+One more round trip in a move.
