@@ -533,10 +533,12 @@ class MarketDataTest {
         }
     }
 
+    /** The end can move meanwhile, since ticks finish a large mass cancel. */
     private void awaitEnd(Subscriber listener, int instrumentId) {
         LocalBook book = listener.book(instrumentId);
-        long last = venue.core.lastNumber(Channel.FEED, instrumentId);
-        venue.runUntil("number " + last, () -> book.complete() && book.number() == last);
+        venue.runUntil(
+                "the feed's last number",
+                () -> book.complete() && book.number() == venue.core.lastNumber(Channel.FEED, instrumentId));
     }
 
     private void assertMatchesCore(LocalBook book, BookView view) {
