@@ -8,15 +8,15 @@ Status: fixed.
 
 ## Cause
 
-The library waited 1,250 ms before it moved, and gave up each new attempt after as long, however busy the front end was. Only 16 sockets were accepted in a cycle.
+The library waited 1,250 ms before it moved, and gave up each new attempt after as long, however busy the front end was. Only 16 sockets were accepted in a cycle. With room for only 1,024 connections that had not logged in, a crowd displaced itself.
 
 ## Fix
 
-The library scouts after 700 ms. A front end sends heartbeats while a login waits, and an attempt is left only for a front end that has answered. `DropCopyClient` doubles its patience for Logons in a row. Clients' ports accept 256 sockets in a cycle (O3).
+The library scouts after 700 ms. A front end sends heartbeats while a login waits, and an attempt is left only for a front end that has answered. `DropCopyClient` doubles its patience for Logons in a row. Clients' ports accept 256 sockets in a cycle (O3). The port for market data has room for 4,096 newcomers, and addresses take turns at logging in.
 
 ## Test
 
-`MovingTest.aFrozenFrontEndCostsLessThanASecond`, `aLoginThatTakesLongIsNotAbandoned` and `aPauseOfAllFrontEndsMovesNobody`, which failed before. F11RESULT
+`MovingTest.aFrozenFrontEndCostsLessThanASecond`, `aLoginThatTakesLongIsNotAbandoned` and `aPauseOfAllFrontEndsMovesNobody`, which failed before. So did `StrangersTest.theSubscribersOfALostFrontEndDoNotDisplaceEachOther`. `idleSocketsDisplaceOnlyEachOther` pinned the old room, and now pins the new one as closely.
 
 ## Cost
 

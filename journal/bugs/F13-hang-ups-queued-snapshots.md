@@ -12,7 +12,7 @@ Copies were made in the order asked for, whether or not anybody still wanted the
 
 ## Fix
 
-A copy lasts only while somebody waits for it. Accounts take turns, with at most four copies each under way. An instrument that is not listed costs one look, not two.
+A copy lasts only while somebody waits for it. Accounts take turns, with at most four copies of orders, or 24 of levels, under way for each. An instrument that is not listed costs one look, not two.
 
 ## Test
 

@@ -1,10 +1,10 @@
 package meridian.delivery;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import meridian.platform.Clock;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;

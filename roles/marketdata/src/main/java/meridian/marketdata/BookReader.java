@@ -1,12 +1,12 @@
 package meridian.marketdata;
 
-import meridian.protocol.sbe.Side;
 import java.util.List;
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
 import meridian.core.view.LevelView;
 import meridian.delivery.topics.BookRange;
 import meridian.protocol.Channel;
+import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.SnapshotStartEncoder;
 import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,7 +32,8 @@ final class BookReader {
         UnsafeBuffer state = state(core, range.instrumentId());
         long[] entries = reader.entries.toLongArray();
         return reader.unfinished
-                ? new BookRange.Contents(state, entries[entries.length - 2] - tick(core, range), reader.lastJoined, entries)
+                ? new BookRange.Contents(
+                        state, entries[entries.length - 2] - tick(core, range), reader.lastJoined, entries)
                 : new BookRange.Contents(state, throughPrice, 0, entries);
     }
 

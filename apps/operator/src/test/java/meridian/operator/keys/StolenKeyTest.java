@@ -229,7 +229,7 @@ class StolenKeyTest {
                 ask(
                         replica.serviceAddress(NodeRole.MARKETDATA),
                         BookRange.TOPIC,
-                        new BookRange(1, side, number, true).encode());
+                        new BookRange(1, side, number, 0, true).encode());
             }
             for (int limit : new int[] {Integer.MIN_VALUE, 0, Integer.MAX_VALUE}) {
                 UnsafeBuffer replay = new UnsafeBuffer(new byte[16]);

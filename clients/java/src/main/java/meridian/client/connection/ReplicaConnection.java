@@ -1,9 +1,7 @@
 package meridian.client.connection;
 
-import meridian.protocol.soup.OrderEntry;
-import meridian.protocol.soup.Notice;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -13,6 +11,8 @@ import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
 
 /** Keeps a connection to one of a role's replicas, and moves to the next when it closes. One that falls silent or says that it is
@@ -78,7 +78,9 @@ public abstract class ReplicaConnection implements Duty {
         connectAtNanos = clock.nanoTime();
         cycleAtNanos = connectAtNanos;
         backoff = new Backoff(connectAtNanos * 31 + sessionId);
-        search = wire == Wire.SOUP ? new Search(network, rota, replicas.size(), backoff, this::onScoutsAnswer, handler) : null;
+        search = wire == Wire.SOUP
+                ? new Search(network, rota, replicas.size(), backoff, this::onScoutsAnswer, handler)
+                : null;
     }
 
     protected abstract void sendLogin();

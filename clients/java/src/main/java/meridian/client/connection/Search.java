@@ -45,7 +45,13 @@ final class Search {
     private long paceNanos;
     private long nextAtNanos;
 
-    Search(ClientNetwork network, ServerRota rota, int frontEnds, Backoff backoff, Finder finder, LinkHandler successor) {
+    Search(
+            ClientNetwork network,
+            ServerRota rota,
+            int frontEnds,
+            Backoff backoff,
+            Finder finder,
+            LinkHandler successor) {
         this.network = network;
         this.rota = rota;
         this.frontEnds = frontEnds;

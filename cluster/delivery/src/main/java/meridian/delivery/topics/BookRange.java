@@ -1,8 +1,8 @@
 package meridian.delivery.topics;
 
-import meridian.platform.Miniature;
 import java.util.Arrays;
 import meridian.delivery.Question;
+import meridian.platform.Miniature;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.SnapshotStartEncoder;
 import org.agrona.DirectBuffer;
@@ -47,7 +47,11 @@ public record BookRange(int instrumentId, Side side, long behindPrice, long join
             state.putBytes(0, answer, offset, STATE_BYTES);
             long[] entries = new long[(length - ENTRIES) / Long.BYTES];
             Arrays.setAll(entries, index -> answer.getLong(offset + ENTRIES + index * Long.BYTES));
-            return new Contents(state, answer.getLong(offset + STATE_BYTES), answer.getLong(offset + STATE_BYTES + Long.BYTES), entries);
+            return new Contents(
+                    state,
+                    answer.getLong(offset + STATE_BYTES),
+                    answer.getLong(offset + STATE_BYTES + Long.BYTES),
+                    entries);
         }
 
         public DirectBuffer encode() {
@@ -68,7 +72,11 @@ public record BookRange(int instrumentId, Side side, long behindPrice, long join
             throw new IllegalArgumentException("no book has the price " + body.getLong(BEHIND_PRICE));
         }
         return new BookRange(
-                body.getInt(0), Side.get(body.getByte(SIDE)), body.getLong(BEHIND_PRICE), body.getLong(JOINED_AFTER), body.getByte(BY_ORDER) != 0);
+                body.getInt(0),
+                Side.get(body.getByte(SIDE)),
+                body.getLong(BEHIND_PRICE),
+                body.getLong(JOINED_AFTER),
+                body.getByte(BY_ORDER) != 0);
     }
 
     public DirectBuffer encode() {

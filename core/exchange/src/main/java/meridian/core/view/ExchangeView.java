@@ -265,7 +265,7 @@ public abstract class ExchangeView {
                         order.price(),
                         order.shown(),
                         order.open(),
- order.joined())));
+                        order.joined())));
     }
 
     /** The best levels of one side of a book, best first. */

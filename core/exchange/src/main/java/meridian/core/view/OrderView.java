@@ -4,4 +4,11 @@ import meridian.protocol.sbe.Side;
 
 /** @param joinedAtFeedNumber it rises along a queue */
 public record OrderView(
-        long orderId, int sessionId, long orderRef, Side side, long price, long shownQuantity, long openQuantity, long joinedAtFeedNumber) {}
+        long orderId,
+        int sessionId,
+        long orderRef,
+        Side side,
+        long price,
+        long shownQuantity,
+        long openQuantity,
+        long joinedAtFeedNumber) {}

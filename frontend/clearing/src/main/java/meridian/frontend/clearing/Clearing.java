@@ -1,7 +1,5 @@
 package meridian.frontend.clearing;
 
-import meridian.protocol.fix.FixWriter;
-import meridian.protocol.fix.Fix;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -22,6 +20,8 @@ import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.fix.ExecutionReport.Notation;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixWriter;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.stream.ingress.Ingress;
@@ -54,7 +54,10 @@ public final class Clearing extends FrontEnd {
     private boolean awaitsNotations;
 
     public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
-        super(new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Firm.MAX_CONNECTIONS), network, heartbeat());
+        super(
+                new ClientPort(node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_CLIENTS, Firm.MAX_CONNECTIONS),
+                network,
+                heartbeat());
         this.ingress = ingress;
         delivered = new DeliveryReport(replicas(), clock().nanoTime());
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;

@@ -1,8 +1,9 @@
 package meridian.frontend.clearing;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.DAYS;
+
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.fix.FixMessage;
@@ -13,7 +14,13 @@ import meridian.protocol.fix.Tag;
  *
  * @param nextExpected 0 if it has not said
  */
-record Logon(String compId, long heartbeatSeconds, boolean resets, boolean lifelong, long nextExpected, long sentEpochSecond) {
+record Logon(
+        String compId,
+        long heartbeatSeconds,
+        boolean resets,
+        boolean lifelong,
+        long nextExpected,
+        long sentEpochSecond) {
     private static final int MAX_HEARTBEAT_SECONDS = 3600;
     private static final int MAX_IDENTIFIER_LENGTH = 64;
     private static final long CLOSE_SECONDS = 10;
@@ -29,7 +36,7 @@ record Logon(String compId, long heartbeatSeconds, boolean resets, boolean lifel
                 logon.flag(Tag.RESET_SEQ_NUM_FLAG),
                 logon.has(Tag.TARGET_SUB_ID) && Fix.LIFELONG.equals(logon.text(Tag.TARGET_SUB_ID)),
                 logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) ? logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0,
- logon.epochSecond(Tag.SENDING_TIME));
+                logon.epochSecond(Tag.SENDING_TIME));
     }
 
     static String identifier(FixMessage message, int tag) {

@@ -280,10 +280,14 @@ public abstract class ClientConnection {
         paceReading(nowNanos);
         if (nowNanos - hadRoomAtNanos > MAX_BACKED_UP_NANOS && link.isOpen()) {
             dropAsTooSlow();
-        } else if (!loggedIn() && nowNanos - openedAtNanos > LOGIN_TIMEOUT_NANOS) {
+        } else if (isLateToLogIn(nowNanos)) {
             drop(Notice.Code.TIMED_OUT, "not logged in in time");
         }
         return work;
+    }
+
+    final boolean isLateToLogIn(long nowNanos) {
+        return !loggedIn() && nowNanos - openedAtNanos > LOGIN_TIMEOUT_NANOS;
     }
 
     final void end() {

@@ -19,9 +19,9 @@ public final class ClientPort {
     final NodeRole role;
     final Wire wire;
     final DeliveryStatus delivery;
+    final int maxClients;
     final Guesses guesses = new Guesses();
 
-    private final int maxClients;
     private final int maxPerAccount;
     private final Int2IntCounterMap placesByOwner = new Int2IntCounterMap(0);
     private final List<FrontEnd> threads = new CopyOnWriteArrayList<>();

@@ -4,17 +4,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import meridian.platform.net.Groups;
 import meridian.protocol.soup.Notice;
 
 /** One thread's connections. Those with something to do are served in turn; the others are only visited for their timers. */
 final class Connections {
-    private static final int MAX_STRANGERS = 1_024;
+    /** There must be room for the clients of a front end that has died, who come all at once. */
+    private static final int MOST_STRANGERS = 4_096;
 
-    /** Only 16 sockets are accepted between cycles, so long ones would keep out the clients of a front end that has died. */
+    private static final int FEWEST_STRANGERS = 1_024;
+
+    /** Only so many sockets are accepted between cycles, so long ones would keep out the clients of a front end that has died. */
     private static final int SERVED_PER_CYCLE = 48;
 
     /** On a thread that is short of processor time a round then takes longer, instead of crowding out everything else. */
@@ -28,18 +33,28 @@ final class Connections {
     private final List<ClientConnection> all = new ArrayList<>();
     private final Queue<ClientConnection> due = new ArrayDeque<>();
     private final Groups<Group, ClientConnection> strangers = new Groups<>();
+
+    /** Strangers, oldest first. A round of visits to thousands would find their timeouts late. */
+    private final Set<ClientConnection> byAge = new LinkedHashSet<>();
+
+    private final int maxStrangers;
     private long roundStartedNanos;
     private int roundSize;
     private int unvisited;
 
+    Connections(int maxClients) {
+        maxStrangers = Math.max(FEWEST_STRANGERS, Math.min(maxClients, MOST_STRANGERS));
+    }
+
     /** When there are too many strangers an old one makes way, from the address that has the most, so a flood displaces only itself. */
     void add(ClientConnection connection) {
-        if (strangers.size() == MAX_STRANGERS) {
+        if (strangers.size() == maxStrangers) {
             ClientConnection oldest = strangers.oldestOfLargest();
             removeStranger(oldest);
             oldest.drop(Notice.Code.TRY_AGAIN, "too many connections from this address have not logged in");
         }
         strangers.add(new Group(connection.source, false), connection);
+        byAge.add(connection);
         connection.index = all.size();
         all.add(connection);
     }
@@ -51,6 +66,7 @@ final class Connections {
     }
 
     void removeStranger(ClientConnection connection) {
+        byAge.remove(connection);
         if (!strangers.remove(new Group(connection.source, true), connection)) {
             strangers.remove(new Group(connection.source, false), connection);
         }
@@ -87,7 +103,20 @@ final class Connections {
             connection.due = false;
             work += connection.poll(nowNanos);
         }
-        return work + visitSome(nowNanos);
+        return work + visitOverdueStrangers(nowNanos) + visitSome(nowNanos);
+    }
+
+    private int visitOverdueStrangers(long nowNanos) {
+        int visited = 0;
+        for (; visited < SERVED_PER_CYCLE && !byAge.isEmpty(); visited++) {
+            ClientConnection oldest = byAge.iterator().next();
+            if (!oldest.isLateToLogIn(nowNanos)) {
+                break;
+            }
+            byAge.remove(oldest);
+            oldest.poll(nowNanos);
+        }
+        return visited;
     }
 
     /** A round is spread over its interval, so that thousands of heartbeats do not hold up a feed. It goes backwards, since a removal moves the last connection forward. */

@@ -21,7 +21,7 @@ public abstract class FrontEnd implements Duty {
     private static final long IDLE_WAIT_NANOS = MILLISECONDS.toNanos(10);
 
     final ClientPort port;
-    final Connections connections = new Connections();
+    final Connections connections;
     final Logins logins;
     final Replays replays;
 
@@ -47,9 +47,11 @@ public abstract class FrontEnd implements Duty {
     @SuppressWarnings("this-escape")
     protected FrontEnd(ClientPort port, Network network, DirectBuffer heartbeat) {
         this.port = port;
+        connections = new Connections(port.maxClients);
         long nowNanos = clock().nanoTime();
         replicas = new ReplicaPair(port.node, network, port.role.behind(), port.add(this), port.delivery, new Output());
-        watch = new SupplyWatch(replicas, port.node.cluster().nodes(port.role.behind()).size(), nowNanos);
+        watch = new SupplyWatch(
+                replicas, port.node.cluster().nodes(port.role.behind()).size(), nowNanos);
         others = new OtherFrontEnds(port, network, heartbeat);
         logins = new Logins(nowNanos);
         replays = new Replays(replicas, nowNanos);

@@ -49,7 +49,7 @@ final class Login {
     void poll() {
         if (state == State.HELD && !mustWait()) {
             state = State.QUEUED;
-            frontEnd.logins.add(this);
+            frontEnd.logins.add(connection.source, this);
         }
     }
 

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
 import meridian.platform.Allowance;
 
@@ -12,15 +14,17 @@ final class Logins {
     private static final long COST_NANOS = MICROSECONDS.toNanos(100);
     private static final long BURST_NANOS = MILLISECONDS.toNanos(3);
 
-    private final Queue<Login> waiting = new ArrayDeque<>();
+    /** By address, in the order of their turns, so that a crowd or a flood from one holds up only itself. */
+    private final Map<Object, Queue<Login>> waiting = new LinkedHashMap<>();
+
     private final Allowance allowance;
 
     Logins(long nowNanos) {
         allowance = new Allowance(BURST_NANOS, nowNanos);
     }
 
-    void add(Login login) {
-        waiting.add(login);
+    void add(Object source, Login login) {
+        waiting.computeIfAbsent(source, absent -> new ArrayDeque<>()).add(login);
     }
 
     boolean anyWaiting() {
@@ -30,11 +34,21 @@ final class Logins {
     int poll(long nowNanos) {
         int asked = 0;
         while (!waiting.isEmpty() && allowance.isLeft(nowNanos)) {
-            if (waiting.remove().takeTurn()) {
+            if (next().takeTurn()) {
                 allowance.spend(COST_NANOS, nowNanos);
                 asked++;
             }
         }
         return asked;
+    }
+
+    private Login next() {
+        Object source = waiting.keySet().iterator().next();
+        Queue<Login> logins = waiting.remove(source);
+        Login next = logins.remove();
+        if (!logins.isEmpty()) {
+            waiting.put(source, logins);
+        }
+        return next;
     }
 }

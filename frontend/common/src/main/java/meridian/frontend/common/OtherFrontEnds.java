@@ -105,7 +105,8 @@ final class OtherFrontEnds {
         /** Both protocols answer in these words. */
         @Override
         public void onFrame(Link from, DirectBuffer frame, int offset, int length) {
-            boolean unavailable = frame.getStringWithoutLengthAscii(offset, length).contains("unavailable");
+            boolean unavailable =
+                    frame.getStringWithoutLengthAscii(offset, length).contains("unavailable");
             end(from, unavailable ? Answer.UNAVAILABLE : Answer.AVAILABLE);
         }
 

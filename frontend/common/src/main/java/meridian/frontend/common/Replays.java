@@ -1,11 +1,11 @@
 package meridian.frontend.common;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import meridian.delivery.Replay;
 import meridian.delivery.ReplicaPair;

@@ -1,17 +1,17 @@
 package meridian.frontend.common;
 
-import org.agrona.collections.Long2LongHashMap;
-import meridian.platform.NodeConfig;
-import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.Consumer;
 import meridian.delivery.Asker;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
 import meridian.delivery.ReplicaPair;
+import meridian.platform.NodeConfig;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Tells whether a thread's replicas keep it up to date, and if not, whether any other front end could be better off. */
 final class SupplyWatch implements Asker {

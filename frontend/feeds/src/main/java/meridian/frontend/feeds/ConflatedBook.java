@@ -1,10 +1,10 @@
 package meridian.frontend.feeds;
 
-import meridian.frontend.feeds.snapshot.BookCopies;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.ArrayList;
 import java.util.List;
+import meridian.frontend.feeds.snapshot.BookCopies;
 import meridian.frontend.feeds.snapshot.BookCopy;
 import meridian.frontend.feeds.snapshot.FeedMessage;
 import meridian.protocol.sbe.BookOrderAddedDecoder;

@@ -1,6 +1,5 @@
 package meridian.frontend.feeds;
 
-import meridian.frontend.common.SoupConnection;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,6 +9,7 @@ import meridian.delivery.DeliveryStatus;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
+import meridian.frontend.common.SoupConnection;
 import meridian.frontend.feeds.snapshot.BookCopies;
 import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.platform.Node;

@@ -1,8 +1,8 @@
 package meridian.frontend.feeds;
 
-import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
+import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.soup.Packets;
@@ -21,7 +21,8 @@ final class FullSubscription extends Subscription {
 
     private int snapshotSent;
 
-    FullSubscription(Subscriber subscriber, int instrumentId, Book book, BookView view, Snapshots.Claim snapshot, long from) {
+    FullSubscription(
+            Subscriber subscriber, int instrumentId, Book book, BookView view, Snapshots.Claim snapshot, long from) {
         super(subscriber, instrumentId);
         this.book = book;
         this.view = view;

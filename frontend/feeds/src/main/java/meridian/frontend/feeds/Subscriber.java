@@ -1,10 +1,10 @@
 package meridian.frontend.feeds;
 
-import meridian.frontend.feeds.snapshot.Snapshots;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.frontend.common.SoupConnection;
 import meridian.frontend.feeds.snapshot.Snapshot;
+import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.platform.net.Link;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;

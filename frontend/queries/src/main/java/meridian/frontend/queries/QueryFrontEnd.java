@@ -1,10 +1,10 @@
 package meridian.frontend.queries;
 
-import meridian.frontend.common.SoupConnection;
 import meridian.delivery.DeliveryStatus;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
+import meridian.frontend.common.SoupConnection;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
@@ -17,7 +17,10 @@ public final class QueryFrontEnd extends FrontEnd {
     private static final int MAX_PER_ACCOUNT = 16;
 
     public QueryFrontEnd(Node node, Network network, DeliveryStatus delivery) {
-        super(new ClientPort(node, NodeRole.QUERIES, Wire.SOUP, delivery, MAX_CLIENTS, MAX_PER_ACCOUNT), network, SoupConnection.CLIENT_HEARTBEAT);
+        super(
+                new ClientPort(node, NodeRole.QUERIES, Wire.SOUP, delivery, MAX_CLIENTS, MAX_PER_ACCOUNT),
+                network,
+                SoupConnection.CLIENT_HEARTBEAT);
     }
 
     public static void start(Node node, DeliveryStatus delivery) {

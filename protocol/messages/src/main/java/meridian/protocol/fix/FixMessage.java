@@ -95,7 +95,8 @@ public final class FixMessage {
     public long epochSecond(int tag) {
         try {
             return has(tag) && ends[tag] - starts[tag] >= SECOND_BYTES
-                    ? Instant.from(FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES))).getEpochSecond()
+                    ? Instant.from(FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES)))
+                            .getEpochSecond()
                     : 0;
         } catch (DateTimeException e) {
             return 0;

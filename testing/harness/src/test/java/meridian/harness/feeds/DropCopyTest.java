@@ -1,6 +1,5 @@
 package meridian.harness.feeds;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static meridian.harness.feeds.Listings.MID;
@@ -34,6 +33,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest {
     private static final int FIRM = 2;

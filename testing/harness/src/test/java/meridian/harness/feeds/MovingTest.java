@@ -164,7 +164,8 @@ class MovingTest {
         public void onFrame(Link from, DirectBuffer packet, int offset, int length) {
             switch (packet.getByte(offset)) {
                 case Soup.LOGIN_ACCEPTED -> accepted = true;
-                case Soup.DEBUG -> notices.add(Notice.decode(packet, offset, length).code());
+                case Soup.DEBUG ->
+                    notices.add(Notice.decode(packet, offset, length).code());
                 default -> send(Soup.packet(Soup.CLIENT_HEARTBEAT));
             }
         }

@@ -1,13 +1,11 @@
 package meridian.harness.feeds;
 
 import static meridian.harness.feeds.Listings.OPERATOR;
-import meridian.protocol.sbe.MessageHeaderDecoder;
-import meridian.protocol.sbe.SnapshotStartDecoder;
-import java.util.ArrayList;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,9 +17,11 @@ import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.AccountQueryEncoder;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ReferenceQueryEncoder;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.SnapshotStartDecoder;
 import meridian.protocol.sbe.SubscribeEncoder;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Soup;
@@ -67,9 +67,21 @@ class StrangersTest {
         venue.run(20);
 
         assertThat(List.of(trader, later)).allMatch(Caller::isAccepted);
-        assertThat(idle).filteredOn(Caller::isOpen).hasSizeBetween(1_000, 1_024);
+        assertThat(idle).filteredOn(Caller::isOpen).hasSizeBetween(4_072, 4_096);
         venue.run(5_100);
         assertThat(idle).noneMatch(Caller::isOpen);
+    }
+
+    @Test
+    void theSubscribersOfALostFrontEndDoNotDisplaceEachOther() {
+        IntStream.range(100, 200).forEach(id -> venue.openTrader(id, 0, 1));
+        venue.run(10);
+        List<Caller> crowd =
+                Stream.generate(() -> new Caller(HOME)).limit(2_500).toList();
+        crowd.stream().filter(Caller::isOpen).forEach(caller -> caller.logIn(100 + caller.number % 100, PASSWORD));
+        venue.run(400);
+
+        assertThat(crowd.stream().filter(Caller::isAccepted).count()).isEqualTo(2_500);
     }
 
     @Test
@@ -343,7 +355,8 @@ class StrangersTest {
             slow.forEach(reader -> reader.write(HEARTBEAT));
         }
         assertThat(slow).allMatch(caller -> caller.isOpen() && caller.snapshotNumber > 0);
-        assertThat(slow.stream().map(caller -> caller.snapshotNumber).distinct()).hasSize(3);
+        assertThat(slow.stream().map(caller -> caller.snapshotNumber).distinct())
+                .hasSize(3);
 
         for (int second = 0; second < 20; second++) {
             venue.run(1_000);

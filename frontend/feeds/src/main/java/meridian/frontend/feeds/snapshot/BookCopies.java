@@ -18,7 +18,10 @@ public final class BookCopies {
     private static final int MAX_RUNNING = 32;
 
     /** A replica reads books in the order asked, so these are what one account can put ahead of another's. */
-    private static final int MAX_RUNNING_PER_OWNER = 4;
+    private static final int MAX_RUNNING_PER_OWNER = 24;
+
+    /** A copy of orders counts as so many of levels, which is about what it costs a replica. */
+    private static final int WEIGHT_BY_ORDER = 6;
 
     private final ReplicaPair replicas;
 
@@ -62,7 +65,11 @@ public final class BookCopies {
 
     private Integer nextOwner() {
         for (int owner : waiting.keySet()) {
-            if (running.stream().filter(job -> job.startedFor == owner).count() < MAX_RUNNING_PER_OWNER) {
+            int weight = running.stream()
+                    .filter(job -> job.startedFor == owner)
+                    .mapToInt(job -> job.copy.byOrder ? WEIGHT_BY_ORDER : 1)
+                    .sum();
+            if (weight < MAX_RUNNING_PER_OWNER) {
                 return owner;
             }
         }

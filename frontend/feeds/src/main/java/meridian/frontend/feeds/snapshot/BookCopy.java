@@ -45,7 +45,12 @@ public final class BookCopy {
     }
 
     BookRange nextRange() {
-        return new BookRange(instrumentId, unfinished().side, unfinished().copiedThroughPrice(), unfinished().joinedAfter(), byOrder);
+        return new BookRange(
+                instrumentId,
+                unfinished().side,
+                unfinished().copiedThroughPrice(),
+                unfinished().joinedAfter(),
+                byOrder);
     }
 
     /** Returns whether that was the last. An answer comes after all output that it reflects, and between records. */

@@ -1,9 +1,9 @@
 package meridian.frontend.feeds.snapshot;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import meridian.protocol.sbe.Side;
 
 /** The copied queue at one price. An order that has left stays in its place, with no quantity. A copy of levels alone has one place, with order ID 0. */
