@@ -13,12 +13,13 @@ Nothing checked who had signed a certificate, and a node could trust only one au
 ## Fix
 
 `keys` makes again whatever the newest authority did not sign. An authority's file may list two, so the change has three steps: `--new-authority`, `keys`, `--retire-authority`.
-After the last, nearly every open link is one that an old key made. Ending them together would cost an election and every client's connection, so each thread dials its own again, one at a time (`RetiredLinks`).
+After the last, nearly every open link is one that an old key made. Ending them together would cost every client its connection, so each thread dials its own again, one at a time (`RetiredLinks`).
 
 ## Test
 
 `KeyChangeTest.aNewAuthorityMakesEveryKeyAgain` and `tradingGoesOnWhileANodesKeysAreRevokedAndTheAuthoritiesAreReplaced`. `S10-new-authority-makes-no-keys` says gone.
+The three steps were also taken on 12 processes with simulated traders. No front end missed output or sent a client away, and the last step caused one election.
 
 ## Cost
 
-A link that was open under a retired authority lasts up to 8 s longer. Clients need the new `nodes.pem` before the second step.
+The last step may cause an election. A link that was open under a retired authority lasts up to 8 s longer. Clients need the new `nodes.pem` before the second step.

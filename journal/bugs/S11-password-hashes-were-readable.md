@@ -22,7 +22,8 @@ An operator who sends `OpenSession` or `ChangeCredential` from her own program c
 
 ## Test
 
-`PasswordsTest`, `PasswordChecksTest` and `NodeCommandTest`. `S11-password-hashes-readable` says gone.
+`PasswordsTest`, `PasswordChecksTest` and `NodeCommandTest`. `S11-password-hashes-readable` says gone. Its last check, of a front end without the credential, now fails for another reason: it moves
+the cluster file away from its keys. With the file left in place, that front end starts.
 
 `NodeCommandTest.aNodeRefusesToStartUntilItsSetupIsSafe` expected a front end to demand the credential. It now expects that of a matching replica, and the opposite of the front end.
 

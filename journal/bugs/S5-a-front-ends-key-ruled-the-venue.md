@@ -27,7 +27,7 @@ session that does not exist, and a body that is too short, would have been two m
 ## What a front end's key still allows
 
 It can act for whoever logs in through it, and a ticket that it holds back stays good until that session's next login, even across a change of password. It can guess passwords at the replicas, faster than a client may.
-A `clearing` front end is sent every firm's reports. It can cost the venue time: nothing limits its links, batches or open questions. A replica's, relay's or sequencer's key is trusted further, as docs/deploying.md lists.
+A `clearing` front end is sent every firm's reports, and can use up any firm's FIX numbers. It can cost the venue time: nothing limits its links, batches or open questions. A replica's, relay's or sequencer's key is trusted further, as docs/deploying.md lists.
 
 ## Test
 

@@ -8,7 +8,7 @@ import java.util.Queue;
 
 /**
  * Ends a network's links that were made under an authority which is now retired. That is nearly all of them, and losing all
- * at once would cost an election and every client's connection. So whoever dialled ends them one by one, and dials again. A
+ * at once would cost every client its connection. So whoever dialled ends them one by one, and dials again. A
  * caller that does not is hung up on a little later.
  */
 final class RetiredLinks {
