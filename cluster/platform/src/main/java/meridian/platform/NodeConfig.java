@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.platform.net.HostNames;
 
 /**
  * One process of the cluster. It uses four ports, starting at {@code port}, and one more for each served role after
@@ -109,17 +110,17 @@ public record NodeConfig(
     }
 
     public InetSocketAddress adminAddress() {
-        return new InetSocketAddress(adminHost, port);
+        return address(adminHost, port);
     }
 
     /** Where other nodes fetch from it: the stream from a sequencer or relay, hashes and snapshots from a replica. */
     public InetSocketAddress peerAddress() {
-        return new InetSocketAddress(host, port + PEER_PORT);
+        return address(host, port + PEER_PORT);
     }
 
     /** Where a sequencer takes input. On another node it is the port of the first served role. */
     public InetSocketAddress serviceAddress() {
-        return new InetSocketAddress(clientHost, port + SERVICE_PORT);
+        return address(clientHost, port + SERVICE_PORT);
     }
 
     /** Where one of its roles is served: to clients by a front end, and to front ends by a replica. */
@@ -128,11 +129,16 @@ public record NodeConfig(
         if (index < 0) {
             throw new IllegalArgumentException(name + " does not serve " + role.label());
         }
-        return index == 0 ? serviceAddress() : new InetSocketAddress(clientHost, port + PORTS + index - 1);
+        return index == 0 ? serviceAddress() : address(clientHost, port + PORTS + index - 1);
     }
 
     /** Raft on a sequencer; the output archive on a snapshotter. */
     public InetSocketAddress extraAddress() {
-        return new InetSocketAddress(host, port + EXTRA_PORT);
+        return address(host, port + EXTRA_PORT);
+    }
+
+    /** Duties ask for addresses, so it must not wait for a name server. */
+    private static InetSocketAddress address(String host, int port) {
+        return HostNames.OF_THIS_PROCESS.address(host, port);
     }
 }

@@ -88,7 +88,7 @@ final class Follower implements RecordHandler {
         }
         if (cutShort) {
             cutShort = false;
-            tail.seek(core.sequence() + 1);
+            tail.rewind(core.sequence() + 1);
         }
         return records;
     }

@@ -14,6 +14,7 @@ import meridian.stream.block.RecordCursor;
 import meridian.stream.net.RelayConnection;
 import meridian.stream.net.Source;
 import meridian.stream.relay.LocalRelay;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Takes each block from whichever relay of this machine has it first, so losing one costs no time. Following live
@@ -30,7 +31,14 @@ public final class RelayTail implements StreamTail {
     private final Detour detour;
     private final Block block = new Block();
     private final RecordCursor records = new RecordCursor();
+    /** The first number and the digest of each block that the last poll read from. */
+    private final LongArrayList opened = new LongArrayList();
+
+    /** Whether the next block must be the one with {@code lastDigest}, rather than follow it. */
+    private boolean rewound;
+
     private boolean chained;
+    private long openFirstSequence;
     private long lastDigest;
     private boolean forkReported;
     private long head;
@@ -65,6 +73,23 @@ public final class RelayTail implements StreamTail {
         }
         records.moveTo(sequence);
         chained = false;
+        rewound = false;
+        opened.clear();
+        detour.close();
+    }
+
+    @Override
+    public void rewind(long sequence) {
+        int at = opened.size() - 2;
+        while (at >= 0 && opened.getLong(at) > sequence) {
+            at -= 2;
+        }
+        if (at < 0 || sequence >= records.nextSequence()) {
+            throw new IllegalArgumentException("the last poll did not hand over " + sequence);
+        }
+        records.moveTo(sequence);
+        lastDigest = opened.getLong(at + 1);
+        rewound = true;
         detour.close();
     }
 
@@ -72,6 +97,11 @@ public final class RelayTail implements StreamTail {
     public int poll(RecordHandler handler, int limit) {
         if (!isInTouch()) {
             return 0;
+        }
+        opened.clear();
+        if (records.hasNext()) {
+            opened.addLong(openFirstSequence);
+            opened.addLong(lastDigest);
         }
         int delivered = 0;
         while (delivered < limit && (records.hasNext() || openNextBlock())) {
@@ -119,7 +149,10 @@ public final class RelayTail implements StreamTail {
     }
 
     private boolean openIfChained(long sequence) {
-        if (chained && (block.firstSequence() != sequence || block.previousDigest() != lastDigest)) {
+        boolean fits = rewound
+                ? block.digest() == lastDigest
+                : block.firstSequence() == sequence && block.previousDigest() == lastDigest;
+        if (chained && !fits) {
             if (!forkReported) {
                 forkReported = true;
                 node.admin().event("stream_forked", sequence, "a relay offers another history, and is passed over");
@@ -127,7 +160,11 @@ public final class RelayTail implements StreamTail {
             return false;
         }
         chained = true;
+        rewound = false;
+        openFirstSequence = block.firstSequence();
         lastDigest = block.digest();
+        opened.addLong(openFirstSequence);
+        opened.addLong(lastDigest);
         records.open(block, sequence);
         return true;
     }

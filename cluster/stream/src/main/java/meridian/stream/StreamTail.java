@@ -10,6 +10,11 @@ public interface StreamTail extends AutoCloseable {
     /** Sets the number of the next record to be read. */
     void seek(long sequence);
 
+    /** Goes back to a record that the last {@link #poll} handed over. Unlike a seek, it holds on to the history read so far. */
+    default void rewind(long sequence) {
+        seek(sequence);
+    }
+
     /** Hands over up to {@code limit} records and returns how many. */
     int poll(RecordHandler handler, int limit);
 

@@ -26,6 +26,8 @@ public final class StreamCluster implements AutoCloseable {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    private static final int NOBODYS_PORT = 1;
+
     private final ClusterConfig config;
     private final Map<String, LiveNode> nodes = new LinkedHashMap<>();
     private final Map<String, StreamLog> logs = new HashMap<>();
@@ -56,6 +58,23 @@ public final class StreamCluster implements AutoCloseable {
     }
 
     public void start(String name) {
+        start(name, config);
+    }
+
+    /** Restarts relays so that they look for the sequencers where nobody listens. */
+    public void partFromSequencers(String... names) {
+        List<NodeConfig> misplaced = config.nodes().stream()
+                .map(node -> node.has(NodeRole.SEQUENCER)
+                        ? new NodeConfig(node.id(), node.name(), node.roles(), node.host(), NOBODYS_PORT, node.directory())
+                        : node)
+                .toList();
+        stop(names);
+        for (String name : names) {
+            start(name, new ClusterConfig(config.name(), config.operatorCredential(), misplaced, config.settings()));
+        }
+    }
+
+    private void start(String name, ClusterConfig config) {
         LiveNode node = LiveNode.embedded(config, name);
         nodes.put(name, node);
         if (node.config().has(NodeRole.RELAY)) {

@@ -11,8 +11,6 @@ public final class ScrubBudget {
 
     private static final long BETWEEN_PASSES_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** Opening a file costs about as much as reading this. */
-    private static final long LEAST_BYTES = 16 << 10;
 
     private final long bytesPerSecond;
     private long nextPassNanos;
@@ -42,6 +40,6 @@ public final class ScrubBudget {
     }
 
     public void spend(long bytes) {
-        paidUntilNanos += Math.max(bytes, LEAST_BYTES) * SECOND_NANOS / bytesPerSecond;
+        paidUntilNanos += bytes * SECOND_NANOS / bytesPerSecond;
     }
 }

@@ -49,6 +49,8 @@ public final class SharedDisk {
             boolean lastName = isOnlyName(path);
             Files.delete(path);
             if (lastName && file.size() > FREED_PER_STEP_BYTES) {
+                // Otherwise a power cut could bring the name back, on a file that is cut short.
+                forceDirectory(path.toAbsolutePath().getParent());
                 shrink(file, FREED_PER_STEP_BYTES);
             }
         } catch (NoSuchFileException alreadyGone) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.platform.net.HostNames;
 
 /**
  * From the address that a node had when this process started to the one it has now. Components keep the addresses that they
@@ -24,6 +25,8 @@ final class Forwarding implements UnaryOperator<InetSocketAddress> {
 
     Forwarding(ClusterConfig original) {
         this.original = original;
+        // So that no duty is the first to ask about a name.
+        hostsOf(original).forEach(host -> HostNames.OF_THIS_PROCESS.address(host, 0));
         machines = machinesOf(original);
     }
 
@@ -32,17 +35,22 @@ final class Forwarding implements UnaryOperator<InetSocketAddress> {
         return machines.contains(address);
     }
 
+    private static Stream<String> hostsOf(ClusterConfig cluster) {
+        return cluster.nodes().stream().flatMap(node -> node.hosts().stream()).distinct();
+    }
+
     private static Set<InetAddress> machinesOf(ClusterConfig cluster) {
         return cluster.nodes().stream()
                 .flatMap(node -> Stream.of(node.host(), node.adminHost()))
                 .distinct()
-                .map(host -> new InetSocketAddress(host, 0).getAddress())
+                .map(host -> HostNames.OF_THIS_PROCESS.address(host, 0).getAddress())
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());
     }
 
     /** Host names are looked up again, so this may block. Nothing changes unless all of it can. */
     void follow(ClusterConfig newer) {
+        List<String> unknown = hostsOf(newer).filter(host -> !HostNames.OF_THIS_PROCESS.lookUp(host)).toList();
         Map<InetSocketAddress, InetSocketAddress> addresses = new HashMap<>();
         for (NodeConfig was : original.nodes()) {
             NodeConfig now = newer.node(was.id()).orElse(was);
@@ -50,7 +58,7 @@ final class Forwarding implements UnaryOperator<InetSocketAddress> {
                 throw new IllegalArgumentException(
                         "node " + was.id() + " was " + was.name() + "; its 'name' and 'roles' cannot change");
             }
-            if (now.peerAddress().isUnresolved()) {
+            if (unknown.contains(now.host())) {
                 throw new IllegalArgumentException("the 'host' of " + now.name() + " does not resolve");
             }
             List<InetSocketAddress> before = was.addresses();

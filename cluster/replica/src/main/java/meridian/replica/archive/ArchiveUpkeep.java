@@ -14,6 +14,8 @@ import meridian.platform.disk.ScrubBudget;
 final class ArchiveUpkeep {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long AFTER_FAILURE_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /** Opening a file costs about as much as reading this. */
+    private static final long OPENING_BYTES = 16 << 10;
 
     private final Node node;
     private final ChunkStore store;
@@ -83,7 +85,7 @@ final class ArchiveUpkeep {
             return false;
         }
         Chunk chunk = unchecked.next();
-        budget.spend(chunk.bytes());
+        budget.spend(chunk.bytes() + OPENING_BYTES);
         examine(chunk, reader::verify);
         checked++;
         return true;

@@ -80,6 +80,16 @@ public final class SegmentReader implements AutoCloseable {
         }
     }
 
+    /** The first number of the first segment that begins after this one, or {@code Long.MAX_VALUE}. */
+    public long segmentAfter(long sequence) {
+        try {
+            Long next = Segment.list(directory).higher(sequence);
+            return next == null ? Long.MAX_VALUE : next;
+        } catch (IOException unreadable) {
+            return Long.MAX_VALUE;
+        }
+    }
+
     /** Points the flyweight at the block that holds the number. It stays valid until the next call. */
     public Result read(long sequence, Block into) {
         Result result;

@@ -63,6 +63,10 @@ final class StreamArchive {
         }
     }
 
+    Path directory() {
+        return directory;
+    }
+
     /** Why segments wait; null if the last attempt moved them all. */
     String trouble() {
         return trouble;

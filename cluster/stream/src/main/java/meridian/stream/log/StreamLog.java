@@ -28,7 +28,6 @@ public final class StreamLog implements AutoCloseable {
     private static final int MAX_SPARES = 256;
 
     private final Path directory;
-    private final BlockRing ring;
     private final Executor background;
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final Runnable backgroundWrite = this::writeInBackground;
@@ -40,6 +39,7 @@ public final class StreamLog implements AutoCloseable {
     private final Block lastWritten = new Block();
     private boolean closed;
 
+    private volatile BlockRing ring;
     private volatile long unwrittenSlot;
     private volatile long lastDigest;
     private volatile long cuts;
@@ -163,6 +163,17 @@ public final class StreamLog implements AutoCloseable {
         cuts++;
     }
 
+    /** Goes on in an empty ring. What the old one held is then read from the files. For the appending thread. */
+    public void moveTo(BlockRing empty) {
+        withFiles(() -> {
+            writeAll();
+            empty.oldestSequence(ring.oldestSequence());
+            empty.clear(ring.lastSequence());
+            unwrittenSlot = empty.nextSlot();
+            ring = empty;
+        });
+    }
+
     /** How often blocks have been taken back. */
     public long cuts() {
         return cuts;
@@ -190,6 +201,11 @@ public final class StreamLog implements AutoCloseable {
     /** The size of the torn or damaged tail that was dropped on opening. */
     public long droppedBytes() {
         return droppedBytes;
+    }
+
+    /** Where segments go when retention is done with them, if they are kept. */
+    public Optional<Path> archiveDirectory() {
+        return Optional.ofNullable(archive).map(StreamArchive::directory);
     }
 
     /** Present while segments wait because the archive will not take them. */

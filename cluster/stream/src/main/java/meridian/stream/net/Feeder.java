@@ -20,14 +20,26 @@ public final class Feeder implements AutoCloseable {
 
     private final Source[] sources;
     private final long[] shunnedUntilNanos;
+    private int inUse;
     private int current = NONE;
     private long wantedSequence;
     private long waitingSinceNanos;
 
     public Feeder(Clock clock, Network network, List<InetSocketAddress> addresses) {
         sources = addresses.stream().map(at -> new Source(clock, network, at)).toArray(Source[]::new);
+        inUse = sources.length;
         shunnedUntilNanos = new long[sources.length];
         Arrays.fill(shunnedUntilNanos, clock.nanoTime());
+    }
+
+    /** Only this many of the servers, from the first on, are spoken to from now on. */
+    public void useFirst(int servers) {
+        inUse = servers;
+    }
+
+    /** The source's place among the servers; negative if there is none. */
+    public int source() {
+        return current;
     }
 
     /** The authentic block that holds the number, or null. Valid until the next call. */
@@ -65,13 +77,17 @@ public final class Feeder implements AutoCloseable {
             waitingSinceNanos = nowNanos;
         }
         for (int i = 0; i < sources.length; i++) {
-            sources[i].follow(i == current ? Feed.BLOCKS : Feed.STATUS, sequence, nowNanos);
+            if (i < inUse) {
+                sources[i].follow(i == current ? Feed.BLOCKS : Feed.STATUS, sequence, nowNanos);
+            } else {
+                sources[i].close();
+            }
         }
     }
 
     private int choose(long sequence, long nowNanos) {
         int leader = NONE;
-        for (int i = 0; i < sources.length; i++) {
+        for (int i = 0; i < inUse; i++) {
             Source source = sources[i];
             boolean suits = source.isAlive(nowNanos)
                     && nowNanos - shunnedUntilNanos[i] >= 0

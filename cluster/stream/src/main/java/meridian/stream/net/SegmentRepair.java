@@ -40,9 +40,13 @@ final class SegmentRepair implements Duty {
         this.log = log;
     }
 
+    boolean isBusy() {
+        return diskBusy || rebuild != null;
+    }
+
     /** Ignored during another repair: whoever cannot read the number keeps saying so. */
     void suspect(long sequence) {
-        if (diskBusy || rebuild != null || sequence < log.oldestSequence() || sequence > log.lastSequence()) {
+        if (isBusy() || sequence < log.oldestSequence() || sequence > log.lastSequence()) {
             return;
         }
         onDisk(() -> {

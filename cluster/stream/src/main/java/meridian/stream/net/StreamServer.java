@@ -33,6 +33,8 @@ public final class StreamServer implements Duty {
     private final Standing standing;
     private final AttestationHandler attestations;
     private final SegmentRepair repair;
+    private final SegmentScrub scrub;
+    private final ArchiveScrub archiveScrub; // Null if there is no archive.
     private final long historyBytesPerSecond;
     private final AutoCloseable listener;
     private final List<Subscriber> subscribers = new ArrayList<>();
@@ -54,6 +56,8 @@ public final class StreamServer implements Duty {
         this.standing = standing;
         this.attestations = attestations;
         this.repair = new SegmentRepair(node, network, log);
+        this.scrub = new SegmentScrub(node, log, repair);
+        this.archiveScrub = log.archiveDirectory().map(archive -> new ArchiveScrub(node, archive)).orElse(null);
         this.historyBytesPerSecond = node.cluster().get(Setting.HISTORY_MB_PER_S) << 20;
         this.listener = network.listen(node.config().peerAddress(), Wire.PEER, new Clients());
         node.admin().gauge("stream_oldest", "The oldest number in this node's stream files", log::oldestSequence);
@@ -85,6 +89,10 @@ public final class StreamServer implements Duty {
             pacing |= subscriber.inHistory();
         }
         log.upkeep(nowNanos);
+        scrub.poll(nowNanos);
+        if (archiveScrub != null) {
+            archiveScrub.poll(nowNanos);
+        }
         return work + repair.doWork(nowNanos);
     }
 
@@ -100,6 +108,7 @@ public final class StreamServer implements Duty {
         for (Subscriber subscriber : subscribers) {
             subscriber.close();
         }
+        scrub.close();
         repair.close();
     }
 

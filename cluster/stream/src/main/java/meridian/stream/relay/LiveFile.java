@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import meridian.platform.Miniature;
 import meridian.stream.log.BlockRing;
@@ -52,13 +53,42 @@ final class LiveFile {
     static LiveFile create(Path relayDirectory, int ringBytes) throws IOException {
         Files.createDirectories(relayDirectory);
         Files.deleteIfExists(relayDirectory.resolve(POINTER));
-        String owner = Integer.toHexString(relayDirectory.toAbsolutePath().hashCode());
-        deleteOrphans(relayDirectory, owner);
+        deleteOrphans(relayDirectory, ownerOf(relayDirectory));
         try {
-            deleteOrphans(SHARED_MEMORY, owner);
-            return createIn(SHARED_MEMORY, owner, RING + ringBytes);
+            deleteOrphans(SHARED_MEMORY, ownerOf(relayDirectory));
+        } catch (IOException absent) {
+            // Then the file will not go there either.
+        }
+        return createAnywhere(relayDirectory, RING + ringBytes);
+    }
+
+    /**
+     * An empty file to take this one's place. It tidies up after nobody else: a relay in another PID namespace looks dead, and the
+     * two would delete each other's files for ever.
+     */
+    LiveFile successor(Path relayDirectory) throws IOException {
+        Files.deleteIfExists(path);
+        return createAnywhere(relayDirectory, memory.capacity());
+    }
+
+    /** Whether a replica that starts now would find it. */
+    boolean isPublished(Path relayDirectory) {
+        try {
+            return Files.exists(path) && publishedBy(relayDirectory).equals(path.toAbsolutePath());
+        } catch (IOException | InvalidPathException lost) {
+            return false;
+        }
+    }
+
+    private static String ownerOf(Path relayDirectory) {
+        return Integer.toHexString(relayDirectory.toAbsolutePath().hashCode());
+    }
+
+    private static LiveFile createAnywhere(Path relayDirectory, int bytes) throws IOException {
+        try {
+            return createIn(SHARED_MEMORY, ownerOf(relayDirectory), bytes);
         } catch (IOException absentOrFull) {
-            return createIn(relayDirectory, owner, RING + ringBytes);
+            return createIn(relayDirectory, ownerOf(relayDirectory), bytes);
         }
     }
 

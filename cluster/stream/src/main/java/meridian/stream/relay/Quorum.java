@@ -185,7 +185,19 @@ final class Quorum implements AutoCloseable {
                 return false;
             }
         }
-        return hearsMajority(nowNanos);
+        return hearsMajority(nowNanos) && !mayAllBeRemoved(nowNanos);
+    }
+
+    /** Members that were removed while cut off go on naming each other as voters. They have no leader, and others are out of reach. */
+    private boolean mayAllBeRemoved(long nowNanos) {
+        boolean anyUnheardOutsider = false;
+        for (int i = 0; i < sources.length; i++) {
+            if (isLeading(i, nowNanos)) {
+                return false;
+            }
+            anyUnheardOutsider |= !voters.includes(i) && !sources[i].isAlive(nowNanos);
+        }
+        return anyUnheardOutsider;
     }
 
     /** For an operator: why no block comes, although the sequence is not known to end before the number. */
@@ -195,6 +207,9 @@ final class Quorum implements AutoCloseable {
                 .filter(i -> isVoting(i, nowNanos))
                 .mapToObj(i -> sequencers.get(i).name() + (enough ? " is at " + sources[i].lastSequence() : ""))
                 .toList();
+        if (enough && mayAllBeRemoved(nowNanos)) {
+            return "no majority of sequencers is known: it hears " + heard + ", none of which leads, and they may have been removed";
+        }
         return enough
                 ? "no majority of sequencers vouches for " + sequence + ": " + String.join(", ", heard)
                 : "no majority of sequencers: it hears " + (heard.isEmpty() ? "no voter" : "only " + heard);

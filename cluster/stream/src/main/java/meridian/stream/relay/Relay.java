@@ -2,7 +2,6 @@ package meridian.stream.relay;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.Optional;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -15,8 +14,7 @@ import meridian.stream.net.StreamServer;
 
 /** Brings the vouched-for stream and the witnesses' attestations to one machine, and passes the stream on. */
 public final class Relay implements Duty {
-    private final Path directory;
-    private final LiveFile live;
+    private final SharedMemory shared;
     private final StreamLog log;
     private final Upstream upstream;
     private final StreamServer server;
@@ -28,15 +26,14 @@ public final class Relay implements Duty {
     }
 
     public Relay(Node node, Network network) {
-        directory = node.config().directory();
         try {
-            live = LiveFile.create(directory, StreamLog.ringBytes(node));
-            log = StreamLog.open(node, live.ring());
+            shared = new SharedMemory(node);
+            log = StreamLog.open(node, shared.ring());
             upstream = new Upstream(node, network, log);
-            server = new StreamServer(node, network, log, Standing.NONE, Attestations.writer(live));
-            live.publish(directory);
+            server = new StreamServer(node, network, log, Standing.NONE, shared);
+            shared.publish();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot start the relay in " + directory, e);
+            throw new UncheckedIOException("cannot start the relay in " + node.config().directory(), e);
         }
         heapKeeper = new HeapKeeper(node.heap(), node.config().id(), node.admin());
         node.admin().gauge("sequence", "The newest number stored", log::lastSequence);
@@ -47,6 +44,7 @@ public final class Relay implements Duty {
                         "1 while no majority of sequencers vouches for the next block",
                         () -> upstream.whyNoMajority().isPresent() ? 1 : 0);
         node.admin().readiness("stream", () -> upstream.whyNoMajority().or(this::whyNotReady));
+        node.admin().readiness("shared_memory", shared::whyNotReady);
     }
 
     @Override
@@ -55,7 +53,7 @@ public final class Relay implements Duty {
         int work = upstream.pull(nowNanos);
         work += server.doWork(nowNanos);
         upstream.plan(nowNanos);
-        live.beat(upstream.head());
+        shared.beat(upstream.head(), log, nowNanos);
         return work;
     }
 
@@ -85,7 +83,7 @@ public final class Relay implements Duty {
         upstream.close();
         server.close();
         try (log) {
-            live.withdraw(directory);
+            shared.withdraw();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

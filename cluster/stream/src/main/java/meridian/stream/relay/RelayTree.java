@@ -1,20 +1,25 @@
 package meridian.stream.relay;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import meridian.platform.NodeConfig;
 
 /**
- * A relay's place among the others, which follows from their order in the cluster file. The first few are roots and
- * listen to the sequencers, whose work therefore does not grow with the cluster.
+ * A relay's place among the others, which follows from the cluster file. Every machine's first relay comes before any machine's
+ * second. The first few are roots and listen to the sequencers, whose work therefore does not grow with the cluster.
  *
- * @param upstream the relays that it may take blocks from, best first: its parent, then the roots
+ * @param upstream the relays that it usually may take blocks from, best first: its parent, then the roots
+ * @param others all the rest, for when none of those has the stream
  */
-record RelayTree(boolean isRoot, List<NodeConfig> upstream) {
+record RelayTree(boolean isRoot, List<NodeConfig> upstream, List<NodeConfig> others) {
     private static final int ROOTS = 4;
     private static final int CHILDREN = 6;
 
-    static RelayTree placeOf(NodeConfig relay, List<NodeConfig> relays) {
+    static RelayTree placeOf(NodeConfig relay, List<NodeConfig> listed) {
+        List<NodeConfig> relays = machinesInTurn(listed);
         int index = relays.indexOf(relay);
         int roots = Math.min(ROOTS, relays.size());
         List<NodeConfig> upstream = new ArrayList<>();
@@ -26,6 +31,16 @@ record RelayTree(boolean isRoot, List<NodeConfig> upstream) {
             upstream.add(relays.get((index + i) % roots));
         }
         upstream.remove(relay);
-        return new RelayTree(index < ROOTS, List.copyOf(upstream));
+        List<NodeConfig> others = relays.stream()
+                .filter(other -> !other.equals(relay) && !upstream.contains(other))
+                .toList();
+        return new RelayTree(index < ROOTS, List.copyOf(upstream), others);
+    }
+
+    private static List<NodeConfig> machinesInTurn(List<NodeConfig> relays) {
+        Map<String, Integer> seen = new HashMap<>();
+        Map<NodeConfig, Integer> placeOnMachine = new HashMap<>();
+        relays.forEach(relay -> placeOnMachine.put(relay, seen.merge(relay.host(), 1, Integer::sum)));
+        return relays.stream().sorted(Comparator.comparing(placeOnMachine::get)).toList();
     }
 }

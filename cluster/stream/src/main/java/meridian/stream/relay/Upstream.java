@@ -2,6 +2,7 @@ package meridian.stream.relay;
 
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -22,6 +23,10 @@ final class Upstream implements AutoCloseable {
     /** Longer than an election, or every election would send all relays to the new leader. */
     private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
+    /** Just after a detour, the relays above may have had their blocks from this one. The leader ticks more often than this. */
+    private static final long STARVED_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long ALL_RELAYS_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long DETOUR_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Long enough for a relay that has been starved to have asked the sequencers itself. */
     private static final long NO_MAJORITY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -31,6 +36,9 @@ final class Upstream implements AutoCloseable {
     private final boolean isRoot;
     private final Quorum sequencers;
     private final Feeder relays;
+    private final int usualRelays;
+    private final int allRelays;
+    private long allRelaysUntilNanos;
     private long nextSequence;
     private long progressNanos;
     private long levelNanos;
@@ -51,12 +59,17 @@ final class Upstream implements AutoCloseable {
         this.relays = new Feeder(
                 node.clock(),
                 network,
-                place.upstream().stream().map(NodeConfig::peerAddress).toList());
+                Stream.concat(place.upstream().stream(), place.others().stream())
+                        .map(NodeConfig::peerAddress)
+                        .toList());
+        this.usualRelays = place.upstream().size();
+        this.allRelays = usualRelays + place.others().size();
         this.nextSequence = log.lastSequence() + 1;
         this.progressNanos = node.clock().nanoTime();
         this.levelNanos = progressNanos;
         this.plannedNanos = progressNanos - PLAN_NANOS;
-        this.detourUntilNanos = progressNanos;
+        this.detourUntilNanos = progressNanos - DETOUR_NANOS;
+        this.allRelaysUntilNanos = progressNanos;
         this.excusedNanos = progressNanos;
     }
 
@@ -114,6 +127,10 @@ final class Upstream implements AutoCloseable {
         plannedNanos = nowNanos;
         skipWhatIsGone(nowNanos);
         long stalledNanos = nowNanos - progressNanos;
+        if (stalledNanos > STARVED_NANOS || relays.source() >= usualRelays) {
+            allRelaysUntilNanos = nowNanos + ALL_RELAYS_NANOS;
+        }
+        relays.useFirst(nowNanos - allRelaysUntilNanos < 0 ? allRelays : usualRelays);
         boolean needsSequencers = isRoot ? planAsRoot(stalledNanos, nowNanos) : planAsChild(stalledNanos, nowNanos);
         if (needsSequencers) {
             sequencers.follow(nextSequence, stalledNanos, nowNanos);
@@ -148,7 +165,8 @@ final class Upstream implements AutoCloseable {
 
     private boolean planAsChild(long stalledNanos, long nowNanos) {
         relays.follow(nextSequence, true, nowNanos);
-        if (!relays.hasSource() || stalledNanos > STARVED_NANOS) {
+        long patienceNanos = nowNanos - detourUntilNanos < DETOUR_NANOS ? STARVED_AGAIN_NANOS : STARVED_NANOS;
+        if (!relays.hasSource() || stalledNanos > patienceNanos) {
             detourUntilNanos = nowNanos + DETOUR_NANOS;
         }
         return isOnDetour(nowNanos);

@@ -12,6 +12,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.node.LiveNode;
 import meridian.stream.Disks;
 import meridian.stream.History;
+import meridian.stream.RelayTail;
 import meridian.stream.StreamCluster;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
@@ -86,6 +87,44 @@ class RelayFaultTest {
             cluster.stop("relay-1", "relay-2", "relay-3", "relay-4");
             cluster.commit(1_000);
             cluster.awaitRelay("relay-5");
+        }
+    }
+
+    @Test
+    void rootsThatReachNoSequencerAreFedByAChildThatDoes() {
+        try (var cluster = new StreamCluster(directory, 3, 6)) {
+            cluster.partFromSequencers("relay-1", "relay-2", "relay-3", "relay-4", "relay-5");
+
+            for (int round = 0; round < 2; round++) {
+                cluster.commit(1_000);
+                List.of("relay-1", "relay-2", "relay-3", "relay-4", "relay-5").forEach(cluster::awaitRelay);
+            }
+        }
+    }
+
+    @Test
+    void aRelayWhoseSharedMemoryIsDeletedMakesItAgainForOldAndNewReaders() throws IOException {
+        try (var cluster = new StreamCluster(directory, 3, 1)) {
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+            Path relay = cluster.config("relay-1").directory();
+
+            Files.delete(LiveFile.publishedBy(relay));
+
+            try (var restarted = new RelayTail(cluster.node("matching-1"), cluster.network())) {
+                var checker = new History.Checker(1);
+                cluster.await("a new reader gets the stream", () -> {
+                    restarted.poll(checker, 1_000);
+                    return checker.last() == 1_000;
+                });
+            }
+            cluster.commit(1_000);
+            cluster.awaitReplica();
+            long[] attested = {0};
+            cluster.await("an attestation comes back", () -> {
+                cluster.tail().attest(++attested[0], 99);
+                return cluster.tail().pollAttestations((id, sequence, chain) -> {}) > 0;
+            });
         }
     }
 

@@ -93,7 +93,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
 
     private static InetSocketAddress resolved(InetSocketAddress address) throws UnknownHostException {
         InetSocketAddress found =
-                address.isUnresolved() ? new InetSocketAddress(address.getHostString(), address.getPort()) : address;
+                address.isUnresolved() ? HostNames.OF_THIS_PROCESS.address(address.getHostString(), address.getPort()) : address;
         if (found.isUnresolved()) {
             throw new UnknownHostException("unknown host " + address.getHostString());
         }

@@ -142,7 +142,7 @@ class MarketDataTest {
     @Test
     void messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain() throws ReflectiveOperationException {
         client.subscribe(1, BookView.Orders, 1);
-        tradeFor(5);
+        tradeFor(100); // More than is sent at once, so that a replay hands over to memory.
         awaitEnd(subscriber, 1);
         for (InetSocketAddress frontEnd : frontEnds) {
             Object book = ((Object[]) field(venue.frontEndAt(frontEnd), "duty", "books", "books"))[1];

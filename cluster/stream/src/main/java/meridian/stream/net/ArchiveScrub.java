@@ -1,0 +1,80 @@
+package meridian.stream.net;
+
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.disk.ScrubBudget;
+import meridian.stream.block.Block;
+import meridian.stream.log.SegmentReader;
+
+/**
+ * Reads the stream's archive over and over, slowly, and reports where it is damaged or has a hole. No node serves its archive, so
+ * mending it is left to the operator. For the server's thread; files are read in the background.
+ */
+final class ArchiveScrub {
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long END = Long.MAX_VALUE;
+
+    private final Node node;
+    private final Path directory;
+    private final ScrubBudget budget;
+    private final Block block = new Block();
+    private long startedNanos;
+    private long next = END;
+    private long damagedInThisPass;
+    private volatile long damaged;
+
+    /** While set, the fields belong to the background. */
+    private volatile boolean reading;
+
+    ArchiveScrub(Node node, Path directory) {
+        this.node = node;
+        this.directory = directory;
+        budget = new ScrubBudget(node);
+        startedNanos = node.clock().nanoTime();
+        node.admin().gauge("stream_archive_damage", "Places where stream-archive could not be read, at the last look", () -> damaged);
+    }
+
+    void poll(long nowNanos) {
+        if (reading || nowNanos - startedNanos < INTERVAL_NANOS) {
+            return;
+        }
+        startedNanos = nowNanos;
+        if (next == END && budget.beginPass(nowNanos)) {
+            next = 0;
+            damagedInThisPass = 0;
+        }
+        if (next != END) {
+            reading = true;
+            node.background().execute(this::read);
+        }
+    }
+
+    /** A segment at a time, so that no file stays open in a directory that the operator may move. */
+    private void read() {
+        try (SegmentReader files = new SegmentReader(directory)) {
+            next = next == 0 ? files.segmentAfter(0) : next;
+            while (next != END && budget.hasAny(node.clock().nanoTime())) {
+                next = check(files, next);
+            }
+        }
+        damaged = next == END ? damagedInThisPass : Math.max(damaged, damagedInThisPass);
+        reading = false;
+    }
+
+    /** Returns where the next segment begins. */
+    private long check(SegmentReader files, long first) {
+        long following = files.segmentAfter(first);
+        long sequence = first;
+        SegmentReader.Result result = SegmentReader.Result.FOUND;
+        while (sequence < following && (result = files.read(sequence, block)) == SegmentReader.Result.FOUND) {
+            sequence = block.lastSequence() + 1;
+            budget.spend(block.length());
+        }
+        if (result == SegmentReader.Result.DAMAGED) {
+            damagedInThisPass++;
+            node.admin().event("stream_archive_damaged", sequence, directory + " cannot be read from here to its next file");
+        }
+        return following;
+    }
+}

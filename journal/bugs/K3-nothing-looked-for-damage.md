@@ -1,0 +1,21 @@
+# K3: Nothing looked for damage in stored history, and a damaged chunk was never mended
+
+Status: fixed.
+
+## How it showed
+By reading. Copies could rot one by one, and the first sign would be that the last was needed.
+
+## Cause
+A stream file was fetched again only when a read of it failed. A damaged chunk of output was only reported.
+
+## Fix
+Every sequencer and relay reads its segments in the background (`SegmentScrub`) and hands what fails to the repair that was already there. Every snapshotter does the same with its chunks (`ArchiveUpkeep`). A chunk that is damaged,
+unreadable or missing counts as a gap, which `ArchiveRefill` fills from the other snapshotter, and its sound pages are served meanwhile. Both go at `scrub_mb_per_s`, so a pass over the default 64 GB takes under five hours.
+
+`stream-archive/` is checked as well (`ArchiveScrub`), but no node serves it, so its damage is reported for the operator to mend. Reads go through the page cache, so rot beneath a cached page is seen only once that page has left it.
+
+## Test
+`ScrubTest` and `ArchiveFaultTest.aChunkThatNobodyReadsIsMendedBeforeTheOtherCopyIsLost`, which all failed before. There is no reproduction.
+
+## Cost
+Up to 4 MB/s of reads for each of a node's stores, by default.

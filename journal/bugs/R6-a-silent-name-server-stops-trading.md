@@ -1,0 +1,18 @@
+# R6: With host names in the cluster file, a silent name server stopped trading
+
+Status: fixed.
+
+## How it showed
+Half a minute after the name server fell silent, orders had no outcome. Desks and replicas were all waiting in a look-up.
+
+## Cause
+`NodeConfig` looked a name up whenever it was asked for an address, and so did a link to an unresolved one. Duties do both.
+
+## Fix
+`HostNames` keeps each name's last address. A node looks up all its cluster's names as it starts, and again at `readdress`. Otherwise a name is looked up on another thread, at most every 30 s, and a failure changes nothing.
+
+## Test
+`SilentNameServerTest`, which hung before, and `HostNamesTest`. The reproduction says "gone".
+
+## Cost
+A name that has changed is noticed one connection attempt later. A node that starts while the name server is silent still waits for it.
