@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +19,16 @@ import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeActionEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Puts into the sequence what operators ask of this node, and who asked. No action waits for that, since some are what
- * brings a quorum back: each is kept in a file until it is committed. A crash at that moment records it twice, with the
- * same {@code requestedAt}. A node that nobody asks anything has no thread or link for this.
+ * brings a quorum back: each is kept in a file until it is committed. Each is a submitter of its own, named after its
+ * {@code requestedAt}, so numbering drops the copy that is sent after a crash. A node that nobody asks anything has no thread or link for this.
  */
 public final class ActionRecorder implements Duty {
     private static final int MESSAGE_BYTES = Envelope.HEADER_BYTES + NodeActionEncoder.BLOCK_LENGTH;
@@ -40,7 +41,7 @@ public final class ActionRecorder implements Duty {
     private final Node node;
     private final Path directory;
     private final BlockingQueue<Pending> waiting = new LinkedBlockingQueue<>(MAX_WAITING);
-    private final List<Pending> sent = new ArrayList<>();
+    private Pending sent;
     private Network network;
     private Ingress ingress;
     private long lastRequestedAtNanos;
@@ -83,20 +84,23 @@ public final class ActionRecorder implements Duty {
     @Override
     public int doWork(long nowNanos) {
         if (ingress == null) {
-            if (waiting.drainTo(sent) == 0) {
+            sent = waiting.poll();
+            if (sent == null) {
                 return 0;
             }
-            ingress = new SequencerClient(node, network);
-            sent.forEach(action -> ingress.service(new UnsafeBuffer(action.message()), 0, MESSAGE_BYTES));
+            UnsafeBuffer message = new UnsafeBuffer(sent.message());
+            long requestedAt = new NodeActionDecoder()
+                    .wrapAndApplyHeader(message, 0, new MessageHeaderDecoder())
+                    .requestedAt();
+            ingress = SequencerClient.forMessage(node, network, requestedAt);
+            ingress.service(message, 0, MESSAGE_BYTES);
         }
         int work = ingress.poll(nowNanos);
         if (ingress.pendingBytes() > 0) {
             return work;
         }
-        for (Pending action : sent) {
-            action.saved().thenRunAsync(() -> tryOnDisk(() -> Files.deleteIfExists(action.file())), node.background());
-        }
-        sent.clear();
+        Path file = sent.file();
+        sent.saved().thenRunAsync(() -> tryOnDisk(() -> Files.deleteIfExists(file)), node.background());
         close();
         return 1;
     }

@@ -28,6 +28,8 @@ public final class SequencerClient implements Ingress {
     private static final long REDIAL_NANOS = 50_000_000;
     private static final DirectBuffer NO_PAYLOAD = new UnsafeBuffer(new byte[0]);
 
+    private static final long FOR_ONE_MESSAGE = 1L << (Batch.SUBMITTER_NODE_SHIFT - 1);
+
     /** Tells apart the clients within one process. */
     private static final AtomicInteger INSTANCES = new AtomicInteger();
 
@@ -48,6 +50,15 @@ public final class SequencerClient implements Ingress {
     private long complainedNanos;
 
     public SequencerClient(Node node, Network network) {
+        this(node, network, (INSTANCES.incrementAndGet() & 0x1F_FFFFL) << 32 | Integer.toUnsignedLong(node.incarnation()));
+    }
+
+    /** For one message, which is sequenced once however many processes of this node submit it under the same name. */
+    static SequencerClient forMessage(Node node, Network network, long name) {
+        return new SequencerClient(node, network, FOR_ONE_MESSAGE | name & (FOR_ONE_MESSAGE - 1));
+    }
+
+    private SequencerClient(Node node, Network network, long submitterInNode) {
         this.network = network;
         clock = node.clock();
         nodeId = node.config().id();
@@ -55,10 +66,7 @@ public final class SequencerClient implements Ingress {
         roles = node.config().roles().stream()
                 .mapToInt(role -> 1 << role.ordinal())
                 .sum();
-        long instance = INSTANCES.incrementAndGet() & 0x3F_FFFF;
-        outbox = new Outbox((long) nodeId << Batch.SUBMITTER_NODE_SHIFT
-                | instance << 32
-                | Integer.toUnsignedLong(node.incarnation()));
+        outbox = new Outbox((long) nodeId << Batch.SUBMITTER_NODE_SHIFT | submitterInNode);
         long nowNanos = clock.nanoTime();
         leaderHeardNanos = complainedNanos = nowNanos - PATIENCE_NANOS;
         connections = node.cluster().nodes(NodeRole.SEQUENCER).stream()

@@ -3,15 +3,23 @@ package meridian.harness.agreement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import meridian.operator.local.Layout;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.NodeActionDecoder;
+import meridian.stream.log.SegmentReader;
+import meridian.stream.log.StreamLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeActionsTest {
     private static final List<String> MAJORITY = List.of("sequencer-1", "sequencer-2");
@@ -19,14 +27,7 @@ class NodeActionsTest {
     @Test
     void anActionIsSequencedWithItsOperatorEvenIfThereWasNoQuorumAndItsNodeThenCrashed(@TempDir Path directory)
             throws IOException {
-        try (RunningVenue venue = new RunningVenue(Layout.SPREAD
-                .withTwoFrontEnds(directory)
-                .nodes(NodeRole.GATEWAY, 1)
-                .count("frontend", 1)
-                .nodes(NodeRole.SNAPSHOTTER, 1)
-                .nodes(NodeRole.RISK, 1)
-                .nodes(NodeRole.MARKETDATA, 0)
-                .nodes(NodeRole.DROPCOPY, 0))) {
+        try (RunningVenue venue = newVenue(directory)) {
             NodeConfig frontEnd = venue.cluster.cluster().node("frontend-1");
             NodeConfig risk = venue.cluster.cluster().node("risk-1");
             new AdminClient().action(risk, "snapshot", Map.of());
@@ -38,6 +39,8 @@ class NodeActionsTest {
                             .has("draining"))
                     .isTrue();
             venue.cluster.process("frontend-1").kill();
+            Path file = frontEnd.directory().resolve("actions").toFile().listFiles()[0].toPath();
+            byte[] pending = Files.readAllBytes(file);
             venue.cluster.start("frontend-1");
             MAJORITY.forEach(venue.cluster::start);
             venue.awaitReady();
@@ -50,7 +53,68 @@ class NodeActionsTest {
                             line -> assertThat(line).contains("node " + risk.id(), by, "action=snapshot"),
                             line -> assertThat(line).contains("node " + frontEnd.id(), by, "action=drain {on=false}"));
             assertThat(venue.meridian(0, "hashes", "--replay")).contains("all that answered agree");
+
+            // As if it had crashed between the commit and the deletion.
+            venue.cluster.process("frontend-1").kill();
+            Files.write(file, pending);
+            venue.cluster.start("frontend-1");
+            venue.awaitReady();
+            awaitRecorded(venue, frontEnd);
+            assertThat(actionsSequencedBeforeOneMore(venue, risk)).isEqualTo(2);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K38: an action that waits for a quorum is on its own node's disk alone",
+            withExceptions = AssertionError.class)
+    void anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum(@TempDir Path directory) throws IOException {
+        try (RunningVenue venue = newVenue(directory)) {
+            MAJORITY.forEach(name -> venue.cluster.process(name).kill());
+            venue.cluster.process("sequencer-3").kill();
+            new AdminClient().action(venue.cluster.cluster().node("frontend-1"), "drain", Map.of("on", false));
+            venue.cluster.wipe("frontend-1");
+            List.of("frontend-1", "sequencer-1", "sequencer-2", "sequencer-3").forEach(venue.cluster::start);
+            venue.awaitReady();
+
+            assertThat(actionsSequencedBeforeOneMore(venue, venue.cluster.cluster().node("risk-1")))
+                    .isOne();
+        }
+    }
+
+    /** From the stream itself, since {@code replay --actions} lists a repeat only once. */
+    private static long actionsSequencedBeforeOneMore(RunningVenue venue, NodeConfig node) throws IOException {
+        long before = venue.status("relay-1").number("sequence");
+        new AdminClient().action(node, "snapshot", Map.of());
+        List<Long> sequences = new ArrayList<>();
+        venue.await("the last action to be stored", () -> {
+            sequences.clear();
+            boolean[] found = {false};
+            SegmentReader.replay(
+                    StreamLog.directoryIn(venue.directory("relay-1")),
+                    1,
+                    Long.MAX_VALUE,
+                    (sequence, time, kind, writerId, payload, offset, length) -> {
+                        if (kind == RecordKind.SERVICE
+                                && Envelope.templateId(payload, offset) == NodeActionDecoder.TEMPLATE_ID) {
+                            sequences.add(sequence);
+                            found[0] |= writerId == node.id() && sequence > before;
+                        }
+                    });
+            return found[0];
+        });
+        return sequences.size() - 1;
+    }
+
+    private static RunningVenue newVenue(Path directory) {
+        return new RunningVenue(Layout.SPREAD
+                .withTwoFrontEnds(directory)
+                .nodes(NodeRole.GATEWAY, 1)
+                .count("frontend", 1)
+                .nodes(NodeRole.SNAPSHOTTER, 1)
+                .nodes(NodeRole.RISK, 1)
+                .nodes(NodeRole.MARKETDATA, 0)
+                .nodes(NodeRole.DROPCOPY, 0));
     }
 
     private static void awaitRecorded(RunningVenue venue, NodeConfig node) {

@@ -1,0 +1,28 @@
+# K38: An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
+
+Status: partly fixed.
+
+## How it showed
+All by reading, in journals 116, 144 and 191. Going back to an older binary, the fifth part of K38, has a file of its own.
+
+## Cause
+1. A node that crashed between an action's commit and the deletion of its file sent it again as a new submitter.
+2. A cycle that was cut short went back with a seek, which forgets the digest.
+3. Sequencers that were removed while cut off go on naming each other as voters. A relay that started among them took their silence for the end of the sequence, and said that it was ready.
+4. A large file was shrunk before the removal of its name was on the disk.
+
+## Fix
+1. Each action is a submitter of its own, named after its `requestedAt`, so numbering drops the second copy.
+2. `RelayTail.rewind` goes back, and accepts only the block that it had read there.
+3. A relay that hears no leader, while a sequencer outside its list is out of reach, does not know that the sequence has ended. After 2 s it is not ready. Such members could only ever vouch for committed blocks.
+4. The directory is forced first.
+
+**Still open:** the record of an action is lost if its node loses its disk before there is a quorum. The action itself takes effect. Some actions are what brings a quorum back, and must work on a node that reaches
+nobody, whose own disk is then the only place for the record. So the loss cannot be ruled out, other than by refusing those actions. It could be made rarer by leaving a copy with whichever nodes can be reached, which was not tried.
+
+## Test
+`NodeActionsTest`, `RewindTest`, `LostMajorityTest.aRelayThatStartsAmongRemovedMembersIsNotReady` and `DeletionOrderTest`, which all failed before. There are no reproductions.
+`NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum` is expected to fail.
+
+## Cost
+Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
