@@ -65,7 +65,8 @@ public final class StreamCluster implements AutoCloseable {
     public void partFromSequencers(String... names) {
         List<NodeConfig> misplaced = config.nodes().stream()
                 .map(node -> node.has(NodeRole.SEQUENCER)
-                        ? new NodeConfig(node.id(), node.name(), node.roles(), node.host(), NOBODYS_PORT, node.directory())
+                        ? new NodeConfig(
+                                node.id(), node.name(), node.roles(), node.host(), NOBODYS_PORT, node.directory())
                         : node)
                 .toList();
         stop(names);

@@ -50,7 +50,9 @@ final class Forwarding implements UnaryOperator<InetSocketAddress> {
 
     /** Host names are looked up again, so this may block. Nothing changes unless all of it can. */
     void follow(ClusterConfig newer) {
-        List<String> unknown = hostsOf(newer).filter(host -> !HostNames.OF_THIS_PROCESS.lookUp(host)).toList();
+        List<String> unknown = hostsOf(newer)
+                .filter(host -> !HostNames.OF_THIS_PROCESS.lookUp(host))
+                .toList();
         Map<InetSocketAddress, InetSocketAddress> addresses = new HashMap<>();
         for (NodeConfig was : original.nodes()) {
             NodeConfig now = newer.node(was.id()).orElse(was);

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import meridian.core.DamagedStateException;
 import meridian.platform.Node;
 import meridian.platform.disk.ScrubBudget;
 
@@ -60,7 +61,7 @@ final class ArchiveUpkeep {
             while (!closed && unindexed.hasNext()) {
                 indexSome();
             }
-        } catch (IOException e) {
+        } catch (IOException | DamagedStateException e) {
             node.admin().event("archive_upkeep_failed", store.throughSequence(), e.toString());
             dueNanos = node.clock().nanoTime() + AFTER_FAILURE_NANOS;
         }

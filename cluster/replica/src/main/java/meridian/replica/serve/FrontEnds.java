@@ -119,9 +119,12 @@ public final class FrontEnds {
 
     private void noteDelivered(Question question) {
         if (channel != null) {
-            DeliveryReport.decode(
-                    question.body(),
-                    (key, from, through) -> replica.history().onDelivered(channel, key, from, through));
+            // A front end that has been taken over must not have other front ends' sessions' output dropped.
+            DeliveryReport.decode(question.body(), (key, from, through) -> {
+                if (key >= 0 && key <= HIGHEST_KEY && mayRead.test(question, key)) {
+                    replica.history().onDelivered(channel, key, from, through);
+                }
+            });
         }
         question.answer(question.body(), 0, 0);
     }

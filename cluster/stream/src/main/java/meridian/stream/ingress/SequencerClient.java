@@ -50,7 +50,10 @@ public final class SequencerClient implements Ingress {
     private long complainedNanos;
 
     public SequencerClient(Node node, Network network) {
-        this(node, network, (INSTANCES.incrementAndGet() & 0x1F_FFFFL) << 32 | Integer.toUnsignedLong(node.incarnation()));
+        this(
+                node,
+                network,
+                (INSTANCES.incrementAndGet() & 0x1F_FFFFL) << 32 | Integer.toUnsignedLong(node.incarnation()));
     }
 
     /** For one message, which is sequenced once however many processes of this node submit it under the same name. */

@@ -32,7 +32,11 @@ final class ArchiveScrub {
         this.directory = directory;
         budget = new ScrubBudget(node);
         startedNanos = node.clock().nanoTime();
-        node.admin().gauge("stream_archive_damage", "Places where stream-archive could not be read, at the last look", () -> damaged);
+        node.admin()
+                .gauge(
+                        "stream_archive_damage",
+                        "Places where stream-archive could not be read, at the last look",
+                        () -> damaged);
     }
 
     void poll(long nowNanos) {
@@ -73,7 +77,11 @@ final class ArchiveScrub {
         }
         if (result == SegmentReader.Result.DAMAGED) {
             damagedInThisPass++;
-            node.admin().event("stream_archive_damaged", sequence, directory + " cannot be read from here to its next file");
+            node.admin()
+                    .event(
+                            "stream_archive_damaged",
+                            sequence,
+                            directory + " cannot be read from here to its next file");
         }
         return following;
     }

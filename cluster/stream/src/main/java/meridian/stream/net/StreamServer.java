@@ -57,7 +57,9 @@ public final class StreamServer implements Duty {
         this.attestations = attestations;
         this.repair = new SegmentRepair(node, network, log);
         this.scrub = new SegmentScrub(node, log, repair);
-        this.archiveScrub = log.archiveDirectory().map(archive -> new ArchiveScrub(node, archive)).orElse(null);
+        this.archiveScrub = log.archiveDirectory()
+                .map(archive -> new ArchiveScrub(node, archive))
+                .orElse(null);
         this.historyBytesPerSecond = node.cluster().get(Setting.HISTORY_MB_PER_S) << 20;
         this.listener = network.listen(node.config().peerAddress(), Wire.PEER, new Clients());
         node.admin().gauge("stream_oldest", "The oldest number in this node's stream files", log::oldestSequence);

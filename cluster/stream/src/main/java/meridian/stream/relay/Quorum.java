@@ -208,7 +208,8 @@ final class Quorum implements AutoCloseable {
                 .mapToObj(i -> sequencers.get(i).name() + (enough ? " is at " + sources[i].lastSequence() : ""))
                 .toList();
         if (enough && mayAllBeRemoved(nowNanos)) {
-            return "no majority of sequencers is known: it hears " + heard + ", none of which leads, and they may have been removed";
+            return "no majority of sequencers is known: it hears " + heard
+                    + ", none of which leads, and they may have been removed";
         }
         return enough
                 ? "no majority of sequencers vouches for " + sequence + ": " + String.join(", ", heard)

@@ -33,7 +33,8 @@ public final class Relay implements Duty {
             server = new StreamServer(node, network, log, Standing.NONE, shared);
             shared.publish();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot start the relay in " + node.config().directory(), e);
+            throw new UncheckedIOException(
+                    "cannot start the relay in " + node.config().directory(), e);
         }
         heapKeeper = new HeapKeeper(node.heap(), node.config().id(), node.admin());
         node.admin().gauge("sequence", "The newest number stored", log::lastSequence);

@@ -13,7 +13,8 @@ class RelayTreeTest {
     @Test
     void theRootsAreOnAsManyMachinesAsThereAre() {
         List<NodeConfig> relays = IntStream.range(0, 6)
-                .mapToObj(i -> new NodeConfig(i + 1, "relay-" + i, NodeRole.RELAY, "10.0.0." + i / 2, 10 * i, Path.of("")))
+                .mapToObj(i ->
+                        new NodeConfig(i + 1, "relay-" + i, NodeRole.RELAY, "10.0.0." + i / 2, 10 * i, Path.of("")))
                 .toList();
 
         assertThat(relays)

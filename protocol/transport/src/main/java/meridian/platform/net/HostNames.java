@@ -16,8 +16,8 @@ import java.util.function.LongSupplier;
  * for as long as no other is to be had.
  */
 public final class HostNames {
-    public static final HostNames OF_THIS_PROCESS =
-            new HostNames(host -> new InetSocketAddress(host, 0).getAddress(), HostNames::onNewThread, System::nanoTime);
+    public static final HostNames OF_THIS_PROCESS = new HostNames(
+            host -> new InetSocketAddress(host, 0).getAddress(), HostNames::onNewThread, System::nanoTime);
 
     private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -92,8 +92,9 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     }
 
     private static InetSocketAddress resolved(InetSocketAddress address) throws UnknownHostException {
-        InetSocketAddress found =
-                address.isUnresolved() ? HostNames.OF_THIS_PROCESS.address(address.getHostString(), address.getPort()) : address;
+        InetSocketAddress found = address.isUnresolved()
+                ? HostNames.OF_THIS_PROCESS.address(address.getHostString(), address.getPort())
+                : address;
         if (found.isUnresolved()) {
             throw new UnknownHostException("unknown host " + address.getHostString());
         }

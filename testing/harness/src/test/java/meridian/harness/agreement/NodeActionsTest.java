@@ -39,7 +39,11 @@ class NodeActionsTest {
                             .has("draining"))
                     .isTrue();
             venue.cluster.process("frontend-1").kill();
-            Path file = frontEnd.directory().resolve("actions").toFile().listFiles()[0].toPath();
+            Path file = frontEnd.directory()
+                    .resolve("actions")
+                    .toFile()
+                    .listFiles()[0]
+                    .toPath();
             byte[] pending = Files.readAllBytes(file);
             venue.cluster.start("frontend-1");
             MAJORITY.forEach(venue.cluster::start);
@@ -77,7 +81,8 @@ class NodeActionsTest {
             List.of("frontend-1", "sequencer-1", "sequencer-2", "sequencer-3").forEach(venue.cluster::start);
             venue.awaitReady();
 
-            assertThat(actionsSequencedBeforeOneMore(venue, venue.cluster.cluster().node("risk-1")))
+            assertThat(actionsSequencedBeforeOneMore(
+                            venue, venue.cluster.cluster().node("risk-1")))
                     .isOne();
         }
     }
