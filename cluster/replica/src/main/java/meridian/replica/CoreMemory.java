@@ -39,6 +39,11 @@ final class CoreMemory {
                         () -> givenUp.refersTo(null) ? 0 : 1);
     }
 
+    /** For any thread. */
+    long stateBytes() {
+        return stateBytes;
+    }
+
     void onGivenUp(Core core) {
         givenUp = new WeakReference<>(core);
         keeper.shrinkAtNextPoll();

@@ -143,7 +143,7 @@ public final class Replica implements Duty {
         store.deleteDrafts();
         SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
         loader = new SnapshotLoader(node, store, sources);
-        keeper = new SnapshotKeeper(node, store, sources, ingress);
+        keeper = new SnapshotKeeper(node, store, sources, ingress, memory::stateBytes);
         SnapshotWriter writer = new SnapshotWriter(node, store, sources);
         saving = new Saving(writer, keeper.rescue());
         snapshotting =

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
@@ -57,6 +58,7 @@ public final class SnapshotKeeper {
     private final Ingress ingress;
     private final List<NodeConfig> snapshotters;
     private final Rescue rescue;
+    private final LongSupplier stateBytes;
     private boolean busy;
     private long nextRoundNanos;
     private long rounds;
@@ -67,9 +69,13 @@ public final class SnapshotKeeper {
     private boolean startOnOffer = true;
     private volatile long newestHeld;
     private volatile boolean hasRoom;
+    private volatile boolean hasAnyRoom;
     private volatile StreamSize streamSize = StreamSize.UNKNOWN;
 
-    public SnapshotKeeper(Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress) {
+    /** @param stateBytes more than a snapshot's size. Only a snapshotter or a rescue writes with less room, for the disk may be a sequencer's too */
+    public SnapshotKeeper(
+            Node node, SnapshotStore store, SnapshotSources sources, Ingress ingress, LongSupplier stateBytes) {
+        this.stateBytes = stateBytes;
         this.node = node;
         this.store = store;
         this.sources = sources;
@@ -94,7 +100,8 @@ public final class SnapshotKeeper {
         long round = rounds++;
         sources.runInBackground(() -> {
                     checkSome(round);
-                    hasRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
+                    hasAnyRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
+                    hasRoom = DiskRoom.hasRoomFor(node.config().directory(), stateBytes.getAsLong());
                     streamSize = isIdle() ? StreamSize.UNKNOWN : measureStream();
                 })
                 .thenCompose(checked -> survey(oldestRecord))
@@ -172,7 +179,7 @@ public final class SnapshotKeeper {
         startOnOffer = survey.offersStart(oldestRecord);
         boolean acting = actsForSnapshotters();
         rescue.onRound(
-                (!startOnOffer || (acting && wantsMarker(survey.newest()))) && hasRoom,
+                !startOnOffer ? hasAnyRoom : acting && wantsMarker(survey.newest()) && hasRoom,
                 !startOnOffer && survey.silent().isEmpty());
 
         int wantedCopies = Math.min(2, snapshotters.size());
