@@ -36,11 +36,17 @@ class LargeRecordsTest {
     void historyIsKeptWithinItsSizeButOnlyOnceSnapshotsCoverIt(@TempDir Path directory) {
         ClusterLayout layout =
                 new ClusterLayout(directory).set(Setting.SEGMENT_MB, 1).set(Setting.RETAIN_MB, RETAIN_MB);
-        List.of(NodeRole.SEQUENCER, NodeRole.RELAY, NodeRole.MATCHING, NodeRole.SNAPSHOTTER, NodeRole.GATEWAY)
+        List.of(
+                        NodeRole.SEQUENCER,
+                        NodeRole.RELAY,
+                        NodeRole.MATCHING,
+                        NodeRole.SNAPSHOTTER,
+                        NodeRole.GATEWAY,
+                        NodeRole.ORDERS)
                 .forEach(role -> layout.nodes(role, 1));
         try (LocalCluster local = LocalCluster.create(layout, node -> Launch.supervised())) {
             cluster = local;
-            cluster.form(Set.of("gateway-1"));
+            cluster.form(Set.of("gateway-1", "orders-1"));
             awaitReady("snapshotter-1");
             // Or it could be taken for the one that ends the first flood, and both floods would end in the same.
             await("the new venue's first snapshot", () -> number("snapshotter-1", "snapshot") > 0);
