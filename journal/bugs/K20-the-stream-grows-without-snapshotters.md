@@ -12,7 +12,7 @@ Only snapshotters made snapshots and released history.
 
 ## Fix
 
-When no snapshotter has answered for three rounds and the stream is over half of `retain_mb`, the matching replicas save, copy and release by the same rule of two copies. They go by size alone. A cluster file that names no snapshotter still keeps all history.
+When no snapshotter has answered for five minutes and the stream is over half of `retain_mb`, the matching replicas save, copy and release by the same rule of two copies. They go by size alone. A cluster file that names no snapshotter still keeps all history.
 
 ## Test
 

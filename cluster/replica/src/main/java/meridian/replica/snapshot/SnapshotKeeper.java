@@ -160,7 +160,7 @@ public final class SnapshotKeeper {
     /** Not before the stream is half its size, since history that no snapshotter has replayed is output that nobody has archived. */
     private boolean actsForSnapshotters() {
         return has(NodeRole.MATCHING)
-                && roundsWithoutSnapshotters >= ROUNDS_BEFORE_STANDING_IN
+                && roundsWithoutSnapshotters >= ROUNDS_BEFORE_A_WITNESS_STANDS_IN
                 && streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB) / 2) > 0;
     }
 
