@@ -6,10 +6,14 @@
  * a minority of members may come back having forgotten any of their entry, term and vote. Votes and acknowledgements
  * that a member gave before it forgot still count, as they do in the real system.
  *
+ * A restart on the same boot finds what the member had promised in memory, and needs no survey if the disk still has the entry.
+ *
  * Each of these removes one rule, and Spin then finds a violation:
  *   -DNO_GUARD       a restarted member takes part at once
  *   -DANY_MAJORITY   a survey of most of the others is enough, with or without the leader (needs N=5)
  *   -DNO_CONFIRM     a candidate does not check that its earlier voters are in the same life (needs N=5)
+ *   -DANY_DISK       a restart on the same boot believes a disk that has lost the entry
+ *   -DNO_TERM_KEPT   it goes by the term and the vote on that disk
  */
 #ifndef N
 #define N 3
@@ -95,10 +99,17 @@ inline hear(i, j) {
         learn(i, term[j % N]); voted[i] = true; \
         votes[j % N] = votes[j % N] | (CONFIRMED(j % N) -> BIT(i) : 0) }
 
+#ifdef ANY_DISK
+#define DISK_IS_WHOLE(i) true
+#else
+#define DISK_IS_WHOLE(i) (has[i] == had)
+#endif
+
 bool emptyLeader;       /* some leader has been elected without the entry */
 
 proctype member(byte i) {
-    byte k;
+    byte k, promised;
+    bool had, sealed;
 end:
     do
     MEET(0) MEET(1) MEET(2) MEET(3) MEET(4)
@@ -114,6 +125,7 @@ end:
         emptyLeader = emptyLeader || !has[i];
         assert(!committed || !emptyLeader) }
     :: atomic { restarts < RESTARTS -> restarts++;
+        sealed = surveyed[i] && !floor[i]; had = has[i]; promised = term[i];
         if
         :: skip
         :: COUNT(lost | BIT(i)) < MAJORITY -> lost = lost | BIT(i);
@@ -124,8 +136,16 @@ end:
         for (k : 0 .. N - 1) { lapsed[k] = lapsed[k] || (votes[k] & BIT(i)) != 0 }
         k = 0;
 #ifndef NO_GUARD
-        surveyed[i] = false; heard[i] = BIT(i); vouchers[i] = 0; highest[i] = term[i]; led[i] = false
+        if
+        :: sealed && DISK_IS_WHOLE(i) ->
+#ifndef NO_TERM_KEPT
+            term[i] = promised; voted[i] = true;
 #endif
+            skip
+        :: surveyed[i] = false; heard[i] = BIT(i); vouchers[i] = 0; highest[i] = term[i]; led[i] = false
+        fi;
+#endif
+        sealed = false; had = false; promised = 0
         }
     od
 }

@@ -9,6 +9,7 @@
  *   -DNO_SHUTTING_OUT   votes and appends pass between any lives
  *   -DNO_AGREEMENT      a survey counts peers that know other lives
  *   -DNOT_ON_DISK       a restart forgets the lives of others
+ *   -DRESUME_ANEW       a restart on the same boot, which needs no survey, begins a new life
  */
 #ifndef RESTARTS
 #define RESTARTS 2
@@ -58,6 +59,12 @@ byte restarts;
 #define FORGET skip
 #endif
 
+#ifdef RESUME_ANEW
+#define RESUME OWN(i) = OWN(i) + 2
+#else
+#define RESUME skip
+#endif
+
 inline surveyAfresh(i) {
     heard[i] = ID_BIT(i); highest[i] = term[i]; floor[i] = false
 }
@@ -101,6 +108,7 @@ end:
     :: d_step { surveyed[i] && !floor[i] && role[i] != LEADER && term[i] < TERMS -> /* stand */
         term[i]++; voted[i] = true; role[i] = CANDIDATE }
     :: d_step { restarts < RESTARTS -> restarts++; OWN(i) = OWN(i) + 2; FORGET; start(i) }
+    :: d_step { restarts < RESTARTS && surveyed[i] && !floor[i] -> restarts++; RESUME; role[i] = FOLLOWER; voted[i] = true }
     od
 }
 

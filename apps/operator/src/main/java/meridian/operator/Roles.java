@@ -1,6 +1,7 @@
 package meridian.operator;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ import meridian.replica.Replica;
 import meridian.replica.RoleFactory;
 import meridian.risk.Risk;
 import meridian.sequencer.Sequencer;
+import meridian.sequencer.rejoin.BootMemory;
 import meridian.stream.relay.Relay;
 
 /** The one place that knows what each role runs. */
@@ -40,7 +42,7 @@ public final class Roles {
         }
         switch (role) {
             case SEQUENCER -> {
-                Sequencer.start(node, newCluster);
+                Sequencer.start(node, newCluster, BootMemory.in(Path.of("/dev/shm"), node));
                 SequencerWarmUp.start(node, newCluster);
             }
             case RELAY -> Relay.start(node);

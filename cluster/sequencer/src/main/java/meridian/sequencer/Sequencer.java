@@ -9,8 +9,10 @@ import meridian.sequencer.apply.CheckpointExchange;
 import meridian.sequencer.apply.CheckpointFile;
 import meridian.sequencer.apply.Fingerprints;
 import meridian.sequencer.consensus.Consensus;
+import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
+import meridian.sequencer.rejoin.BootMemory;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.stream.log.StreamLog;
 
@@ -28,14 +30,19 @@ public final class Sequencer {
      *     disks are all empty take their data to be lost, and wait.
      */
     public static void start(Node node, boolean newCluster) throws IOException {
+        start(node, newCluster, BootMemory.none());
+    }
+
+    /** The same, for a member that need not wait for its peers when only its process has been restarted. */
+    public static void start(Node node, boolean newCluster, BootMemory memory) throws IOException {
         Network consensusNetwork = node.newNetwork();
         Network streamNetwork = node.newNetwork();
         StreamLog stream = StreamLog.open(node);
         node.onStop(stream);
 
         CheckpointFile checkpoints = new CheckpointFile(node, stream);
-        RejoinGuard guard = new RejoinGuard(newCluster && stream.lastSequence() == 0);
-        Peers peers = new Peers(node, consensusNetwork);
+        RejoinGuard guard = new RejoinGuard(newCluster && stream.lastSequence() == 0, memory);
+        Peers peers = new Peers(node, consensusNetwork, memory.recalled().map(BootMemory.Promises::life).orElse(Lives.NO_LIFE));
         RaftMember raft = new RaftMember(
                 node,
                 peers,

@@ -25,6 +25,7 @@ import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
+import meridian.sequencer.rejoin.BootMemory;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Feed;
@@ -39,6 +40,9 @@ final class Cluster implements AutoCloseable {
     private final LiveNode gateway;
     private final List<Trader> traders;
     private ClusterConfig config;
+
+    /** Without it, every start is like one after a reboot. */
+    private Path memory;
 
     static Cluster of(Path directory, int sequencers) throws IOException {
         return new Cluster(directory, sequencers, sequencers);
@@ -77,7 +81,23 @@ final class Cluster implements AutoCloseable {
     void start(String name, boolean newCluster) throws IOException {
         LiveNode node = LiveNode.embedded(config, name);
         running.put(name, node);
-        Sequencer.start(node, newCluster);
+        Sequencer.start(node, newCluster, memory == null ? BootMemory.none() : BootMemory.in(memory, node));
+    }
+
+    /** From now on a restart is of the process alone. Restarts every member, so that each has something to remember. */
+    void stayOnOneBoot(Path memoryDirectory) throws IOException {
+        memory = Files.createDirectories(memoryDirectory);
+        List<String> members = names();
+        members.forEach(this::crash);
+        for (String member : members) {
+            start(member);
+        }
+        awaitAllReady();
+        awaitAllSealed();
+    }
+
+    void awaitAllSealed() {
+        await("all to be sealed", () -> names().stream().allMatch(name -> gauge(name, "sealed") == 1));
     }
 
     /** What members are started with. */

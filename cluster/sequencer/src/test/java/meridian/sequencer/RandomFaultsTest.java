@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,19 @@ class RandomFaultsTest {
     @ValueSource(ints = {3, 5})
     void whateverWasAcknowledgedIsThereOnce(int members, @TempDir Path directory) throws Exception {
         try (Cluster cluster = Cluster.of(directory, members)) {
+            run(cluster, members);
+        }
+    }
+
+    @Test
+    void alsoWhenOnlyProcessesRestart(@TempDir Path directory) throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.stayOnOneBoot(directory.resolve("memory"));
+            run(cluster, 3);
+        }
+    }
+
+    private void run(Cluster cluster, int members) throws Exception {
             cluster.traders().forEach(Trader::keepSending);
             for (int round = 0; round < ROUNDS; round++) {
                 List<String> names = new ArrayList<>(cluster.names());
@@ -44,7 +58,6 @@ class RandomFaultsTest {
                 cluster.awaitProgress();
             }
             cluster.stopAndCheckStreams();
-        }
     }
 
     private Repair harm(Cluster cluster, String victim, boolean mayLoseData) throws Exception {

@@ -41,8 +41,13 @@ public final class Peers implements LinkHandler {
     }
 
     public Peers(Node node, Network network) {
+        this(node, network, Lives.NO_LIFE);
+    }
+
+    /** @param lastLife that of a process which this one carries on */
+    public Peers(Node node, Network network, long lastLife) {
         this.network = network;
-        roll = new Roll(node);
+        roll = new Roll(node, lastLife);
         handle(PeerFrame.Type.GREETING, roll::onGreeting);
         long nowNanos = node.clock().nanoTime();
         all = node.cluster().nodes(NodeRole.SEQUENCER).stream()

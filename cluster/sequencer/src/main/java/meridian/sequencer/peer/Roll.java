@@ -26,11 +26,15 @@ public final class Roll {
     /** Who was at each end of an incoming link when it opened. */
     private record Greeted(int callerId, long callerLife, long ownLife) {}
 
-    /** The clock only saves a round of outbidding. Nothing depends on its being right. */
-    Roll(Node node) {
+    /**
+     * The clock only saves a round of outbidding. Nothing depends on its being right.
+     *
+     * @param lastLife that of a process which this one carries on, or none. A new life would outbid its own replacement
+     */
+    Roll(Node node, long lastLife) {
         self = node.config().id();
         salt = node.incarnation() & SALT_MASK;
-        lives = Lives.UNKNOWN.with(self, Math.max(1, node.clock().epochNanos()) + salt);
+        lives = Lives.UNKNOWN.with(self, lastLife != NO_LIFE ? lastLife : Math.max(1, node.clock().epochNanos()) + salt);
     }
 
     /** The same object until something changes. */

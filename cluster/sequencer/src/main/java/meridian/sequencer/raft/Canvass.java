@@ -43,6 +43,7 @@ final class Canvass {
         if (!guard.isTrusted() || (binding && request.getCandidateTerm() <= guard.floorTerm())) {
             throw new IOException("this member may not stand yet");
         }
+        guard.memory().onTerm(binding ? request.getCandidateTerm() : 0);
         int voter = Protos.addressee(request.getServerRequest());
         Peer.Answer answer = await(peers.call(voter, PeerFrame.Type.VOTE, request.toByteArray()));
         RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(answer.body());

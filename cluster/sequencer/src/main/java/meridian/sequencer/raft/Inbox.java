@@ -76,6 +76,7 @@ final class Inbox {
             reply(link, frame, refusal(request, term));
             return;
         }
+        guard.memory().onTerm(request.getLeaderTerm());
         leaderLink = link;
         leaderMessages++;
         if (member.lane().isIdle() && ratis.followsIn(request.getLeaderTerm())) {
@@ -163,6 +164,7 @@ final class Inbox {
             frame.answer(refusal(request, guard.floorTerm()).toByteArray()).sendOn(link);
             return;
         }
+        guard.memory().onTerm(request.getPreVote() ? 0 : votingTerm);
         inSlowLane(link, () -> {
             RequestVoteReplyProto reply = withDeclaredEnd(ratis.vote(request));
             peers.post(() -> {

@@ -41,6 +41,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private final DiskStall stall;
     private final SlowLane lane;
     private final SettledLives settledLives;
+    private final Sealer sealer;
     private final Opener opener;
     private final Inbox inbox;
     private final Replication replication = new Replication();
@@ -97,7 +98,11 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
                 new Transport(node, peers, guard, disk, replication),
                 position -> new Hooks(position, peers::wakeUp, this::onApplied, this::onLogFailure));
         inbox = new Inbox(this, peers, guard, onCommit);
-        settledLives = new SettledLives(node, peers.roll(), lane);
+        settledLives = new SettledLives(node, peers.roll(), lane, guard.memory()::breakSeal);
+        sealer = new Sealer(node, guard);
+        if (guard.memory().recalled().filter(last -> last.life() != ownLife()).isPresent()) {
+            guard.distrust(false); // Its own disk knows of a later life.
+        }
         peers.roll().onOutbid(this::onOutbid);
     }
 
@@ -159,14 +164,15 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         }
         markedLost = files.isMarkedLost();
         guard.onLogSeen(opened.last());
-        if (!remembers || result.damaged()) {
+        boolean resumes = !result.damaged() && !markedLost && guard.resume(opened.flushedIndex());
+        if (!resumes && (!remembers || result.damaged())) {
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
         RaftLog log = opened.log();
         stampAtOpeningNanos = LogReads.newestInput(log, input -> input.remaining() >= Entry.HEADER_BYTES)
                 .map(input -> Entry.timeNanos(new UnsafeBuffer(input, input.position(), input.remaining())))
                 .orElse(0L);
-        synced.set(log.getFlushIndex());
+        onSynced(log.getFlushIndex());
         RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(log, wakeCommitThread));
         opened.beforeFlush(() -> {
             stall.awaitEnd();
@@ -178,12 +184,17 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     }
 
     private void afterFlush(RaftLog log, Runnable wakeCommitThread) {
-        synced.set(log.getFlushIndex());
+        onSynced(log.getFlushIndex());
         if (replication.hasFollowers()) {
             peers.wakeUp();
         } else {
             wakeCommitThread.run();
         }
+    }
+
+    private void onSynced(long index) {
+        guard.memory().onSynced(index);
+        synced.set(index);
     }
 
     /** Otherwise a commit is noticed sooner, on its way to or from the followers. */
@@ -213,6 +224,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     /** Sends followers what they lack. For the consensus thread. */
     public int replicate(long nowNanos) {
+        long breaks = guard.memory().breaks();
         RatisServer open = server;
         if (open != null && !open.isAlive() && !closed) {
             reopen(); // Ratis shuts itself down after a failure of its own.
@@ -221,6 +233,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         settledLives.follow();
         if (markedLost) {
             unmarkOnceCaughtUp(open);
+        } else if (open != null && settledLives.get() == peers.roll().lives()) {
+            sealer.review(open, ownLife(), breaks, nowNanos);
         }
         if (nowNanos - markForcedNanos >= MARK_FORCED_NANOS && markForced.isDone()) {
             markForced.join();
@@ -228,6 +242,10 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             markForced = CompletableFuture.runAsync(synced::force, node.background());
         }
         return work;
+    }
+
+    private long ownLife() {
+        return peers.roll().lives().of(node.config().id());
     }
 
     /** The guard goes by the log in memory, but the mark must stay until the disk has caught up too. */
@@ -316,6 +334,10 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     /** The time in the newest entry that the log held when it was opened, or 0. */
     public long stampAtOpeningNanos() {
         return stampAtOpeningNanos;
+    }
+
+    public boolean isSealed() {
+        return guard.memory().isSealed();
     }
 
     public boolean isDiskStuck() {

@@ -18,12 +18,14 @@ final class SettledLives {
     private final Node node;
     private final Roll roll;
     private final SlowLane lane;
+    private final Runnable beforeSaving;
     private final Path path;
     private volatile Lives settled = Lives.UNKNOWN;
     private Lives settling;
 
     /** Reminds the roll of what earlier starts knew. Blocks on the disk. */
-    SettledLives(Node node, Roll roll, SlowLane lane) throws IOException {
+    SettledLives(Node node, Roll roll, SlowLane lane, Runnable beforeSaving) throws IOException {
+        this.beforeSaving = beforeSaving;
         this.node = node;
         this.roll = roll;
         this.lane = lane;
@@ -53,6 +55,7 @@ final class SettledLives {
     }
 
     private void save(Lives lives) throws IOException {
+        beforeSaving.run();
         ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + lives.encodedBytes());
         lives.encode(out.position(Integer.BYTES));
         SharedDisk.replace(path, out.putInt(0, checksum(out.array())).array());

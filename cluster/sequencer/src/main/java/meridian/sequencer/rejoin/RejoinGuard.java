@@ -10,7 +10,7 @@ import meridian.sequencer.rejoin.Report.Flag;
 
 /**
  * Keeps a member whose disk may be old or empty from breaking a promise that it has forgotten. Every start is suspect,
- * since a stale disk looks healthy from inside.
+ * since a stale disk looks healthy from inside, unless the {@link BootMemory} vouches for it.
  *
  * <p>The member takes no part in Raft until a survey of its peers has given it a <em>floor</em>: a term and a log
  * position that cover everything it could have promised or acknowledged. From then on it behaves as if it had voted in
@@ -18,6 +18,8 @@ import meridian.sequencer.rejoin.Report.Flag;
  * {@code journal/011}, the model in {@code docs/models/rejoin.pml}. Any thread may call.
  */
 public final class RejoinGuard {
+    private final BootMemory memory;
+    private boolean mayResume = true;
     private boolean founding;
     private boolean lostData;
     private boolean surveyed;
@@ -29,11 +31,38 @@ public final class RejoinGuard {
 
     /** @param founding the operator says that the cluster is new, so that empty disks have lost nothing */
     public RejoinGuard(boolean founding) {
+        this(founding, BootMemory.none());
+    }
+
+    public RejoinGuard(boolean founding, BootMemory memory) {
         this.founding = founding;
+        this.memory = memory;
+    }
+
+    public BootMemory memory() {
+        return memory;
+    }
+
+    /**
+     * At a start with an undamaged log: needs no survey if the last process on this boot left word of no more than the log
+     * holds. Returns whether it did.
+     */
+    public synchronized boolean resume(long flushedIndex) {
+        Optional<BootMemory.Promises> kept =
+                memory.recalled().filter(promises -> mayResume && promises.syncedIndex() <= flushedIndex);
+        mayResume = false;
+        if (kept.isPresent()) {
+            floorTerm = kept.get().term();
+            surveyed = true;
+            trust();
+        }
+        return kept.isPresent();
     }
 
     /** Forgets the survey: whatever is on the disk now has to be vouched for again. */
     public synchronized void distrust(boolean knownToHaveLostData) {
+        memory.breakSeal();
+        mayResume = false;
         lostData |= knownToHaveLostData;
         surveyed = false;
         overridden = false;
@@ -48,6 +77,7 @@ public final class RejoinGuard {
 
     /** The member remembers, although its log is about to be read again and may come back shorter. */
     public synchronized void remember(Position last) {
+        memory.breakSeal();
         if (floor.isBefore(last)) {
             floor = last;
         }

@@ -1,0 +1,172 @@
+package meridian.sequencer.rejoin;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import meridian.platform.Node;
+import meridian.platform.disk.SharedDisk;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a member has promised, in memory that outlives its process but not a reboot, and so is in no backup of its disk. The
+ * next process on this boot can tell from it that the disk has not gone back, and carries on as if it had only been paused.
+ *
+ * <p>A random <em>seal</em> is kept both here and on the disk. It is broken before anything happens that the length of the log
+ * would not show: the log is cut back or reopened, another life is heard of, or the member stops being trusted. So a disk with
+ * the same seal and a log that is as long holds all that was acknowledged. Any thread may call.
+ */
+public final class BootMemory {
+    private static final Logger LOG = LoggerFactory.getLogger(BootMemory.class);
+    private static final String PREFIX = "meridian-sequencer-";
+    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final long BROKEN = 0;
+
+    private static final int SEAL = 0;
+    private static final int LIFE = 8;
+    private static final int TERM = 16;
+    private static final int SYNCED = 24;
+    /** From here on, the node's directory. */
+    private static final int OWNER = 32;
+
+    private final UnsafeBuffer words;
+    private final Optional<Path> sealOnDisk;
+    private final Optional<Promises> recalled;
+    private volatile long breaks;
+
+    /** @param term it may have voted in this one */
+    public record Promises(long life, long term, long syncedIndex) {}
+
+    private BootMemory(UnsafeBuffer words, Optional<Path> sealOnDisk, boolean intact) {
+        this.words = words;
+        this.sealOnDisk = sealOnDisk;
+        recalled = Optional.of(new Promises(words.getLong(LIFE), words.getLong(TERM), words.getLong(SYNCED)))
+                .filter(promises -> intact);
+        if (!intact) {
+            words.putLongVolatile(SEAL, BROKEN);
+            words.putLongVolatile(TERM, 0);
+        }
+    }
+
+    /** Remembers nothing, so that every start is like one after a reboot. */
+    public static BootMemory none() {
+        return new BootMemory(new UnsafeBuffer(ByteBuffer.allocateDirect(OWNER)), Optional.empty(), false);
+    }
+
+    /** Blocks on the disk. A member can do without, so a failure is only logged. */
+    public static BootMemory in(Path memory, Node node) {
+        Path home = node.config().directory().toAbsolutePath();
+        Path sealOnDisk = home.resolve("seal");
+        try {
+            deleteOrphans(memory);
+            String key = Files.readString(BOOT_ID) + node.cluster().name() + " " + node.config().id() + " " + home;
+            UnsafeBuffer words = map(memory.resolve(PREFIX + UUID.nameUUIDFromBytes(bytes(key))), home);
+            long seal = words.getLong(SEAL);
+            boolean intact = seal != BROKEN
+                    && Files.exists(sealOnDisk)
+                    && ByteBuffer.wrap(Files.readAllBytes(sealOnDisk)).equals(ByteBuffer.wrap(bytes(seal + "\n")));
+            return new BootMemory(words, Optional.of(sealOnDisk), intact);
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.warn("nothing can be kept in {}, so a restart will need the other sequencers: {}", memory, e.toString());
+            sealOnDisk.toFile().delete(); // Or it would vouch for what this process is about to outdate.
+            return none();
+        }
+    }
+
+    private static UnsafeBuffer map(Path path, Path home) throws IOException {
+        try (FileChannel file = FileChannel.open(
+                path,
+                Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            file.write(ByteBuffer.wrap(bytes(home.toString())), OWNER);
+            return new UnsafeBuffer(file.map(FileChannel.MapMode.READ_WRITE, 0, OWNER));
+        }
+    }
+
+    /** Those whose node's directory has gone. */
+    private static void deleteOrphans(Path memory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(memory, PREFIX + "*")) {
+            for (Path file : files) {
+                try {
+                    byte[] all = Files.isRegularFile(file, NOFOLLOW_LINKS) ? Files.readAllBytes(file) : new byte[0];
+                    if (all.length > OWNER
+                            && Files.notExists(Path.of(new String(all, OWNER, all.length - OWNER, StandardCharsets.UTF_8)))) {
+                        Files.delete(file);
+                    }
+                } catch (IOException | InvalidPathException anotherUsers) {
+                    continue;
+                }
+            }
+        }
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** What the last process left, if its seal is on the disk too. */
+    public Optional<Promises> recalled() {
+        return recalled;
+    }
+
+    /** Before the member votes, stands or follows in the term. */
+    public void onTerm(long term) {
+        for (long known = words.getLongVolatile(TERM); known < term; known = words.getLongVolatile(TERM)) {
+            words.compareAndSetLong(TERM, known, term);
+        }
+    }
+
+    /** After each fsync of the log, and before it is acknowledged. */
+    public void onSynced(long index) {
+        if (index < words.getLongVolatile(SYNCED)) {
+            breakSeal();
+        }
+        words.putLongVolatile(SYNCED, index);
+    }
+
+    public synchronized void breakSeal() {
+        words.putLongVolatile(SEAL, BROKEN);
+        breaks++;
+    }
+
+    /** Changes whenever the seal is broken, even if it was broken already. */
+    public long breaks() {
+        return breaks;
+    }
+
+    public boolean wantsSeal() {
+        return sealOnDisk.isPresent() && !isSealed();
+    }
+
+    public boolean isSealed() {
+        return words.getLongVolatile(SEAL) != BROKEN;
+    }
+
+    /** Blocks on the disk. Has no effect if the seal has been broken again since the caller found all in order. */
+    public void seal(long life, long breaksWhenInOrder) throws IOException {
+        long seal = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        SharedDisk.replace(sealOnDisk.orElseThrow(), bytes(seal + "\n"));
+        synchronized (this) {
+            if (breaks == breaksWhenInOrder) {
+                words.putLongVolatile(LIFE, life);
+                words.putLongVolatile(SEAL, seal);
+            }
+        }
+    }
+}
