@@ -118,7 +118,7 @@ class FailoverTest {
             cluster.await(
                     "it to refuse",
                     () -> cluster.status(leader).get("events").toString().contains("accept-time"));
-            assertThat(cluster.gauge(leader, "clock_error_ms")).isGreaterThan(3_500_000);
+            cluster.await("it to show", () -> cluster.gauge(leader, "clock_error_ms") > 3_500_000);
 
             cluster.post(cluster.leader(), "/admin/accept-time", Map.of());
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import meridian.platform.node.LiveNode;
@@ -136,7 +137,11 @@ class RelayAheadTest {
         for (String member : cluster.names()) {
             cluster.await("it to say why", () -> cluster.whyNotReady(member).contains("have their data"));
         }
-        for (String member : cluster.names()) {
+        // Two elect a leader, which then vouches for the third.
+        List<String> bestFirst = cluster.names().stream()
+                .sorted(Comparator.comparingLong(member -> -cluster.gauge(member, "log_ends_at")))
+                .toList();
+        for (String member : bestFirst.subList(0, 2)) {
             cluster.post(member, "/admin/override", Map.of("reason", "disks lost"));
         }
     }
