@@ -17,14 +17,15 @@ over 1 s older than the index. A price feed must give the time. An operator's ow
 
 We considered trusting no listing before its first price. A listing's price is the operator's word, as `set-index` is, so it ages in the same way instead.
 
-**Still open:** the rule measures age in venue time. When every sequencer has been down, and the outage was over a day or no two of their clocks agree, venue time [runs on from the log](../../docs/sequencer.md#venue-time).
-The old indexes are then trusted for the rest of their timeout, or until the feed's first new price. A step of a minute would mend that, but would leave venue time ahead for good if the clocks were wrong. So would
-stamping nothing until the time is known, but one wild clock of two would then stop the venue.
+The rule measures age in venue time. When every sequencer has been down, and the outage was over a day or no two of their clocks agree, venue time [runs on from the log](../../docs/sequencer.md#venue-time).
+It then moves on by a minute, if a majority of the clocks says that so much has passed, which outlasts the default timeout. If those clocks were wrong, venue time stays that far ahead.
+
+**Still open:** after such an outage, an index whose timeout is longer than a minute is trusted for the rest of it, or until the feed's first new price.
 
 ## Test
 
 Five cases of `UntrustedPricesTest` failed before. The reproduction says "gone": the fund stays at $1,000,000, also when the sequencers are killed and not paused. With `core/scenarios/theft/old-price.patch` the search for theft finds it
-again, both as a broken invariant and as a loss to the fund. For what is still open, `VenueClockTest.anOutageTooLongToBelieveStillOutlastsAnIndexPrice` is expected to fail.
+again, both as a broken invariant and as a loss to the fund. `VenueClockTest.anOutageTooLongToBelieveStillOutlastsAnIndexPrice` failed before the step of a minute. For what is still open, `anOutageTooLongToBelieveOutlastsALongTimeoutToo` is expected to fail.
 
 ## Cost
 

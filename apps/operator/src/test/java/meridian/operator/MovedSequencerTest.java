@@ -39,9 +39,10 @@ class MovedSequencerTest {
             assertThat(Shell.succeed(directory, "keys")).contains("Made 1 keys");
             Path operatorsCopy = Files.copy(file, directory.resolve("copy.toml"));
             Files.writeString(file, original);
-            assertThat(Shell.on(operatorsCopy, "readdress").output()).contains("copy yours", "6 have not");
+            assertThat(Shell.on(operatorsCopy, "readdress --down sequencer-3").output())
+                    .contains("copy yours", "6 have not");
             Files.writeString(file, Files.readString(operatorsCopy));
-            assertThat(Shell.succeed(directory, "readdress")).contains("6 nodes have taken");
+            assertThat(Shell.succeed(directory, "readdress --down sequencer-3")).contains("6 nodes have taken");
 
             try (LocalCluster after = LocalCluster.attach(directory, node -> LAUNCH)) {
                 after.start("sequencer-3");

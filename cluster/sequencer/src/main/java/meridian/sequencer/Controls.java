@@ -37,7 +37,10 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.counter("rebuilds", "How often it has replayed after disagreeing with its peers", applier::rebuilds);
         admin.gauge("voters", "How many sequencers vote", () -> memberNames().size());
         admin.fact("fences", applier::fences);
-        admin.gauge("sealed", "1 while a restart of this process would not need the other sequencers", () -> raft.isSealed() ? 1 : 0);
+        admin.gauge(
+                "sealed",
+                "1 while a restart of this process would not need the other sequencers",
+                () -> raft.isSealed() ? 1 : 0);
         admin.fact("log_ends_at", () -> consensus.logEndSequence().orElse(-1L));
         admin.fact("members", this::memberNames);
         admin.readiness("consensus", consensus::whyNotServing);

@@ -42,7 +42,10 @@ public final class Sequencer {
 
         CheckpointFile checkpoints = new CheckpointFile(node, stream);
         RejoinGuard guard = new RejoinGuard(newCluster && stream.lastSequence() == 0, memory);
-        Peers peers = new Peers(node, consensusNetwork, memory.recalled().map(BootMemory.Promises::life).orElse(Lives.NO_LIFE));
+        Peers peers = new Peers(
+                node,
+                consensusNetwork,
+                memory.recalled().map(BootMemory.Promises::life).orElse(Lives.NO_LIFE));
         RaftMember raft = new RaftMember(
                 node,
                 peers,

@@ -18,7 +18,9 @@ class NoSpareTest {
     Path directory;
 
     @Test
-    @ExpectedToFail(value = "K22: after a reboot only the dead member could vouch for the disk", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K22: after a reboot only the dead member could vouch for the disk",
+            withExceptions = AssertionError.class)
     void aMachineRebootsWhileAnotherIsDead() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             cluster.crash(cluster.followers().get(0));
@@ -27,13 +29,16 @@ class NoSpareTest {
 
             cluster.start(rebooted);
 
-            cluster.await("it to decide", () -> cluster.whyNotReady(rebooted).matches("|.*waiting for sequencers \\[\\d].*"));
+            cluster.await(
+                    "it to decide", () -> cluster.whyNotReady(rebooted).matches("|.*waiting for sequencers \\[\\d].*"));
             assertThat(cluster.whyNotReady(rebooted)).isEmpty();
         }
     }
 
     @Test
-    @ExpectedToFail(value = "K30: a follower completes no majority until it has all that it missed", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K30: a follower completes no majority until it has all that it missed",
+            withExceptions = AssertionError.class)
     void theLeaderDiesJustAsAFollowerComesBack() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             String leader = cluster.leader();
@@ -42,7 +47,8 @@ class NoSpareTest {
             Cluster.pause(1_200);
             long leftAtIndex = cluster.gauge(leader, "raft_committed");
             cluster.traders().forEach(Trader::keepSendingFew);
-            cluster.await("a backlog", () -> cluster.gauge(leader, "raft_committed") > leftAtIndex + 3 * WINDOW_ENTRIES / 2);
+            cluster.await(
+                    "a backlog", () -> cluster.gauge(leader, "raft_committed") > leftAtIndex + 3 * WINDOW_ENTRIES / 2);
             cluster.traders().forEach(Trader::stopSending);
             cluster.crash(leader);
 

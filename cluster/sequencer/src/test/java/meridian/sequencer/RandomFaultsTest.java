@@ -40,24 +40,24 @@ class RandomFaultsTest {
     }
 
     private void run(Cluster cluster, int members) throws Exception {
-            cluster.traders().forEach(Trader::keepSending);
-            for (int round = 0; round < ROUNDS; round++) {
-                List<String> names = new ArrayList<>(cluster.names());
-                Collections.shuffle(names, random);
-                List<Repair> repairs = new ArrayList<>();
-                for (String victim : names.subList(0, 1 + random.nextInt(members))) {
-                    repairs.add(harm(cluster, victim, repairs.size() < members / 2));
-                    Cluster.pause(random.nextInt(MAX_PAUSE_MILLIS));
-                }
-                Collections.shuffle(repairs, random);
-                for (Repair repair : repairs) {
-                    repair.run();
-                    Cluster.pause(random.nextInt(MAX_PAUSE_MILLIS));
-                }
-                cluster.awaitAllReady();
-                cluster.awaitProgress();
+        cluster.traders().forEach(Trader::keepSending);
+        for (int round = 0; round < ROUNDS; round++) {
+            List<String> names = new ArrayList<>(cluster.names());
+            Collections.shuffle(names, random);
+            List<Repair> repairs = new ArrayList<>();
+            for (String victim : names.subList(0, 1 + random.nextInt(members))) {
+                repairs.add(harm(cluster, victim, repairs.size() < members / 2));
+                Cluster.pause(random.nextInt(MAX_PAUSE_MILLIS));
             }
-            cluster.stopAndCheckStreams();
+            Collections.shuffle(repairs, random);
+            for (Repair repair : repairs) {
+                repair.run();
+                Cluster.pause(random.nextInt(MAX_PAUSE_MILLIS));
+            }
+            cluster.awaitAllReady();
+            cluster.awaitProgress();
+        }
+        cluster.stopAndCheckStreams();
     }
 
     private Repair harm(Cluster cluster, String victim, boolean mayLoseData) throws Exception {

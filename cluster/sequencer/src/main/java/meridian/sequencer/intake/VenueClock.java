@@ -21,6 +21,12 @@ public final class VenueClock {
     /** When every member has restarted, no monotonic clock has measured the outage. */
     static final long LONGEST_OUTAGE_NANOS = TimeUnit.DAYS.toNanos(1);
 
+    /**
+     * The most that is allowed for an outage whose length the clocks do not settle, if a majority says that so much has passed.
+     * Index prices age in venue time, and those from before must not count as fresh.
+     */
+    static final long UNMEASURED_OUTAGE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     /** What the time rests on, weakest first. */
     public enum Basis {
         OWN_CLOCK,
@@ -31,6 +37,7 @@ public final class VenueClock {
 
     private volatile long offsetNanos;
     private volatile Basis basis = Basis.OWN_CLOCK;
+    private boolean outageNoted;
     private volatile long ownErrorNanos;
     private volatile long refusedStepNanos;
 
@@ -83,6 +90,11 @@ public final class VenueClock {
             if (basis == Basis.OWN_CLOCK && offsets.length >= Math.max(members, 3)) {
                 offsetNanos = median; // A new cluster has to begin somewhere.
             }
+        }
+        if (basis == Basis.LOG && !outageNoted && offsets.length >= majority) {
+            long passedNanos = offsets[offsets.length - majority] - offsetNanos;
+            outageNoted = passedNanos > LONGEST_STEP_NANOS;
+            offsetNanos += outageNoted ? Math.min(passedNanos, UNMEASURED_OUTAGE_NANOS) : 0;
         }
         ownErrorNanos = ownOffsetNanos - offsetNanos;
     }

@@ -34,7 +34,8 @@ public final class Roll {
     Roll(Node node, long lastLife) {
         self = node.config().id();
         salt = node.incarnation() & SALT_MASK;
-        lives = Lives.UNKNOWN.with(self, lastLife != NO_LIFE ? lastLife : Math.max(1, node.clock().epochNanos()) + salt);
+        lives = Lives.UNKNOWN.with(
+                self, lastLife != NO_LIFE ? lastLife : Math.max(1, node.clock().epochNanos()) + salt);
     }
 
     /** The same object until something changes. */

@@ -33,7 +33,9 @@ final class Sealer {
             return;
         }
         // The guard goes by the log in memory.
-        awaitedIndex = Math.min(breaks == awaitedAfterBreaks ? awaitedIndex : Long.MAX_VALUE, open.last().index());
+        awaitedIndex = Math.min(
+                breaks == awaitedAfterBreaks ? awaitedIndex : Long.MAX_VALUE,
+                open.last().index());
         awaitedAfterBreaks = breaks;
         if (open.flushedIndex() >= awaitedIndex) {
             memory.onTerm(Math.max(open.term(), guard.floorTerm()));

@@ -75,7 +75,8 @@ public final class BootMemory {
         Path sealOnDisk = home.resolve("seal");
         try {
             deleteOrphans(memory);
-            String key = Files.readString(BOOT_ID) + node.cluster().name() + " " + node.config().id() + " " + home;
+            String key = Files.readString(BOOT_ID) + node.cluster().name() + " "
+                    + node.config().id() + " " + home;
             UnsafeBuffer words = map(memory.resolve(PREFIX + UUID.nameUUIDFromBytes(bytes(key))), home);
             long seal = words.getLong(SEAL);
             boolean intact = seal != BROKEN
@@ -83,7 +84,8 @@ public final class BootMemory {
                     && ByteBuffer.wrap(Files.readAllBytes(sealOnDisk)).equals(ByteBuffer.wrap(bytes(seal + "\n")));
             return new BootMemory(words, Optional.of(sealOnDisk), intact);
         } catch (IOException | UnsupportedOperationException e) {
-            LOG.warn("nothing can be kept in {}, so a restart will need the other sequencers: {}", memory, e.toString());
+            LOG.warn(
+                    "nothing can be kept in {}, so a restart will need the other sequencers: {}", memory, e.toString());
             sealOnDisk.toFile().delete(); // Or it would vouch for what this process is about to outdate.
             return none();
         }
@@ -106,7 +108,8 @@ public final class BootMemory {
                 try {
                     byte[] all = Files.isRegularFile(file, NOFOLLOW_LINKS) ? Files.readAllBytes(file) : new byte[0];
                     if (all.length > OWNER
-                            && Files.notExists(Path.of(new String(all, OWNER, all.length - OWNER, StandardCharsets.UTF_8)))) {
+                            && Files.notExists(
+                                    Path.of(new String(all, OWNER, all.length - OWNER, StandardCharsets.UTF_8)))) {
                         Files.delete(file);
                     }
                 } catch (IOException | InvalidPathException anotherUsers) {

@@ -60,7 +60,7 @@ class VenueClockTest {
 
         clock.onStamped(RIGHT - HOUR);
         clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
-        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - HOUR);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - HOUR + VenueClock.UNMEASURED_OUTAGE_NANOS);
 
         clock.onPeer(RIGHT, VenueClock.Basis.AGREEMENT);
         clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT}, 3);
@@ -73,7 +73,7 @@ class VenueClockTest {
         clock.onStamped(RIGHT - 5 * HOUR);
 
         clock.adjust(RIGHT + 30 * DAY, new long[] {RIGHT + 30 * DAY}, 3);
-        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - 5 * HOUR);
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT - 5 * HOUR + VenueClock.UNMEASURED_OUTAGE_NANOS);
 
         clock.adjust(RIGHT, new long[] {RIGHT}, 3);
         assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
@@ -81,9 +81,6 @@ class VenueClockTest {
 
     /** Index prices age in venue time, and time out after 30 s by default. */
     @Test
-    @ExpectedToFail(
-            value = "M1: an outage that venue time does not measure ages no price",
-            withExceptions = AssertionError.class)
     void anOutageTooLongToBelieveStillOutlastsAnIndexPrice() {
         VenueClock clock = new VenueClock(RIGHT);
         clock.onStamped(RIGHT - 2 * DAY);
@@ -91,6 +88,19 @@ class VenueClockTest {
         clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
 
         assertThat(clock.timeNanos(0)).isGreaterThan(RIGHT - 2 * DAY + 30 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "M1: an outage that venue time does not measure ages a price by only a minute",
+            withExceptions = AssertionError.class)
+    void anOutageTooLongToBelieveOutlastsALongTimeoutToo() {
+        VenueClock clock = new VenueClock(RIGHT);
+        clock.onStamped(RIGHT - 2 * DAY);
+
+        clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
+
+        assertThat(clock.timeNanos(0)).isGreaterThan(RIGHT - 2 * DAY + HOUR);
     }
 
     private static VenueClock agreed() {
