@@ -1,17 +1,25 @@
 package meridian.client;
 
-/** The venue rejected a request, which therefore has not executed and never will. */
+import meridian.protocol.sbe.RejectReason;
+
+/** The venue rejected a request, or the library refused to send it. It has not executed and never will. */
 public final class RejectedException extends RuntimeException {
     private final transient Response.Rejected rejection;
 
     RejectedException(Response.Rejected rejection) {
         super(
-                "request " + rejection.clientOrderId() + " was rejected: " + rejection.reason()
+                (rejection.clientOrderId() == 0 ? "an order was not sent: " : "request " + rejection.clientOrderId() + " was rejected: ") + rejection.reason()
                         + (rejection.detail() == 0 ? "" : " (" + rejection.detail() + ")"),
                 null,
                 false,
                 false);
         this.rejection = rejection;
+    }
+
+    /** For an order beyond its session's window. It has no ID, so its header is all zeros. */
+    static RejectedException forRefusal() {
+        return new RejectedException(
+                new Response.Rejected(new Response.Header(0, 0, 0, 0), RejectReason.Overloaded, 0));
     }
 
     public Response.Rejected rejection() {

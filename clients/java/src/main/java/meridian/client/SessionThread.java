@@ -30,7 +30,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private static final int MAX_ENCODED_BYTES = 192;
     private static final int REQUESTS_PER_CYCLE = 1_024;
 
-    private record Call(DirectBuffer request, int length, CompletableFuture<Response> outcome) {}
+    private record Call(DirectBuffer request, int length, CompletableFuture<Response> outcome, CompletableFuture<?> handled) {}
 
     private final SessionConfig config;
     private final Consumer<Response> responses;
@@ -42,6 +42,9 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private final CompletableFuture<Void> loggedIn = new CompletableFuture<>();
 
     private volatile CompletableFuture<?> newest = loggedIn;
+    /** A refused order has its answer ahead of the requests before it. */
+    private volatile CompletableFuture<?> newestSent = loggedIn;
+
     private volatile SessionException ending;
     private volatile String trouble = "no gateway has answered";
     private volatile int accountId;
@@ -76,12 +79,13 @@ final class SessionThread implements SessionListener, AutoCloseable {
         } else if (!room.tryAcquire()) {
             throw new IllegalStateException("a callback cannot wait for room among " + MAX_OUTSTANDING + " requests");
         }
-        Call call = new Call(request, length, new CompletableFuture<>());
-        CompletableFuture<T> typed = call.outcome().thenApply(outcomeType::cast);
+        CompletableFuture<Response> outcome = new CompletableFuture<>();
+        CompletableFuture<T> typed = outcome.thenApply(outcomeType::cast);
+        // The caller may complete its own future, say for a timeout, and that is no outcome.
+        Call call = new Call(request, length, outcome, CompletableFuture.allOf(outcome, typed.handle((response, failure) -> null)));
         synchronized (unsent) {
             unsent.add(call);
-            // The caller may complete its own future, say for a timeout, and that is no outcome.
-            newest = CompletableFuture.allOf(call.outcome(), typed.handle((response, failure) -> null));
+            newest = call.handled();
         }
         if (ending == null) {
             network.wakeUp();
@@ -93,7 +97,9 @@ final class SessionThread implements SessionListener, AutoCloseable {
 
     /** Outcomes come in order, so the newest is the last. */
     void awaitOutcomes(Duration timeout) {
+        long startNanos = System.nanoTime();
         await(newest, timeout, "still has requests without an outcome");
+        await(newestSent, timeout.minusNanos(System.nanoTime() - startNanos), "still has requests without an outcome");
     }
 
     private void await(CompletableFuture<?> future, Duration timeout, String complaint) {
@@ -131,8 +137,14 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private int sendCalls(Session session) {
         int sent = 0;
         for (Call call; sent < REQUESTS_PER_CYCLE && session.canSend() && (call = unsent.poll()) != null; sent++) {
-            unanswered.add(call);
-            session.send(call.request(), 0, call.length());
+            if (Envelope.isSheddable(call.request(), 0, call.length()) && !session.hasRoomForOrders()) {
+                room.release();
+                call.outcome().completeExceptionally(RejectedException.forRefusal());
+            } else {
+                unanswered.add(call);
+                newestSent = call.handled();
+                session.send(call.request(), 0, call.length());
+            }
         }
         return sent;
     }

@@ -1,11 +1,13 @@
 package meridian.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import meridian.platform.net.ClientNetwork;
@@ -15,6 +17,7 @@ import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.Side;
 import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.OrderEntry;
@@ -22,6 +25,7 @@ import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The test is a network on which the first login succeeds, and no request is ever answered. */
 class AwaitOutcomesTest implements ClientNetwork {
@@ -47,6 +51,26 @@ class AwaitOutcomesTest implements ClientNetwork {
             trader.cancel(2).completeExceptionally(new TimeoutException());
             assertThatThrownBy(() -> trader.awaitOutcomes(Duration.ofMillis(10)))
                     .hasMessageContaining("still has requests without an outcome");
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void norHasAnOrderThatWasRefusedBehindIt() throws InterruptedException {
+        var config = new SessionConfig(List.of(InetSocketAddress.createUnresolved("orders", 1)), 7, "password");
+        try (TraderClient trader = TraderClient.connect(config.over(() -> this), Duration.ofMinutes(1))) {
+            CompletableFuture<?> newest;
+            do {
+                newest = trader.place(Order.limit(1, Side.Buy, 100, 1));
+                Thread.sleep(100);
+            } while (!newest.isDone());
+
+            assertThatThrownBy(newest::join)
+                    .hasCauseInstanceOf(RejectedException.class)
+                    .hasMessageContaining("was not sent: Overloaded");
+            assertThatThrownBy(() -> trader.awaitOutcomes(Duration.ofMillis(10)))
+                    .hasMessageContaining("still has requests without an outcome");
+            assertThat(trader.cancel(1)).failsWithin(Duration.ofMillis(100)).withThrowableOfType(TimeoutException.class);
         }
     }
 

@@ -41,6 +41,7 @@ public final class Session implements Duty {
     private final VenueTime venueTime = new VenueTime();
     private final Rivalry rivalry = new Rivalry();
     private final ServerRota rota;
+    private final OrderWindow window;
 
     private GatewayConnection connection;
     /** Only while the connection is overdue, or its gateway has said to ask the others. */
@@ -74,6 +75,7 @@ public final class Session implements Duty {
         rota = new ServerRota(config.gateways(), config.sessionId());
         nextResponse = config.firstResponse();
         connectNanos = cycleNanos = clock.nanoTime();
+        window = new OrderWindow(cycleNanos);
     }
 
     /** True from the first login on, connected or not. Until then the next client order ID is unknown. */
@@ -87,6 +89,14 @@ public final class Session implements Duty {
 
     public int unanswered() {
         return unanswered.size();
+    }
+
+    /**
+     * While this is false, a new order or a replace must be refused instead of sent. That is safe, since it has no ID yet. A session that
+     * sends it all the same may wait longer than 2 s. Cancels are always sent.
+     */
+    public boolean hasRoomForOrders() {
+        return unanswered.size() == 0 || paused || !window.isFull(unanswered.oldest().madeNanos, clock.nanoTime());
     }
 
     /**
@@ -126,6 +136,9 @@ public final class Session implements Duty {
 
     /** While paused, responses wait in TCP and a failed gateway may go unnoticed. A login is still read to its end. */
     public void pauseReading(boolean pause) {
+        if (paused && !pause) {
+            window.onReadingResumed(clock.nanoTime());
+        }
         paused = pause;
         if (ready) {
             connection.excuseSilence(clock.nanoTime());
@@ -260,7 +273,7 @@ public final class Session implements Duty {
                 return;
             }
             venueTime.stampedAfter(stampNanos, request.madeNanos);
-            advanceWindow(nowNanos);
+            sendFromBacklog(nowNanos);
             pool.giveBack(request);
         }
         boolean ownLogin = false;
@@ -279,7 +292,7 @@ public final class Session implements Duty {
         }
     }
 
-    private void advanceWindow(long nowNanos) {
+    private void sendFromBacklog(long nowNanos) {
         Request admitted = unanswered.removeOldest();
         if (admitted != null && ready) {
             connection.send(admitted, nowNanos);
@@ -315,6 +328,7 @@ public final class Session implements Duty {
             case LOGGED_IN -> epochToldNanos = nowNanos;
             case TIME -> venueTime.stampedAt(notice.number(), nowNanos);
             case NOT_AUTHORIZED, GONE, IN_THE_FUTURE, PROTOCOL_ERROR, SKIPPED_ID -> fail(notice.text());
+            case OVERLOADED -> window.onOverload(nowNanos);
             case REPLACED -> onReplaced(nowNanos);
             default -> {}
         }

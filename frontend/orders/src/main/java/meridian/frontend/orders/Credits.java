@@ -20,6 +20,7 @@ final class Credits {
     static final int USUAL = Miniature.size(1_024, 32);
 
     private static final int MOST = Miniature.size(16_384, 256);
+    private static final int RESERVE = Miniature.size(64, 8);
     private static final int INCREMENT = Miniature.size(64, 8);
 
     private final int fewest;
@@ -51,6 +52,11 @@ final class Credits {
     boolean areLeft() {
         ranOut |= inFlight >= limit;
         return inFlight < limit;
+    }
+
+    /** For cancels. */
+    boolean haveReserve() {
+        return inFlight < limit + RESERVE;
     }
 
     /** A turn that has begun may overdraw. */

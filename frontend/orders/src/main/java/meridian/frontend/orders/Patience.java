@@ -31,6 +31,11 @@ final class Patience {
         stalledNanos = nowNanos;
     }
 
+    /** Whether an order that has waited so long shows an overload that its session should know of. */
+    boolean isOverload(long waitedNanos, long nowNanos) {
+        return waitedNanos >= IN_OVERLOAD_NANOS && nowNanos - overNanos < OVERLOAD_ENDS_NANOS;
+    }
+
     boolean isOver(long waitedNanos, boolean quietSession, long nowNanos) {
         boolean hurried = !quietSession && nowNanos - overNanos < OVERLOAD_ENDS_NANOS;
         long fullNanos = quietSession || nowNanos - stalledNanos < RECOVERY_NANOS ? AFTER_STALL_NANOS : USUAL_NANOS;

@@ -7,6 +7,9 @@ import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
 import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.soup.Notice.Code;
 import org.agrona.DirectBuffer;
 
 /**
@@ -17,6 +20,7 @@ final class RequestFlow {
     private static final int REQUESTS_PER_TURN = 16;
     private static final int REQUESTS_PER_LATE_TURN = 256;
 
+    private static final long WARNING_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
     private static final long JUDGED_AGAIN_NANOS = MILLISECONDS.toNanos(250);
 
     private static final int MOST_IN_FLIGHT = Miniature.size(4_096, 128);
@@ -28,6 +32,7 @@ final class RequestFlow {
     private final Connection connection;
     private final int sessionId;
     private final int epoch;
+    private final LateSessions.Place latePlace = new LateSessions.Place(this);
 
     /** None until a request has had to wait. */
     private Backlog backlog;
@@ -40,8 +45,6 @@ final class RequestFlow {
     /** Which of the requests in flight took urgent credits, by their count. None until one has. */
     private BitSet wasUrgent;
 
-    private boolean awaitsLateTurn;
-    private long lateSinceNanos;
     private boolean awaitsTurn;
     private boolean quiet;
     /** See {@link Turns#count}. */
@@ -58,6 +61,7 @@ final class RequestFlow {
     private boolean onProbation;
     private long probationEndNanos;
     private boolean leaving;
+    private long warnedNanos;
 
     RequestFlow(Intake intake, Connection connection, int sessionId, int epoch) {
         this.intake = intake;
@@ -65,6 +69,7 @@ final class RequestFlow {
         this.sessionId = sessionId;
         this.epoch = epoch;
         heldForWasteNanos = intake.nowNanos();
+        warnedNanos = heldForWasteNanos - WARNING_INTERVAL_NANOS;
     }
 
     /** Takes on what the session's earlier connections have done. Its own login counts only against later ones. */
@@ -86,11 +91,12 @@ final class RequestFlow {
     void onRequest(DirectBuffer received, int receivedOffset, int length) {
         DirectBuffer request = intake.withDeadline(received, receivedOffset, length);
         int offset = request == received ? receivedOffset : 0;
-        boolean mayGoAtOnce = inFlight < MOST_IN_FLIGHT
+        boolean hasCredit = inFlight < MOST_IN_FLIGHT
                 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce());
+        boolean mayGoAtOnce = hasCredit || mayUseReserve(request, offset);
         if (waiting == 0 && mayGoAtOnce) {
             intake.request(sessionId, epoch, request, offset, length);
-            onSent(Envelope.requestId(request, offset), false);
+            onSent(Envelope.requestId(request, offset), !hasCredit);
             if (inFlight < mostInFlight()) {
                 return;
             }
@@ -101,6 +107,14 @@ final class RequestFlow {
             mark = intake.turns().count(mark);
         }
         review();
+    }
+
+    /** A session that has nothing else on its way can cancel without waiting for a turn. */
+    private boolean mayUseReserve(DirectBuffer request, int offset) {
+        int templateId = Envelope.templateId(request, offset);
+        return inFlight == 0
+                && (templateId == CancelOrderDecoder.TEMPLATE_ID || templateId == MassCancelDecoder.TEMPLATE_ID)
+                && intake.turns().credits(true).haveReserve();
     }
 
     /** It is asked again only if even the quiet have had to wait long, so a short burst costs a quiet session nothing. */
@@ -123,13 +137,12 @@ final class RequestFlow {
         return count;
     }
 
-    /** It does not change while the session awaits a late turn. */
-    long lateSinceNanos() {
-        return lateSinceNanos;
+    /** Whether it has been served since the oldest of its requests had been waiting from this time. */
+    boolean hasMovedOnFrom(long sinceNanos) {
+        return waiting == 0 || waitingSinceNanos() - sinceNanos > 0;
     }
 
     int takeLateTurn() {
-        awaitsLateTurn = false;
         int count = sendLateRequests();
         review();
         return count;
@@ -228,7 +241,18 @@ final class RequestFlow {
         }
         onProbation &= nowNanos - probationEndNanos < 0;
         review();
+        warnOfOverload(nowNanos);
         leaving = false;
+    }
+
+    /** A rejection would say the same, but only after it had waited in the very queue that must stop growing. */
+    private void warnOfOverload(long nowNanos) {
+        if (waiting > 0
+                && nowNanos - warnedNanos >= WARNING_INTERVAL_NANOS
+                && intake.patience().isOverload(nowNanos - waitingSinceNanos(), nowNanos)) {
+            warnedNanos = nowNanos;
+            connection.tell(Code.OVERLOADED, 0, "orders are being shed");
+        }
     }
 
     /** Takes no more requests, so that it will settle. It must be asked at each visit, since a drain can be called off. */
@@ -248,15 +272,13 @@ final class RequestFlow {
         }
     }
 
-    private void review() {
+    void review() {
         if (waiting > 0 && !awaitsTurn && maySend()) {
             awaitsTurn = true;
             quiet = intake.turns().join(this, mark);
         }
-        if (!awaitsLateTurn && maySendLate() && hasLateRequest()) {
-            awaitsLateTurn = true;
-            lateSinceNanos = waitingSinceNanos();
-            intake.turns().joinLate(this);
+        if (!latePlace.isInBothLines() && maySendLate() && hasLateRequest()) {
+            intake.turns().late().join(latePlace, waitingSinceNanos());
         }
         boolean reads = !leaving && (waiting == 0 ? maySend() : maySendLate() && !backlog.isFull());
         // Some room first, or each outcome would cost two system calls.

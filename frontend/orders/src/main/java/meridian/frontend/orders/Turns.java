@@ -3,7 +3,6 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
-import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
@@ -32,9 +31,7 @@ final class Turns {
     private final Queue<RequestFlow> quiet = new ArrayDeque<>();
     private final Queue<RequestFlow> busy = new ArrayDeque<>();
 
-    /** Oldest first. In equal turns the busiest sessions would fall ever further behind. */
-    private final Queue<RequestFlow> late =
-            new PriorityQueue<>((one, other) -> Long.signum(one.lateSinceNanos() - other.lateSinceNanos()));
+    private final LateSessions late = new LateSessions();
 
     /** How many requests a session could have had waiting so far, and still be quiet. */
     private double quietMark;
@@ -74,9 +71,9 @@ final class Turns {
         return isQuiet;
     }
 
-    /** It keeps any place that it has for its timely requests. */
-    void joinLate(RequestFlow session) {
-        late.add(session);
+    /** A session there keeps any place that it has for its timely requests. */
+    LateSessions late() {
+        return late;
     }
 
     void give(long nowNanos) {
@@ -99,7 +96,7 @@ final class Turns {
     private void giveUrgentTurn() {
         boolean contested = !quiet.isEmpty() && !late.isEmpty();
         if (contested ? owedToLate > 0 : quiet.isEmpty()) {
-            owedToLate -= QUIET_REQUESTS_PER_LATE * late.remove().takeLateTurn();
+            owedToLate -= QUIET_REQUESTS_PER_LATE * late.giveTurn();
         } else if (quiet.element().isStillQuiet(quietMark)) {
             owedToLate += quiet.remove().takeTurn();
         } else {

@@ -28,6 +28,7 @@ final class LibraryClient implements SessionListener, Clock {
     int logins;
     String failure;
     long longestWaitMillis;
+    long refusals;
 
     private final SteppedVenue venue;
     private final Map<Long, Long> sentNanos = new HashMap<>();
@@ -71,6 +72,21 @@ final class LibraryClient implements SessionListener, Clock {
 
     void order() {
         send(Messages.order(0));
+    }
+
+    /** Keeps to the session's window. Returns the client order ID, or 0 if the order was refused. */
+    long offerOrder() {
+        if (!session.hasRoomForOrders()) {
+            refusals++;
+            return 0;
+        }
+        return send(Messages.order(0));
+    }
+
+    /** It counts a request that is still waiting. */
+    long worstWaitMillis() {
+        long oldestNanos = sentNanos.getOrDefault(session.nextClientOrderId() - session.unanswered(), nanoTime());
+        return Math.max(longestWaitMillis, TimeUnit.NANOSECONDS.toMillis(nanoTime() - oldestNanos));
     }
 
     /** Returns its client order ID. */

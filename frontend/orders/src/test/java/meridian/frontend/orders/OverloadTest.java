@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lasting overload, where what cannot keep up is the replicas, and some are slower than others. */
 class OverloadTest {
@@ -127,6 +128,23 @@ class OverloadTest {
 
         assertThat(busy.get(0).outcomes()).hasSize(5_000).hasOnlyElementsOfType(Response.OrderAccepted.class);
         assertThat(count(loud, RejectReason.Overloaded)).isPositive();
+    }
+
+    /** It needs a fifth of the venue, as it did before the crowd came. */
+    @Test
+    @ExpectedToFail(value = "L4: the busiest session is shed first, however steady it is", withExceptions = AssertionError.class)
+    void aSteadilyBusySessionKeepsItsPartWhenACrowdFloods() {
+        List<LibraryClient> busy = connect(1);
+        List<LibraryClient> loud = connect(36);
+        setSpeeds(20, 20, 20);
+        for (int millis = -1_000; millis < 3_000; millis++) {
+            send(busy, 4);
+            send(loud, millis < 0 ? 0 : 36);
+            venue.runMillis(1);
+        }
+        finish();
+
+        assertThat(count(busy, RejectReason.Overloaded)).isZero();
     }
 
     @Test

@@ -130,7 +130,7 @@ class RequestTest {
     }
 
     @Test
-    void floodsAreHeldBackWhileACancelGoesAheadOfThem() {
+    void floodsAreHeldBackWhileACancelGoesStraightIn() {
         alice.orders(1, 1);
         List<BareClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
                 .mapToObj(id -> loggedIn(venue, 1, id, 0))
@@ -143,6 +143,7 @@ class RequestTest {
 
         alice.request(Messages.cancel(2, 1));
         venue.runMillis(5);
+        assertThat(venue.frontEnd(1).gauge("requests_in_flight")).isEqualTo(inFlight + 1);
         long before = venue.sequence.entries.size();
         venue.quorum = true;
         venue.runMillis(5);

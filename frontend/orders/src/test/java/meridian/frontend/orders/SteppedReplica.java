@@ -44,6 +44,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     /** How many it can apply, if all are orders that it accepts. */
     int recordsPerCycle = Integer.MAX_VALUE;
 
+    boolean rejectionsAreCheap = true;
     boolean replaysWait;
     long oldestRetained = 1;
     /** Those in which it applied all that it could. */
@@ -127,7 +128,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         if (channel == Channel.RESPONSE) {
-            if (Responses.decode(number, message, offset) instanceof Response.Rejected rejected
+            if (rejectionsAreCheap && Responses.decode(number, message, offset) instanceof Response.Rejected rejected
                     && CHEAP.contains(rejected.reason())) {
                 budget += FULL_COST - 1;
             }

@@ -28,6 +28,7 @@ final class Floor {
     private long startNanos;
     private long outstanding;
     private long abandoned;
+    private long refusals;
     private long lastOutcomeNanos;
     private int failures;
 
@@ -109,6 +110,15 @@ final class Floor {
         }
     }
 
+    /** The library had no room for an order. That counts as shed. Both times are on the timeline. */
+    void onRefused(Trader trader, long dueNanos, long nowNanos) {
+        refusals++;
+        stopwatch.onOutcome(dueNanos, nowNanos, true, true);
+        if (trader.isInQuietHalfOf(sessions)) {
+            stopwatch.onQuietSessionsOutcome(dueNanos, nowNanos);
+        }
+    }
+
     void onDisconnected(String reason) {
         count("disconnected." + reason.replaceAll("[0-9]+", "N"));
         if (startNanos != 0 && !reason.equals(Session.LEFT_BY_CHOICE)) {
@@ -132,6 +142,9 @@ final class Floor {
     Measurements finish() {
         stopwatch.addTo(measurements);
         measurements.add(Measurements.UNANSWERED, outstanding + abandoned);
+        if (refusals > 0) {
+            measurements.add("rejected.RefusedByTheLibrary", refusals);
+        }
         for (RejectReason reason : RejectReason.values()) {
             if (rejections[reason.value()] > 0) {
                 measurements.add("rejected." + reason, rejections[reason.value()]);

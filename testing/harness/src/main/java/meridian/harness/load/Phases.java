@@ -102,8 +102,10 @@ final class Phases {
         TraderSession session = sessions.get(schedule.trader());
         if (schedule.invalid()) {
             flow.writeInvalid(session.nextClientOrderId(), schedule.instrumentId());
-        } else {
-            flow.write(session.trader(), session.nextClientOrderId(), schedule.kind(), schedule.instrumentId());
+        } else if (!flow.write(session.trader(), session.nextClientOrderId(), schedule.kind(), schedule.instrumentId(), session.hasRoomForOrders())) {
+            stopwatch.onSend(phaseIndex, schedule.dueNanos(), nanos);
+            floor.onRefused(session.trader(), schedule.dueNanos(), nanos);
+            return;
         }
         boolean resent = schedule.resent() && !session.hasFailed();
         DirectBuffer copy = session.send(flow.request(), schedule.dueNanos(), schedule.invalid(), resent);

@@ -55,6 +55,10 @@ final class TraderSession implements SessionListener {
         return session.nextClientOrderId();
     }
 
+    boolean hasRoomForOrders() {
+        return failed || session.hasRoomForOrders();
+    }
+
     boolean isConnected() {
         return connected;
     }

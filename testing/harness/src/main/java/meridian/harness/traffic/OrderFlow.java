@@ -114,8 +114,16 @@ public final class OrderFlow {
     }
 
     public void write(Trader trader, long clientOrderId, Kind intended, int instrumentId) {
+        write(trader, clientOrderId, intended, instrumentId, true);
+    }
+
+    /** Returns false, and writes nothing, if what the trader wants to send is an order and there is no room for one. */
+    public boolean write(Trader trader, long clientOrderId, Kind intended, int instrumentId, boolean roomForOrders) {
         Kind kind = holdingBookSize(intended, trader.openOrders.size() > 0);
         sent[kind.ordinal()]++;
+        if (!roomForOrders && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
+            return false;
+        }
         switch (kind) {
             case LIMIT -> passive(trader, clientOrderId, instrumentId, intended == kind ? anySide() : lastingSide(), 0);
             case CANCEL -> cancel(trader.openOrders, clientOrderId);
@@ -123,6 +131,7 @@ public final class OrderFlow {
             case IOC, FOK, MARKET -> aggressive(trader, clientOrderId, instrumentId, kind);
             case MASS_CANCEL -> request.massCancel(clientOrderId, instrumentId);
         }
+        return true;
     }
 
     /** Asks for an outcome and changes nothing. */

@@ -1,0 +1,73 @@
+package meridian.frontend.orders;
+
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * The sessions that have a request which has waited too long. Each stands in two lines. One is by the age of that
+ * request, since in equal turns the busiest sessions would fall ever further behind. The other is in equal turns, since whoever ignores
+ * its window always has the oldest request, and must delay nobody but itself.
+ */
+final class LateSessions {
+    private static final int BY_AGE_PER_BY_TURN = 3;
+
+    static final class Place {
+        private final RequestFlow session;
+
+        private boolean inLineByAge;
+        private boolean inLineByTurn;
+        private long waitingSinceNanos;
+
+        Place(RequestFlow session) {
+            this.session = session;
+        }
+
+        boolean isInBothLines() {
+            return inLineByAge && inLineByTurn;
+        }
+    }
+
+    private final Queue<Place> byAge =
+            new PriorityQueue<>((one, other) -> Long.signum(one.waitingSinceNanos - other.waitingSinceNanos));
+    private final Queue<Place> byTurn = new ArrayDeque<>();
+
+    /** Positive while more than their share of requests have been sent for their age. */
+    private int owedToTurns;
+
+    void join(Place place, long waitingSinceNanos) {
+        if (!place.inLineByAge) {
+            place.inLineByAge = true;
+            place.waitingSinceNanos = waitingSinceNanos;
+            byAge.add(place);
+        }
+        if (!place.inLineByTurn) {
+            place.inLineByTurn = true;
+            byTurn.add(place);
+        }
+    }
+
+    boolean isEmpty() {
+        return byAge.isEmpty() && byTurn.isEmpty();
+    }
+
+    /** Returns how many requests were sent, which may be none. */
+    int giveTurn() {
+        if (byAge.isEmpty() || (owedToTurns > 0 && !byTurn.isEmpty())) {
+            Place next = byTurn.remove();
+            next.inLineByTurn = false;
+            int sent = next.session.takeLateTurn();
+            owedToTurns = byAge.isEmpty() ? 0 : owedToTurns - BY_AGE_PER_BY_TURN * sent;
+            return sent;
+        }
+        Place oldest = byAge.remove();
+        oldest.inLineByAge = false;
+        if (oldest.session.hasMovedOnFrom(oldest.waitingSinceNanos)) {
+            oldest.session.review();
+            return 0;
+        }
+        int sent = oldest.session.takeLateTurn();
+        owedToTurns = byTurn.isEmpty() ? 0 : owedToTurns + sent;
+        return sent;
+    }
+}

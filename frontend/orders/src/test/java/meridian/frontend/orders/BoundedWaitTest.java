@@ -1,0 +1,134 @@
+package meridian.frontend.orders;
+
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sessions that keep to their windows are answered within 2 s, however little a rejection saves and whatever others send. */
+class BoundedWaitTest {
+    private final SteppedVenue venue = new SteppedVenue();
+
+    @ParameterizedTest
+    @CsvSource({"sequencers, 30", "sequencers, 40", "replicas, 40"})
+    void whenARejectionCostsAsMuchAsAnOrder(String limit, int requestsPerMilli) {
+        Crowd crowd = new Crowd(venue, 1_500);
+        if (limit.equals("sequencers")) {
+            venue.sequence.recordsPerMilli = 20;
+        } else {
+            setSpeed(20);
+            venue.replicas().forEach(replica -> replica.rejectionsAreCheap = false);
+        }
+        crowd.trade(requestsPerMilli, 10_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+        assertThat(crowd.refusals()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"election", "killed", "frozen"})
+    void throughAFailoverAtTwiceCapacity(String fault) {
+        Crowd crowd = new Crowd(venue, 1_500);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(40, 3_000);
+        switch (fault) {
+            case "killed" -> venue.frontEnd(1).kill();
+            case "frozen" -> venue.frontEnd(1).frozen = true;
+            default -> venue.quorum = false;
+        }
+        crowd.trade(40, 500);
+        venue.quorum = true;
+        crowd.trade(40, 5_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
+    void atTwiceCapacityWithBusyDesks() {
+        Crowd crowd = new Crowd(venue, 3_000);
+        setSpeed(30);
+        crowd.trade(6, 1_000);
+        venue.frontEnds().forEach(frontEnd -> frontEnd.cycleMillis = 150);
+        crowd.trade(60, 6_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
+    void besideAFirmThatSendsCancelsOfNothingAsFastAsTheyAreRead() {
+        Crowd crowd = new Crowd(venue, 1_500);
+        List<BareClient> flooders = IntStream.range(FIRST_OF_CROWD, FIRST_OF_CROWD + 8)
+                .mapToObj(id -> BareClient.loggedIn(venue, 1, id, 0))
+                .toList();
+        long[] lastIds = new long[flooders.size()];
+        setSpeed(30);
+        for (int millis = 0; millis < 6_000; millis++) {
+            for (int index = 0; index < flooders.size(); index++) {
+                BareClient flooder = flooders.get(index);
+                for (int sent = 0; sent < 400 && flooder.link.queuedBytes() < 65_536; sent++) {
+                    flooder.request(Messages.cancel(++lastIds[index], 1));
+                }
+                flooder.responses.clear();
+            }
+            crowd.trade(15, 1);
+        }
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** The venue is nine tenths full, and a rejection saves it nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {4_000, 30_000})
+    void theBacklogOfAnOutageOfAnyLengthIsAnsweredInTime(int outageMillis) {
+        Crowd crowd = new Crowd(venue, 600);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(18, 500);
+        venue.quorum = false;
+        crowd.trade(18, outageMillis);
+        venue.quorum = true;
+        List<Long> firstIdsAfter =
+                crowd.traders.stream().map(trader -> trader.session.nextClientOrderId()).toList();
+        crowd.trade(18, 2_000);
+
+        assertThat(IntStream.range(0, 600))
+                .allMatch(rank -> crowd.traders.get(rank).outcomes().size() + 1 >= firstIdsAfter.get(rank));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"election, 500, 18", "election, 900, 6", "frozen, 900, 18"})
+    void nothingIsRefusedInAFailover(String fault, int millis, int requestsPerMilli) {
+        Crowd crowd = new Crowd(venue, 600);
+        setSpeed(30);
+        crowd.trade(requestsPerMilli, 500);
+        venue.quorum = !fault.equals("election");
+        venue.frontEnd(1).frozen = fault.equals("frozen");
+        crowd.trade(requestsPerMilli, millis);
+        venue.quorum = true;
+        crowd.trade(requestsPerMilli, 3_000);
+
+        assertThat(crowd.refusals()).isZero();
+    }
+
+    @Test
+    void nothingIsRefusedBecauseTheClientHasNotBeenReading() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.session.pauseReading(true);
+        alice.offerOrder();
+        venue.runMillis(2_000);
+        alice.offerOrder();
+        alice.session.pauseReading(false);
+        alice.offerOrder();
+
+        assertThat(alice.refusals).isZero();
+    }
+
+    private void setSpeed(int recordsPerMilli) {
+        venue.replicas().forEach(replica -> replica.recordsPerCycle = recordsPerMilli);
+    }
+}

@@ -1,0 +1,93 @@
+package meridian.harness.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import meridian.client.SessionConfig;
+import meridian.platform.Daemons;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.LoggedInEncoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.soup.LoginAccepted;
+import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** The test plays two front ends. The first is cut off, and goes on sending heartbeats. */
+class PythonScoutTest {
+    @Test
+    void itAsksTheOthersWhenItIsToldToAndMovesToOneThatGivesOutcomes() throws IOException {
+        try (ServerSocket cutOff = listen();
+                ServerSocket other = listen()) {
+            new Daemons("cut-off").newThread(() -> keepWaiting(cutOff)).start();
+            var config = new SessionConfig(List.of(address(cutOff), address(other)), 7, "password");
+            try (ClientUnderTest client = new ClientUnderTest.Python(config)) {
+                client.buy(1, 100, 1);
+
+                byte type;
+                do {
+                    type = answer(other, new Notice(Code.AVAILABLE, 1, "prompt"));
+                } while (type == Soup.CLIENT_HEARTBEAT);
+                assertThat(type).isEqualTo(Soup.LOGIN_REQUEST);
+            }
+        }
+    }
+
+    private static void keepWaiting(ServerSocket port) {
+        UnsafeBuffer loggedIn = new UnsafeBuffer(new byte[1 + Envelope.HEADER_BYTES + LoggedInEncoder.BLOCK_LENGTH]);
+        loggedIn.putByte(0, Soup.SEQUENCED_DATA);
+        new LoggedInEncoder()
+                .wrapAndApplyHeader(loggedIn, 1, new MessageHeaderEncoder())
+                .epoch(1)
+                .nextClientOrderId(1);
+        try (Socket client = port.accept()) {
+            send(client, new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode());
+            send(client, new Notice(Code.LOGGED_IN, 1, "epoch").encode());
+            send(client, loggedIn);
+            send(client, new Notice(Code.ASK_OTHERS, 0, "cut off").encode());
+            while (true) {
+                send(client, Soup.packet(Soup.SERVER_HEARTBEAT));
+                Thread.sleep(50);
+            }
+        } catch (IOException | InterruptedException clientHasLeft) {
+            return;
+        }
+    }
+
+    /** Returns the type of the next connection's first packet. */
+    private static byte answer(ServerSocket port, Notice notice) throws IOException {
+        try (Socket client = port.accept()) {
+            DataInputStream in = new DataInputStream(client.getInputStream());
+            byte type = in.readNBytes(in.readUnsignedShort())[0];
+            send(client, notice.encode());
+            return type;
+        }
+    }
+
+    private static void send(Socket client, DirectBuffer packet) throws IOException {
+        ByteBuffer framed = ByteBuffer.allocate(Short.BYTES + packet.capacity()).putShort((short) packet.capacity());
+        packet.getBytes(0, framed.array(), Short.BYTES, packet.capacity());
+        client.getOutputStream().write(framed.array());
+    }
+
+    private static ServerSocket listen() throws IOException {
+        ServerSocket port = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        port.setSoTimeout(60_000);
+        return port;
+    }
+
+    private static InetSocketAddress address(ServerSocket port) {
+        return new InetSocketAddress("127.0.0.1", port.getLocalPort());
+    }
+}
