@@ -127,7 +127,7 @@ final class Requests {
             return barred;
         }
         int units = Math.max(1, (input.length() + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
-        session.charge(usefulCancel ? units - 1 : units, venue.nowNanos());
+        session.charge(usefulCancel ? units - 1 : units, 0, venue.nowNanos());
         return refusal;
     }
 

@@ -65,6 +65,22 @@ class LimitsTest {
         limited.isRefused(RejectReason.RateLimit);
     }
 
+    /** Each walk meets 800 orders, which costs 8 ms. */
+    @Test
+    void evenByASessionWithoutARateLimit() {
+        Trader unlimited = exchange.session(alice.account(), SPOT, session -> session.ordersPerSecond(0));
+        for (int count = 0; count < 800; count++) {
+            alice.sells(1).at(100);
+        }
+        for (int walk = 0; walk < 63; walk++) {
+            unlimited.buys(1).with(TimeInForce.FillOrKill).at(100);
+            unlimited.isRefused(RejectReason.WouldNotFill);
+        }
+
+        unlimited.buys(1).with(TimeInForce.FillOrKill).at(100);
+        unlimited.isRefused(RejectReason.RateLimit);
+    }
+
     @Test
     void andALongSweep() {
         Trader maker = exchange.trader(SPOT, 1);

@@ -7,6 +7,9 @@ import meridian.protocol.sbe.SessionKind;
 
 /** What a request needs of its session. The rest is in {@link Logins}, which keeps this row to a cache line. */
 public final class Session extends Cursor {
+    /** A session without a rate limit pays only for its meetings, and may be this far ahead. */
+    private static final long UNLIMITED_AHEAD_NANOS = 500_000_000;
+
     private static final int WIDTH = 8;
     static final Layout LAYOUT = new Layout("session", WIDTH);
     private static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
@@ -108,18 +111,20 @@ public final class Session extends Cursor {
     }
 
     public boolean hasAllowance(long nowNanos) {
-        return get(DUE) <= nowNanos || get(DUE) - nowNanos <= (burst() - 1) * intervalNanos();
+        return get(DUE) <= nowNanos
+                || get(DUE) - nowNanos <= (ordersPerSecond() == 0 ? UNLIMITED_AHEAD_NANOS : (burst() - 1) * intervalNanos());
     }
 
     /** A costly request may overdraw the allowance, which the session then waits off. */
-    public void charge(int units, long nowNanos) {
-        if (units != 0 && ordersPerSecond() != 0) {
-            set(DUE, Math.max(get(DUE), nowNanos) + units * intervalNanos());
+    public void charge(int units, long leastNanos, long nowNanos) {
+        long costNanos = Math.max(units * intervalNanos(), leastNanos);
+        if (costNanos != 0) {
+            set(DUE, Math.max(get(DUE), nowNanos) + costNanos);
         }
     }
 
     private long intervalNanos() {
-        return 1_000_000_000 / ordersPerSecond();
+        return ordersPerSecond() == 0 ? 0 : 1_000_000_000 / ordersPerSecond();
     }
 
     public long nextClientOrderId() {

@@ -26,6 +26,9 @@ final class Matching {
     /** An iceberg is paid for once and can be met a hundred times, so takers pay for meetings too. */
     private static final int MEETINGS_PER_UNIT = 8;
 
+    /** Well over what those meetings take, so that one session's sweeps cannot fill the venue even if it has no rate limit. */
+    private static final long LEAST_NANOS_PER_UNIT = 80_000;
+
     private static final LongUnaryOperator ALL_OF_IT = price -> Long.MAX_VALUE;
 
     private final Venue venue;
@@ -71,7 +74,8 @@ final class Matching {
 
     /** At most a burst, so that dust on the book cannot shut a slow trader out for long. */
     void charge(Ticket incoming, int meetings) {
-        incoming.session.charge(Math.min(meetings / MEETINGS_PER_UNIT, incoming.session.burst()), venue.nowNanos());
+        int units = meetings / MEETINGS_PER_UNIT;
+        incoming.session.charge(Math.min(units, incoming.session.burst()), units * LEAST_NANOS_PER_UNIT, venue.nowNanos());
     }
 
     /**

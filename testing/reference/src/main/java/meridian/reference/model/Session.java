@@ -49,12 +49,21 @@ final class Session {
     }
 
     boolean hasAllowance(long nowNanos) {
-        return !isRateLimited() || dueNanos - nowNanos <= (burst - 1) * intervalNanos;
+        return dueNanos - nowNanos <= (isRateLimited() ? (burst - 1) * intervalNanos : Numbers.SECOND / 2);
     }
 
     void spend(int units, long nowNanos) {
-        if (units != 0) {
-            dueNanos = Math.max(dueNanos, nowNanos) + units * intervalNanos;
+        pay(units * intervalNanos, nowNanos);
+    }
+
+    /** @param eights how many full eights of meetings an order has had */
+    void spendOnMeetings(int eights, long nowNanos) {
+        pay(Math.max(Math.min(eights, burst) * intervalNanos, eights * 80_000L), nowNanos);
+    }
+
+    private void pay(long costNanos, long nowNanos) {
+        if (costNanos != 0) {
+            dueNanos = Math.max(dueNanos, nowNanos) + costNanos;
         }
     }
 

@@ -202,6 +202,6 @@ final class Trading {
         int units = meetings / MEETINGS_PER_UNIT;
         venue.countIf(units > 0 && session.isRateLimited(), charged);
         venue.countIf(units > session.burst && session.isRateLimited(), Case.CHARGE_CAPPED_AT_BURST);
-        session.spend((int) Math.min(units, session.burst), venue.nowNanos);
+        session.spendOnMeetings(units, venue.nowNanos);
     }
 }
