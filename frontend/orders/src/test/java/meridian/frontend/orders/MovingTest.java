@@ -18,6 +18,7 @@ import meridian.protocol.soup.Notice.Code;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client moves when there is somewhere better, and only then, and its move succeeds. */
 class MovingTest {
@@ -210,6 +211,20 @@ class MovingTest {
         assertThat(alice.uplink.dials).isEqualTo(handshakeMillis < 500 ? 2 : 3);
     }
 
+    /** The last of 16,000 sessions waits this long when the other front ends make 5,000 handshakes a second. */
+    @Test
+    @ExpectedToFail(value = "P3: a client has no connection ready for a failover", withExceptions = AssertionError.class)
+    void everybodyMovesInTimeHoweverLongTheQueueForHandshakes() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.runMillis(10_000);
+        alice.uplink.handshakeMillis = 3_200;
+        alice.frontEnd().kill();
+        alice.order();
+        venue.runMillis(2_000);
+
+        assertThat(alice.outcomes()).hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void twoFrozenFrontEndsAreLeftInTime(int wellAfter) {
@@ -238,15 +253,24 @@ class MovingTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 18_000})
     void strangersDisplaceOnlyThemselves(int connectionsPerFrontEnd) {
+        assertThat(logsInThroughAFlood(connectionsPerFrontEnd, "10.6.6.6")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K17: before a login, only the address tells clients apart", withExceptions = AssertionError.class)
+    void strangersAtAClientsOwnAddressDoNotDisplaceIt() {
+        assertThat(logsInThroughAFlood(18_000, "10.0.0.1")).isTrue();
+    }
+
+    private static boolean logsInThroughAFlood(int connectionsPerFrontEnd, String strangersHost) {
         SteppedVenue attacked = new SteppedVenue(connectionsPerFrontEnd);
         BareClient honest = new BareClient(attacked, 1, "10.0.0.1");
         attacked.runMillis(2);
-        IntStream.range(0, 2_100).forEach(stranger -> new BareClient(attacked, 1, "10.6.6.6"));
+        IntStream.range(0, 2_100).forEach(stranger -> new BareClient(attacked, 1, strangersHost));
         attacked.runMillis(200);
         honest.logIn(ALICE, PASSWORD, 0);
         attacked.runMillis(10);
-
-        assertThat(honest.accepted).isTrue();
+        return honest.accepted;
     }
 
     /** The replica beside it still answers its pings, but that one's stream stands still. */

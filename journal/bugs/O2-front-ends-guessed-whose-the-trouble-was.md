@@ -1,0 +1,25 @@
+# O2, P1, K23, O12, O13, P7, L1, L2: Front ends guessed whether their trouble was their own
+
+Status: fixed.
+
+## How it showed
+
+A machine that was cut off kept its traders for as long as that lasted, and so, for too long, did a front end that lost packets. Replicas that were slow, paused or far away made every front end throw everybody out.
+
+## Cause
+
+A desk judged by its own pings, which look the same in both cases. The tests that would have shown it had been dropped or weakened.
+
+## Fix
+
+A desk only measures how long its outcomes take. When that is long it scouts the other front ends, and sends its clients away if one says that it is much quicker (`OtherFrontEnds`). If it cannot reach one of them it says `ask_others`, and both of our clients then scout for themselves. Clients do not scout on every `unavailable`, since in an outage 60,000 of them would make two handshakes each.
+
+One guess is left. A desk that hears no sequencer, no replica and no other front end closes its connections, so that stock clients leave it too. A stock client still stays at a machine that is cut off from the other front ends as well, if a replica runs on that machine.
+
+## Test
+
+`MovingTest`, and the cases that are back in `FrontEndFaultTest` and `SlowVenueTest`. Those for each ID failed before. With two of three front ends behind, clients now go to the third, where the first design kept them. With 380 ms on the others' links a move takes five round trips, so that case allows 3 s. The reproductions of O2, K23, O12 and O13 say that the bugs are gone; in O2 the trader waited 0.9 s.
+
+## Cost
+
+Front ends for orders must reach each other's client addresses. Protocol: the notice `ask_others`, a number in the answer to a scout, and an answer to each of its heartbeats. A desk now stops if it would send a session's requests out of order, since moving the client would hide that mistake.
