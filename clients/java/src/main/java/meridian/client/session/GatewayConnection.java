@@ -92,6 +92,10 @@ final class GatewayConnection implements LinkHandler {
         return lastNotice == null ? 0 : MILLISECONDS.toNanos(lastNotice.number());
     }
 
+    boolean wasCrowdedOut() {
+        return lastNotice != null && lastNotice.code() == Notice.Code.TRY_AGAIN;
+    }
+
     boolean saysToAskOthers() {
         return askOthers;
     }

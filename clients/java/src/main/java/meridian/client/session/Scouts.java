@@ -19,6 +19,9 @@ final class Scouts {
     private static final long SHORTEST_REST_NANOS = MILLISECONDS.toNanos(100);
     private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(500);
 
+    /** In a long outage there can be more scouts than places, and each that comes back displaces another. */
+    private static final long CROWDED_REST_NANOS = MILLISECONDS.toNanos(10_000);
+
     /** What a scout has found out about its gateway, from the worst to the best. */
     enum Report {
         NOTHING,
@@ -41,6 +44,7 @@ final class Scouts {
     private final List<Post> posts = new ArrayList<>();
     private final Function<InetSocketAddress, GatewayConnection> dial;
     private final SplittableRandom jitter;
+    private final long startNanos;
 
     private long openedNanos;
 
@@ -51,6 +55,7 @@ final class Scouts {
             int sessionId,
             long nowNanos) {
         this.dial = dial;
+        startNanos = nowNanos;
         gateways.forEach(gateway -> posts.add(new Post(gateway, nowNanos)));
         jitter = new SplittableRandom(nowNanos + sessionId);
     }
@@ -87,7 +92,8 @@ final class Scouts {
         for (Post post : posts) {
             if (post.scout == ended) {
                 post.scout = null;
-                post.dueNanos = nowNanos + jitter.nextLong(SHORTEST_REST_NANOS, LONGEST_REST_NANOS);
+                long extraNanos = ended.wasCrowdedOut() ? Math.min(nowNanos - startNanos, CROWDED_REST_NANOS) : 0;
+                post.dueNanos = nowNanos + jitter.nextLong(SHORTEST_REST_NANOS, LONGEST_REST_NANOS + extraNanos);
             }
         }
     }

@@ -76,6 +76,23 @@ class MovingTest {
         assertThat(crowd).allMatch(client -> client.uplink.dials == 1 && client.session.unanswered() == 0);
     }
 
+    /** One front end is dead, so clients are told to ask the others. Those have a place for only one scout in four. */
+    @Test
+    void scoutsThatDisplaceEachOtherComeBackEverMoreRarely() {
+        SteppedVenue small = new SteppedVenue(25);
+        small.frontEnd(3).kill();
+        List<LibraryClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
+                .mapToObj(id -> new LibraryClient(small, id))
+                .toList();
+        small.quorum = false;
+        small.runMillis(20_000);
+        long displacedBefore = small.frontEnd(1).gauge("closed_try_again");
+        small.runMillis(10_000);
+
+        assertThat(small.frontEnd(1).gauge("closed_try_again") - displacedBefore).isBetween(1L, 100L);
+        assertThat(crowd).allMatch(client -> client.logins == 1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {500, 800, 1_100, 6_000})
     void theFirstFrontEndToRecoverFromAnOutageTakesNobodysClients(int outageMillis) {
