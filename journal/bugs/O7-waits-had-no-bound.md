@@ -1,4 +1,4 @@
-# O7, O8, O14, P5, K29, L3: Waits grew for as long as an overload or an outage lasted
+# O7, O14, P5, K29, L3: Waits grew for as long as an overload or an outage lasted
 
 Status: fixed.
 
@@ -16,11 +16,11 @@ The library refuses an order, before it has an ID, while its session's oldest re
 
 The window is a time and not a count. Counts that add up to a second of capacity give each of 60,000 sessions five requests, where the busiest needs thousands, and granting them by demand would refuse a burst on an idle venue.
 
-For O8 we also tried putting late requests ahead of all timely ones. Sessions that ignore their windows then made quiet ones wait 10 s, so the windows alone have to do. Cancels are never refused, and are bounded only by the orders that are open.
+Cancels are never refused, and are bounded only by the orders that are open.
 
 ## Test
 
-`BoundedWaitTest`, whose cases fail without the window, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. With desks whose cycle takes 150 ms it is 1.95 s, which leaves little room. The stepped reproductions send regardless of any window, so they still show the bugs as they are. With traders that count a refusal as an outcome they say that the bugs are gone.
+`BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, so they still show the bugs as they are. With traders that count a refusal as an outcome they say that the bugs are gone.
 
 ## Cost
 

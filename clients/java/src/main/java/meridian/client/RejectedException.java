@@ -8,7 +8,10 @@ public final class RejectedException extends RuntimeException {
 
     RejectedException(Response.Rejected rejection) {
         super(
-                (rejection.clientOrderId() == 0 ? "an order was not sent: " : "request " + rejection.clientOrderId() + " was rejected: ") + rejection.reason()
+                (rejection.clientOrderId() == 0
+                                ? "an order was not sent: "
+                                : "request " + rejection.clientOrderId() + " was rejected: ")
+                        + rejection.reason()
                         + (rejection.detail() == 0 ? "" : " (" + rejection.detail() + ")"),
                 null,
                 false,

@@ -30,7 +30,8 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private static final int MAX_ENCODED_BYTES = 192;
     private static final int REQUESTS_PER_CYCLE = 1_024;
 
-    private record Call(DirectBuffer request, int length, CompletableFuture<Response> outcome, CompletableFuture<?> handled) {}
+    private record Call(
+            DirectBuffer request, int length, CompletableFuture<Response> outcome, CompletableFuture<?> handled) {}
 
     private final SessionConfig config;
     private final Consumer<Response> responses;
@@ -82,7 +83,8 @@ final class SessionThread implements SessionListener, AutoCloseable {
         CompletableFuture<Response> outcome = new CompletableFuture<>();
         CompletableFuture<T> typed = outcome.thenApply(outcomeType::cast);
         // The caller may complete its own future, say for a timeout, and that is no outcome.
-        Call call = new Call(request, length, outcome, CompletableFuture.allOf(outcome, typed.handle((response, failure) -> null)));
+        Call call = new Call(
+                request, length, outcome, CompletableFuture.allOf(outcome, typed.handle((response, failure) -> null)));
         synchronized (unsent) {
             unsent.add(call);
             newest = call.handled();

@@ -70,7 +70,9 @@ class AwaitOutcomesTest implements ClientNetwork {
                     .hasMessageContaining("was not sent: Overloaded");
             assertThatThrownBy(() -> trader.awaitOutcomes(Duration.ofMillis(10)))
                     .hasMessageContaining("still has requests without an outcome");
-            assertThat(trader.cancel(1)).failsWithin(Duration.ofMillis(100)).withThrowableOfType(TimeoutException.class);
+            assertThat(trader.cancel(1))
+                    .failsWithin(Duration.ofMillis(100))
+                    .withThrowableOfType(TimeoutException.class);
         }
     }
 

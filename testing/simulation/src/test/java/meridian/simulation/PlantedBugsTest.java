@@ -88,7 +88,7 @@ class PlantedBugsTest {
                 "frontend/orders",
                 "frontend/orders/RequestFlow",
                 "waiting == 0 && mayGoAtOnce",
-                "intake.turns().credits(false).areLeft()",
+                "intake.turns().credits(Lane.ORDINARY).areLeft()",
                 "sent after"),
         CONFLATION_KEEPS_EMPTY_LEVELS(
                 "frontend/feeds", "frontend/feeds/PriceLevels", "remove(index);", "", "Conflated view"),

@@ -112,7 +112,8 @@ public final class Session extends Cursor {
 
     public boolean hasAllowance(long nowNanos) {
         return get(DUE) <= nowNanos
-                || get(DUE) - nowNanos <= (ordersPerSecond() == 0 ? UNLIMITED_AHEAD_NANOS : (burst() - 1) * intervalNanos());
+                || get(DUE) - nowNanos
+                        <= (ordersPerSecond() == 0 ? UNLIMITED_AHEAD_NANOS : (burst() - 1) * intervalNanos());
     }
 
     /** A costly request may overdraw the allowance, which the session then waits off. */

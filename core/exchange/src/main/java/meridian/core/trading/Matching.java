@@ -75,7 +75,8 @@ final class Matching {
     /** At most a burst, so that dust on the book cannot shut a slow trader out for long. */
     void charge(Ticket incoming, int meetings) {
         int units = meetings / MEETINGS_PER_UNIT;
-        incoming.session.charge(Math.min(units, incoming.session.burst()), units * LEAST_NANOS_PER_UNIT, venue.nowNanos());
+        incoming.session.charge(
+                Math.min(units, incoming.session.burst()), units * LEAST_NANOS_PER_UNIT, venue.nowNanos());
     }
 
     /**

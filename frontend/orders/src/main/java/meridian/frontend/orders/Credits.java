@@ -24,6 +24,7 @@ final class Credits {
     private static final int INCREMENT = Miniature.size(64, 8);
 
     private final int fewest;
+    private final int cyclesPerTrip;
 
     private int limit = USUAL;
     private int inFlight;
@@ -44,7 +45,9 @@ final class Credits {
     private long polledNanos;
     private long longestCycleNanos;
 
-    Credits(int fewest, long nowNanos) {
+    /** @param cyclesPerTrip how many of the desk's own cycles a round trip may take before that counts as a queue */
+    Credits(int fewest, int cyclesPerTrip, long nowNanos) {
+        this.cyclesPerTrip = cyclesPerTrip;
         this.fewest = fewest;
         startedNanos = reviewedNanos = polledNanos = nowNanos;
     }
@@ -84,7 +87,7 @@ final class Credits {
         if (nowNanos - reviewedNanos >= REVIEW_INTERVAL_NANOS) {
             reviewedNanos = nowNanos;
             // The desk's own cycle is no queue that credits could shorten.
-            review(Math.max(idleNanos, longestCycleNanos) + queueNanos);
+            review(Math.max(idleNanos, cyclesPerTrip * longestCycleNanos) + queueNanos);
         }
     }
 

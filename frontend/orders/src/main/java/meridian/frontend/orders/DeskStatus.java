@@ -31,7 +31,9 @@ final class DeskStatus {
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
         admin.gauge("sessions_held", "Sessions whose requests wait for a turn", sum(desks, desk -> desk.held));
         admin.gauge(
-                "credits", "How many requests may be in flight, besides urgent ones", sum(desks, desk -> desk.credits));
+                "credits",
+                "How many requests may be in flight, besides late ones and those of quiet sessions",
+                sum(desks, desk -> desk.credits));
         admin.counter(
                 "orders_shed",
                 "Orders that waited too long for a turn, and were rejected",
@@ -72,7 +74,7 @@ final class DeskStatus {
 
     /** @param whyNotReady null if it is */
     void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
-        credits = intake.turns().credits(false).limit();
+        credits = intake.turns().credits(Turns.Lane.ORDINARY).limit();
         shed = intake.shedOrders();
         sessions = sessionCount;
         connections = connectionCount;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.BitSet;
 import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
+import meridian.frontend.orders.Turns.Lane;
 import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -42,8 +43,8 @@ final class RequestFlow {
     private int sent;
     private long lastSentId;
 
-    /** Which of the requests in flight took urgent credits, by their count. None until one has. */
-    private BitSet wasUrgent;
+    /** Two bits for each request in flight, by its count, which say in what lane it went. None until one has left the ordinary lane. */
+    private BitSet lanes;
 
     private boolean awaitsTurn;
     private boolean quiet;
@@ -96,7 +97,7 @@ final class RequestFlow {
         boolean mayGoAtOnce = hasCredit || mayUseReserve(request, offset);
         if (waiting == 0 && mayGoAtOnce) {
             intake.request(sessionId, epoch, request, offset, length);
-            onSent(Envelope.requestId(request, offset), !hasCredit);
+            onSent(Envelope.requestId(request, offset), hasCredit ? Lane.ORDINARY : Lane.QUIET);
             if (inFlight < mostInFlight()) {
                 return;
             }
@@ -114,7 +115,7 @@ final class RequestFlow {
         int templateId = Envelope.templateId(request, offset);
         return inFlight == 0
                 && (templateId == CancelOrderDecoder.TEMPLATE_ID || templateId == MassCancelDecoder.TEMPLATE_ID)
-                && intake.turns().credits(true).haveReserve();
+                && intake.turns().credits(Lane.QUIET).haveReserve();
     }
 
     /** It is asked again only if even the quiet have had to wait long, so a short burst costs a quiet session nothing. */
@@ -126,12 +127,12 @@ final class RequestFlow {
     /** Returns how many requests it sent. A turn of the busy is for timely ones, so it first sends late ones if it can. */
     int takeTurn() {
         awaitsTurn = false;
-        if (!quiet && hasLateRequest() && intake.turns().credits(true).areLeft()) {
+        if (!quiet && hasLateRequest() && intake.turns().credits(Lane.LATE).areLeft()) {
             sendLateRequests();
         }
         int count = 0;
         for (; count < REQUESTS_PER_TURN && waiting > 0 && maySend(); count++) {
-            sendOldest(hasLateRequest(), quiet);
+            sendOldest(hasLateRequest(), quiet ? Lane.QUIET : Lane.ORDINARY);
         }
         review();
         return count;
@@ -151,13 +152,13 @@ final class RequestFlow {
     private int sendLateRequests() {
         int count = 0;
         for (; count < REQUESTS_PER_LATE_TURN && maySendLate() && hasLateRequest(); count++) {
-            sendOldest(true, true);
+            sendOldest(true, Lane.LATE);
         }
         return count;
     }
 
     /** A cancel is sent however late it is. So is an order that has expired, for its rejection to say so. */
-    private void sendOldest(boolean late, boolean urgent) {
+    private void sendOldest(boolean late, Lane lane) {
         DirectBuffer request = backlog.oldest();
         int offset = backlog.oldestOffset();
         int length = backlog.oldestLength();
@@ -168,7 +169,7 @@ final class RequestFlow {
         } else {
             intake.request(sessionId, epoch, request, offset, length);
         }
-        onSent(Envelope.requestId(request, offset), urgent);
+        onSent(Envelope.requestId(request, offset), lane);
         backlog.removeOldest();
         waiting--;
     }
@@ -182,21 +183,22 @@ final class RequestFlow {
         return Math.max(backlog.oldestReadNanos(), heldForWasteNanos);
     }
 
-    private void onSent(long clientOrderId, boolean urgent) {
+    private void onSent(long clientOrderId, Lane lane) {
         // The sequence would drop it in silence, and the desk would take the missing outcome for a fault of its link.
         if (lastSentId != 0 && clientOrderId != lastSentId + 1) {
             throw new IllegalStateException(
                     "session " + sessionId + " has request " + clientOrderId + " sent after " + lastSentId);
         }
         lastSentId = clientOrderId;
-        wasUrgent = urgent && wasUrgent == null ? new BitSet() : wasUrgent;
-        if (wasUrgent != null) {
-            wasUrgent.set(sent & (MOST_WITH_LATE - 1), urgent);
+        lanes = lane != Lane.ORDINARY && lanes == null ? new BitSet() : lanes;
+        if (lanes != null) {
+            lanes.set(laneBit(sent), lane == Lane.QUIET);
+            lanes.set(laneBit(sent) + 1, lane == Lane.LATE);
         }
         sent++;
         inFlight++;
         if (!connection.runsTheVenue()) {
-            intake.turns().credits(urgent).take();
+            intake.turns().credits(lane).take();
         }
     }
 
@@ -210,9 +212,7 @@ final class RequestFlow {
 
     private void releaseOldest() {
         if (!connection.runsTheVenue()) {
-            intake.turns()
-                    .credits(wasUrgent != null && wasUrgent.get((sent - inFlight) & (MOST_WITH_LATE - 1)))
-                    .giveBack();
+            intake.turns().credits(laneOf(sent - inFlight)).giveBack();
         }
         inFlight--;
         intake.onAnswered();
@@ -222,6 +222,17 @@ final class RequestFlow {
         if (!excuses.tryUse()) {
             countWaste(1);
         }
+    }
+
+    private Lane laneOf(int count) {
+        if (lanes == null) {
+            return Lane.ORDINARY;
+        }
+        return lanes.get(laneBit(count)) ? Lane.QUIET : lanes.get(laneBit(count) + 1) ? Lane.LATE : Lane.ORDINARY;
+    }
+
+    private static int laneBit(int count) {
+        return 2 * (count & (MOST_WITH_LATE - 1));
     }
 
     void countWaste(int units) {

@@ -6,19 +6,27 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * The sessions whose requests wait for {@link Credits}, of which there are two kinds. Ordinary ones are for whoever finds nobody
- * waiting, and for the turns of busy sessions. Urgent ones are for the quiet, and for late requests, which must get their outcomes now
- * and cost the venue little. They put up with a longer queue, so the ordinary ones make way for them, at every desk.
+ * The sessions whose requests wait for {@link Credits}, in three lanes. Ordinary credits are for whoever finds nobody waiting, and for
+ * the turns of busy sessions. The quiet have their own, and so do late requests, which must get their outcomes now. Each lane puts up with
+ * a longer queue than the one before, which therefore makes way for it, at every desk, down to its least number of credits. Late
+ * requests cost the venue little, so credits that they have earned must not be spent on whole orders.
  *
  * <p>A quiet session has lately sent under half as much as the average one. Having nothing in flight would not tell
  * them apart, since with very many sessions nearly all have nothing.
  */
 final class Turns {
-    private static final long ORDINARY_QUEUE_NANOS = MILLISECONDS.toNanos(40);
-    private static final long URGENT_QUEUE_NANOS = MILLISECONDS.toNanos(80);
+    enum Lane {
+        ORDINARY,
+        QUIET,
+        LATE
+    }
 
-    /** So that late requests are answered however many quiet sessions there are, and the reverse. */
-    private static final int QUIET_REQUESTS_PER_LATE = 3;
+    private static final long ORDINARY_QUEUE_NANOS = MILLISECONDS.toNanos(40);
+    private static final long QUIET_QUEUE_NANOS = MILLISECONDS.toNanos(80);
+    private static final long LATE_QUEUE_NANOS = MILLISECONDS.toNanos(100);
+
+    /** Credits change only once in a round trip, so at a desk with long cycles the late need more of them to clear a backlog in time. */
+    private static final int LATE_CYCLES_PER_TRIP = 3;
 
     /** A quiet session may be this many requests ahead of its rate. */
     private static final int QUIET_BURST = 2;
@@ -27,7 +35,8 @@ final class Turns {
     private static final int LONGEST_MEMORY = 16;
 
     private final Credits ordinary;
-    private final Credits urgent;
+    private final Credits forQuiet;
+    private final Credits forLate;
     private final Queue<RequestFlow> quiet = new ArrayDeque<>();
     private final Queue<RequestFlow> busy = new ArrayDeque<>();
 
@@ -37,17 +46,21 @@ final class Turns {
     private double quietMark;
 
     private int sessions = 1;
-    private long owedToLate;
     private long emptyNanos;
 
     Turns(long nowNanos) {
-        ordinary = new Credits(Credits.USUAL / 8, nowNanos);
-        urgent = new Credits(Credits.USUAL, nowNanos);
+        ordinary = new Credits(Credits.USUAL / 8, 1, nowNanos);
+        forQuiet = new Credits(Credits.USUAL, 1, nowNanos);
+        forLate = new Credits(Credits.USUAL / 2, LATE_CYCLES_PER_TRIP, nowNanos);
         emptyNanos = nowNanos;
     }
 
-    Credits credits(boolean isUrgent) {
-        return isUrgent ? urgent : ordinary;
+    Credits credits(Lane lane) {
+        return switch (lane) {
+            case ORDINARY -> ordinary;
+            case QUIET -> forQuiet;
+            case LATE -> forLate;
+        };
     }
 
     void setSessions(int count) {
@@ -78,10 +91,18 @@ final class Turns {
 
     void give(long nowNanos) {
         ordinary.poll(nowNanos, ordinary.idleTripNanos(), ORDINARY_QUEUE_NANOS);
-        urgent.poll(nowNanos, ordinary.idleTripNanos(), URGENT_QUEUE_NANOS);
+        forQuiet.poll(nowNanos, ordinary.idleTripNanos(), QUIET_QUEUE_NANOS);
+        forLate.poll(nowNanos, ordinary.idleTripNanos(), LATE_QUEUE_NANOS);
         boolean wasCrowded = waiting() > 0;
-        while (!(quiet.isEmpty() && late.isEmpty()) && urgent.areLeft()) {
-            giveUrgentTurn();
+        while (!late.isEmpty() && forLate.areLeft()) {
+            late.giveTurn();
+        }
+        while (!quiet.isEmpty() && forQuiet.areLeft()) {
+            if (quiet.element().isStillQuiet(quietMark)) {
+                quiet.remove().takeTurn();
+            } else {
+                busy.add(quiet.remove()); // At the start of a crowd everybody looks quiet.
+            }
         }
         while (!busy.isEmpty() && ordinary.areLeft()) {
             busy.remove().takeTurn();
@@ -93,18 +114,6 @@ final class Turns {
         }
     }
 
-    private void giveUrgentTurn() {
-        boolean contested = !quiet.isEmpty() && !late.isEmpty();
-        if (contested ? owedToLate > 0 : quiet.isEmpty()) {
-            owedToLate -= QUIET_REQUESTS_PER_LATE * late.giveTurn();
-        } else if (quiet.element().isStillQuiet(quietMark)) {
-            owedToLate += quiet.remove().takeTurn();
-        } else {
-            busy.add(quiet.remove()); // At the start of a crowd everybody looks quiet.
-        }
-        owedToLate = contested ? owedToLate : 0;
-    }
-
     int waiting() {
         return quiet.size() + busy.size();
     }
@@ -114,8 +123,10 @@ final class Turns {
         return nowNanos - emptyNanos;
     }
 
-    /** The longer of the two kinds', so a desk that sends only one of them still knows it. */
+    /** The longest of the lanes', so a desk that sends only one of them still knows it. */
     long roundTripNanos(long nowNanos) {
-        return Math.max(ordinary.roundTripNanos(nowNanos), urgent.roundTripNanos(nowNanos));
+        return Math.max(
+                ordinary.roundTripNanos(nowNanos),
+                Math.max(forQuiet.roundTripNanos(nowNanos), forLate.roundTripNanos(nowNanos)));
     }
 }

@@ -49,11 +49,14 @@ class BoundedWaitTest {
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
-    @Test
-    void atTwiceCapacityWithBusyDesks() {
+    /** Here shedding does pay, so it needs no windows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void atTwiceCapacityWithBusyDesks(boolean keepsWindows) {
         Crowd crowd = new Crowd(venue, 3_000);
+        crowd.keepsWindows = keepsWindows;
         setSpeed(30);
-        crowd.trade(6, 1_000);
+        crowd.trade(6, 1_500);
         venue.frontEnds().forEach(frontEnd -> frontEnd.cycleMillis = 150);
         crowd.trade(60, 6_000);
 
@@ -92,8 +95,9 @@ class BoundedWaitTest {
         venue.quorum = false;
         crowd.trade(18, outageMillis);
         venue.quorum = true;
-        List<Long> firstIdsAfter =
-                crowd.traders.stream().map(trader -> trader.session.nextClientOrderId()).toList();
+        List<Long> firstIdsAfter = crowd.traders.stream()
+                .map(trader -> trader.session.nextClientOrderId())
+                .toList();
         crowd.trade(18, 2_000);
 
         assertThat(IntStream.range(0, 600))

@@ -11,6 +11,8 @@ final class Crowd {
 
     final List<LibraryClient> traders;
 
+    boolean keepsWindows = true;
+
     private final SteppedVenue venue;
     private final double[] shares;
     private final long[] lastOrders;
@@ -49,7 +51,8 @@ final class Crowd {
             traders.get(rank).send(Messages.cancel(0, lastOrders[rank]));
             lastOrders[rank] = 0;
         } else {
-            lastOrders[rank] = traders.get(rank).offerOrder();
+            LibraryClient trader = traders.get(rank);
+            lastOrders[rank] = keepsWindows ? trader.offerOrder() : trader.send(Messages.order(0));
         }
     }
 

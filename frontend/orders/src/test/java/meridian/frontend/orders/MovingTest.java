@@ -89,7 +89,8 @@ class MovingTest {
         long displacedBefore = small.frontEnd(1).gauge("closed_try_again");
         small.runMillis(10_000);
 
-        assertThat(small.frontEnd(1).gauge("closed_try_again") - displacedBefore).isBetween(1L, 100L);
+        assertThat(small.frontEnd(1).gauge("closed_try_again") - displacedBefore)
+                .isBetween(1L, 100L);
         assertThat(crowd).allMatch(client -> client.logins == 1);
     }
 
@@ -230,7 +231,9 @@ class MovingTest {
 
     /** The last of 16,000 sessions waits this long when the other front ends make 5,000 handshakes a second. */
     @Test
-    @ExpectedToFail(value = "P3: a client has no connection ready for a failover", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "P3: a client has no connection ready for a failover",
+            withExceptions = AssertionError.class)
     void everybodyMovesInTimeHoweverLongTheQueueForHandshakes() {
         LibraryClient alice = new LibraryClient(venue, ALICE);
         venue.runMillis(10_000);
@@ -274,7 +277,9 @@ class MovingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K17: before a login, only the address tells clients apart", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K17: before a login, only the address tells clients apart",
+            withExceptions = AssertionError.class)
     void strangersAtAClientsOwnAddressDoNotDisplaceIt() {
         assertThat(logsInThroughAFlood(18_000, "10.0.0.1")).isTrue();
     }

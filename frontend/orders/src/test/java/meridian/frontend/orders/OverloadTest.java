@@ -132,7 +132,9 @@ class OverloadTest {
 
     /** It needs a fifth of the venue, as it did before the crowd came. */
     @Test
-    @ExpectedToFail(value = "L4: the busiest session is shed first, however steady it is", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "L4: the busiest session is shed first, however steady it is",
+            withExceptions = AssertionError.class)
     void aSteadilyBusySessionKeepsItsPartWhenACrowdFloods() {
         List<LibraryClient> busy = connect(1);
         List<LibraryClient> loud = connect(36);

@@ -128,7 +128,8 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         if (channel == Channel.RESPONSE) {
-            if (rejectionsAreCheap && Responses.decode(number, message, offset) instanceof Response.Rejected rejected
+            if (rejectionsAreCheap
+                    && Responses.decode(number, message, offset) instanceof Response.Rejected rejected
                     && CHEAP.contains(rejected.reason())) {
                 budget += FULL_COST - 1;
             }

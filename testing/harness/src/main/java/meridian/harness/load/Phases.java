@@ -102,7 +102,12 @@ final class Phases {
         TraderSession session = sessions.get(schedule.trader());
         if (schedule.invalid()) {
             flow.writeInvalid(session.nextClientOrderId(), schedule.instrumentId());
-        } else if (!flow.write(session.trader(), session.nextClientOrderId(), schedule.kind(), schedule.instrumentId(), session.hasRoomForOrders())) {
+        } else if (!flow.write(
+                session.trader(),
+                session.nextClientOrderId(),
+                schedule.kind(),
+                schedule.instrumentId(),
+                session.hasRoomForOrders())) {
             stopwatch.onSend(phaseIndex, schedule.dueNanos(), nanos);
             floor.onRefused(session.trader(), schedule.dueNanos(), nanos);
             return;
