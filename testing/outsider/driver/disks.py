@@ -83,6 +83,7 @@ def leaders_disk_fails(trial, cluster, network):
     """Every read and write fails under the running nodes, and what was not fsynced is gone when the disks come back."""
     with may_exit(cluster, victims := [node for node in machine_of(cluster, cluster.leader()) if node.disk.image]):
         trial.say("fail", *victims)
+        trial.tainted.update(victims)
         for disk in (disks := {node.disk for node in victims}):
             disk.lose_power()
         trial.hold(6)
