@@ -12,11 +12,11 @@ The library waited 1,250 ms before it moved, and gave up each new attempt after 
 
 ## Fix
 
-The library scouts after 700 ms. A front end sends heartbeats while a login waits, and an attempt is left only for a front end that has answered. `DropCopyClient` doubles its patience for Logons in a row. Clients' ports accept 256 sockets in a cycle (O3). The port for market data has room for 4,096 newcomers, and addresses take turns at logging in.
+The library scouts after 700 ms. A front end sends heartbeats while a login waits, and an attempt is left only for a front end that has answered. `DropCopyClient` doubles its patience for Logons in a row. Clients' ports accept 256 sockets in a cycle (O3). The port for market data has room for 4,096 idle newcomers and for as many waiting logins as it takes clients, and addresses take turns at logging in.
 
 ## Test
 
-`MovingTest.aFrozenFrontEndCostsLessThanASecond`, `aLoginThatTakesLongIsNotAbandoned` and `aPauseOfAllFrontEndsMovesNobody`, which failed before. So did `StrangersTest.theSubscribersOfALostFrontEndDoNotDisplaceEachOther`. `idleSocketsDisplaceOnlyEachOther` pinned the old room, and now pins the new one as closely.
+`MovingTest.aFrozenFrontEndCostsLessThanASecond`, `aLoginThatTakesLongIsNotAbandoned` and `aPauseOfAllFrontEndsMovesNobody`, which failed before. So did `StrangersTest.theSubscribersOfALostFrontEndDoNotDisplaceEachOther` and `norDoAsManyAsAFrontEndTakesWhileTheirLoginsWait`. `idleSocketsDisplaceOnlyEachOther` pinned the old room, and now pins the new one as closely. The reproduction says that the bug is gone: the worst lag was 1,393 ms on a busy machine.
 
 ## Cost
 

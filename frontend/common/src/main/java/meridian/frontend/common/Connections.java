@@ -15,9 +15,9 @@ import meridian.protocol.soup.Notice;
 /** One thread's connections. Those with something to do are served in turn; the others are only visited for their timers. */
 final class Connections {
     /** There must be room for the clients of a front end that has died, who come all at once. */
-    private static final int MOST_STRANGERS = 4_096;
+    private static final int MOST_IDLE = 4_096;
 
-    private static final int FEWEST_STRANGERS = 1_024;
+    private static final int LEAST_ROOM = 1_024;
 
     /** Only so many sockets are accepted between cycles, so long ones would keep out the clients of a front end that has died. */
     private static final int SERVED_PER_CYCLE = 48;
@@ -27,49 +27,55 @@ final class Connections {
 
     private static final long VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
-    /** Those who have asked to log in are kept apart, so that idle sockets do not displace them even from the same address. */
-    private record Group(Object source, boolean claimed) {}
-
     private final List<ClientConnection> all = new ArrayList<>();
     private final Queue<ClientConnection> due = new ArrayDeque<>();
-    private final Groups<Group, ClientConnection> strangers = new Groups<>();
+
+    // By address. Those who have asked to log in are kept apart, so that idle sockets do not displace them.
+    private final Groups<Object, ClientConnection> idle = new Groups<>();
+    private final Groups<Object, ClientConnection> claiming = new Groups<>();
 
     /** Strangers, oldest first. A round of visits to thousands would find their timeouts late. */
     private final Set<ClientConnection> byAge = new LinkedHashSet<>();
 
-    private final int maxStrangers;
+    private final int maxIdle;
+    private final int maxClaiming;
     private long roundStartedNanos;
     private int roundSize;
     private int unvisited;
 
     Connections(int maxClients) {
-        maxStrangers = Math.max(FEWEST_STRANGERS, Math.min(maxClients, MOST_STRANGERS));
+        maxClaiming = Math.max(LEAST_ROOM, maxClients);
+        maxIdle = Math.min(maxClaiming, MOST_IDLE);
     }
 
-    /** When there are too many strangers an old one makes way, from the address that has the most, so a flood displaces only itself. */
     void add(ClientConnection connection) {
-        if (strangers.size() == maxStrangers) {
-            ClientConnection oldest = strangers.oldestOfLargest();
-            removeStranger(oldest);
-            oldest.drop(Notice.Code.TRY_AGAIN, "too many connections from this address have not logged in");
-        }
-        strangers.add(new Group(connection.source, false), connection);
+        admit(idle, maxIdle, connection);
         byAge.add(connection);
         connection.index = all.size();
         all.add(connection);
     }
 
     void onClaim(ClientConnection connection) {
-        if (strangers.remove(new Group(connection.source, false), connection)) {
-            strangers.add(new Group(connection.source, true), connection);
+        if (idle.remove(connection.source, connection)) {
+            admit(claiming, maxClaiming, connection);
         }
     }
 
     void removeStranger(ClientConnection connection) {
         byAge.remove(connection);
-        if (!strangers.remove(new Group(connection.source, true), connection)) {
-            strangers.remove(new Group(connection.source, false), connection);
+        if (!claiming.remove(connection.source, connection)) {
+            idle.remove(connection.source, connection);
         }
+    }
+
+    /** When there are too many strangers an old one makes way, from the address that has the most, so a flood displaces only itself. */
+    private void admit(Groups<Object, ClientConnection> strangers, int most, ClientConnection connection) {
+        if (strangers.size() == most) {
+            ClientConnection oldest = strangers.oldestOfLargest();
+            removeStranger(oldest);
+            oldest.drop(Notice.Code.TRY_AGAIN, "too many connections from this address have not logged in");
+        }
+        strangers.add(connection.source, connection);
     }
 
     void remove(ClientConnection connection) {

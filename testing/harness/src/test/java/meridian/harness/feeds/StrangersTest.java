@@ -85,6 +85,18 @@ class StrangersTest {
     }
 
     @Test
+    void norDoAsManyAsAFrontEndTakesWhileTheirLoginsWait() {
+        IntStream.range(100, 500).forEach(id -> venue.openTrader(id, 0, 1));
+        venue.run(10);
+        List<Caller> crowd = IntStream.range(0, 10_000)
+                .mapToObj(number -> new Caller(HOME).logIn(100 + number % 400, PASSWORD))
+                .toList();
+        venue.run(1_100);
+
+        assertThat(crowd.stream().filter(Caller::isAccepted).count()).isEqualTo(10_000);
+    }
+
+    @Test
     void heartbeatsWithoutALoginEndTheConnection() {
         Caller stranger = new Caller(ELSEWHERE);
         assertThat(stranger.sendUntilStopped(HEARTBEAT)).isLessThan(100);
