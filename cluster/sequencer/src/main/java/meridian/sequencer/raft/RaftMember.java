@@ -52,6 +52,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private volatile boolean markedLost;
     private volatile boolean closed;
     private volatile long stampAtOpeningNanos;
+    private boolean everOpened;
     private long announcedIndex;
     private long caughtUpIndex = Long.MAX_VALUE;
     private long markForcedNanos;
@@ -228,6 +229,11 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         RatisServer open = server;
         if (open != null && !open.isAlive() && !closed) {
             reopen(); // Ratis shuts itself down after a failure of its own.
+        }
+        everOpened |= open != null;
+        Optional<String> stuck = everOpened ? lane.whereStuck(nowNanos) : Optional.empty();
+        if (stuck.isPresent()) {
+            node.halt("a call into Ratis does not end, so this member could never take part again: " + stuck.get());
         }
         int work = replication.doWork(nowNanos);
         settledLives.follow();

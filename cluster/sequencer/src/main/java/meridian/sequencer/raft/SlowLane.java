@@ -1,6 +1,8 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,8 +14,19 @@ final class SlowLane {
     private static final Logger LOG = LoggerFactory.getLogger(SlowLane.class);
     private static final int MAX_WAITING = 4096;
 
+    /** Longer than Ratis is given to close its log. */
+    private static final long STUCK_NANOS = 45_000_000_000L;
+
+    /** Time for which the whole process stood still does not count. */
+    private static final long LONGEST_STEP_NANOS = 1_000_000_000;
+
     private final Executor background;
     private final AtomicInteger waiting = new AtomicInteger();
+    private final AtomicInteger finished = new AtomicInteger();
+    private volatile Thread worker;
+    private int finishedWhenWatched;
+    private long watchedNanos;
+    private long waitedNanos;
     private CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
 
     @FunctionalInterface
@@ -27,6 +40,18 @@ final class SlowLane {
 
     boolean isIdle() {
         return waiting.get() == 0;
+    }
+
+    /** Where the lane's thread is, once tasks have waited for long and none has ended. For the thread that offers them. */
+    Optional<String> whereStuck(long nowNanos) {
+        boolean waits = !isIdle() && finished.get() == finishedWhenWatched;
+        waitedNanos = waits ? waitedNanos + Math.min(Math.abs(nowNanos - watchedNanos), LONGEST_STEP_NANOS) : 0;
+        finishedWhenWatched = finished.get();
+        watchedNanos = nowNanos;
+        Thread stuck = worker;
+        return waitedNanos < STUCK_NANOS || stuck == null
+                ? Optional.empty()
+                : Optional.of(Arrays.toString(stuck.getStackTrace()));
     }
 
     /** False if the lane is full. */
@@ -43,11 +68,14 @@ final class SlowLane {
         last = last.thenRunAsync(
                 () -> {
                     try {
+                        worker = Thread.currentThread();
                         task.run();
-                    } catch (IOException | RuntimeException e) {
+                    } catch (IOException | RuntimeException | Error e) {
+                        // An error that escaped would end the chain, and with it every later task, without a word.
                         LOG.warn("a call into Ratis failed: {}", e.toString());
                         onFailure.run();
                     } finally {
+                        finished.incrementAndGet();
                         waiting.decrementAndGet();
                     }
                 },
