@@ -1,4 +1,4 @@
-# F11, K33: The subscribers of a lost front end were more than 2 s behind
+# F11: The subscribers of a lost front end were more than 2 s behind
 
 Status: fixed.
 
