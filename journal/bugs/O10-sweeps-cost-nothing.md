@@ -16,7 +16,7 @@ Meetings cost any session at least 10 µs each, by eights, and one without a lim
 
 ## Test
 
-`LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. The reproduction counts rejected sweeps as if they had executed, so its wait is the figure to read.
+`LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. In the reproduction the quiet trader now waits 0.8 s on busy processors. It still reports the bug, because it counts the rejected sweeps ahead of that trader as if they had executed.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Cancels are never refused, and are bounded only by the orders that are open.
 
 ## Test
 
-`BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, so they still show the bugs as they are. With traders that count a refusal as an outcome they say that the bugs are gone.
+`BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, and waits still grow for such a client. With traders that count a refusal as an outcome they say that the bugs are gone: 0.9 s at 1.5 times capacity, and 0.14 s after any outage. The workloads at full size (C1, K27, C3) and the reproduction of P5 have not been run since.
 
 ## Cost
 

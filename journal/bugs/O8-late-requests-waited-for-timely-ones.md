@@ -16,7 +16,7 @@ Late requests have credits of their own, which put up with the longest queue (`T
 
 ## Test
 
-`BoundedWaitTest.atTwiceCapacityWithBusyDesks`, which failed before. The worst wait is now 1.4 s, and 1.8 s for traders that ignore their windows.
+`BoundedWaitTest.atTwiceCapacityWithBusyDesks`, which failed before. The worst wait is now 1.4 s, and 1.8 s for traders that ignore their windows. The reproduction says that the bug is gone.
 
 ## Cost
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Order;
+import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.operator.cluster.Await;
@@ -125,12 +126,14 @@ class LiveUpgradeTest {
     private void whileBobTrades(Runnable work) {
         List<Long> answered = new ArrayList<>();
         AtomicBoolean done = new AtomicBoolean();
+        List<CompletableFuture<?>> placed = new ArrayList<>();
         int sent;
         try (TraderClient bob = cluster.venue().as(ExampleVenue.BOB).trader(response -> note(response, answered))) {
             CompletableFuture<Integer> orders = CompletableFuture.supplyAsync(() -> {
                 int count = 0;
                 for (; !done.get(); count++) {
-                    bob.place(Order.limit(1, Side.Buy, 5_900_000, 100_000).timeInForce(TimeInForce.ImmediateOrCancel));
+                    placed.add(bob.place(
+                            Order.limit(1, Side.Buy, 5_900_000, 100_000).timeInForce(TimeInForce.ImmediateOrCancel)));
                     Await.pause(Duration.ofMillis(5));
                 }
                 return count;
@@ -143,7 +146,11 @@ class LiveUpgradeTest {
             sent = orders.join();
             bob.awaitOutcomes(Duration.ofMinutes(1));
         }
-        assertThat(answered).hasSize(sent).doesNotHaveDuplicates().isSorted();
+        int refused = (int) placed.stream()
+                .filter(order -> order.handle((accepted, failure) -> RejectedException.isRefusal(failure))
+                        .join())
+                .count();
+        assertThat(answered).hasSize(sent - refused).doesNotHaveDuplicates().isSorted();
     }
 
     private static void note(Response response, List<Long> answered) {

@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.util.concurrent.CompletionException;
 import meridian.protocol.sbe.RejectReason;
 
 /** The venue rejected a request, or the library refused to send it. It has not executed and never will. */
@@ -23,6 +24,16 @@ public final class RejectedException extends RuntimeException {
     static RejectedException forRefusal() {
         return new RejectedException(
                 new Response.Rejected(new Response.Header(0, 0, 0, 0), RejectReason.Overloaded, 0));
+    }
+
+    /**
+     * Whether an order's future failed because the library did not send it. The listener then hears nothing of it.
+     *
+     * @param failure as a future hands it to its dependents; may be null
+     */
+    public static boolean isRefusal(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof RejectedException rejected && rejected.rejection.clientOrderId() == 0;
     }
 
     public Response.Rejected rejection() {

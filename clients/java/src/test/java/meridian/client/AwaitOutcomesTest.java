@@ -67,7 +67,8 @@ class AwaitOutcomesTest implements ClientNetwork {
 
             assertThatThrownBy(newest::join)
                     .hasCauseInstanceOf(RejectedException.class)
-                    .hasMessageContaining("was not sent: Overloaded");
+                    .hasMessageContaining("was not sent: Overloaded")
+                    .matches(RejectedException::isRefusal);
             assertThatThrownBy(() -> trader.awaitOutcomes(Duration.ofMillis(10)))
                     .hasMessageContaining("still has requests without an outcome");
             assertThat(trader.cancel(1))

@@ -3,6 +3,7 @@ package meridian.operator.demo;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.client.Order;
+import meridian.client.RejectedException;
 import meridian.client.TraderClient;
 import meridian.operator.cluster.Await;
 import meridian.operator.venue.ExampleVenue;
@@ -26,8 +27,8 @@ final class Burst {
         try (TraderClient alice = venue.as(ExampleVenue.ALICE).trader(seller);
                 TraderClient bob = venue.as(ExampleVenue.BOB).trader(buyer)) {
             for (int sent = 1; sent <= ORDERS_EACH; sent++) {
-                place(alice, Order.limit(instrumentId, Side.Sell, price, quantity));
-                place(bob, Order.limit(instrumentId, Side.Buy, price, quantity));
+                place(alice, seller, Order.limit(instrumentId, Side.Sell, price, quantity));
+                place(bob, buyer, Order.limit(instrumentId, Side.Buy, price, quantity));
                 if (sent == ORDERS_EACH / 2) {
                     halfway.run();
                 } else if (sent % ORDERS_PER_STEP == 0) {
@@ -45,10 +46,13 @@ final class Burst {
         return Duration.ofNanos(worstWaitNanos.get());
     }
 
-    private void place(TraderClient trader, Order order) {
+    private void place(TraderClient trader, Tally tally, Order order) {
         long sentNanos = System.nanoTime();
-        trader.place(order)
-                .whenComplete((accepted, rejected) ->
-                        worstWaitNanos.accumulateAndGet(System.nanoTime() - sentNanos, Math::max));
+        trader.place(order).whenComplete((accepted, rejected) -> {
+            worstWaitNanos.accumulateAndGet(System.nanoTime() - sentNanos, Math::max);
+            if (RejectedException.isRefusal(rejected)) {
+                tally.countRefusal();
+            }
+        });
     }
 }

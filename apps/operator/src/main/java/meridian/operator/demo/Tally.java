@@ -8,10 +8,16 @@ import meridian.client.Response;
 /** Everything that one trader was told during the burst. */
 final class Tally implements Consumer<Response> {
     private final List<Response> responses = new ArrayList<>();
+    private int refusals;
 
     @Override
     public synchronized void accept(Response response) {
         responses.add(response);
+    }
+
+    /** An order that the library did not send has its outcome, but no ID. */
+    synchronized void countRefusal() {
+        refusals++;
     }
 
     synchronized <T extends Response> List<T> all(Class<T> type) {
@@ -19,7 +25,7 @@ final class Tally implements Consumer<Response> {
     }
 
     /** Whether the client order IDs of the outcomes count up from the first login's, with no gap and no repeat. */
-    boolean hasOneOutcomeEach(int requests) {
+    synchronized boolean hasOneOutcomeEach(int requests) {
         long first = all(Response.LoggedIn.class).get(0).nextClientOrderId();
         List<Response> outcomes = all(Response.class).stream()
                 .filter(response -> response.clientOrderId() != 0)
@@ -29,7 +35,7 @@ final class Tally implements Consumer<Response> {
                 return false;
             }
         }
-        return outcomes.size() == requests;
+        return outcomes.size() + refusals == requests;
     }
 
     List<Long> executionIds() {
