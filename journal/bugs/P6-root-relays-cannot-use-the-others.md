@@ -13,7 +13,8 @@ The roots are taken from each machine in turn. A relay that has had no block for
 A child that has just stopped asking the sequencers goes back to them after 250 ms without a block, since the roots may have been living off it.
 
 ## Test
-`RelayTreeTest` and `RelayFaultTest.rootsThatReachNoSequencerAreFedByAChildThatDoes`, which both failed before. The reproduction says "gone".
+`RelayTreeTest` and `RelayFaultTest.rootsThatReachNoSequencerAreFedByAChildThatDoes`, which both failed before. The reproduction says "gone", with a worst wait of 356 ms during the cut.
+An earlier run of it, beside the simulation on the same processors, had 216 late outcomes, 148 of them before any fault and 42 during the cut. Both runs had their processors fully busy.
 
 ## Cost
 While nothing is sequenced, every relay has a link to every other. While only children reach the sequencers, the stream pauses for about a quarter of a second in every second and a half.
