@@ -76,7 +76,7 @@ class MovingTest {
         assertThat(crowd).allMatch(client -> client.uplink.dials == 1 && client.session.unanswered() == 0);
     }
 
-    /** One front end is dead, so clients are told to ask the others. Those have a place for only one scout in four. */
+    /** One front end is dead, so clients are told to ask the others. Those have too few places for the scouts. */
     @Test
     void scoutsThatDisplaceEachOtherComeBackEverMoreRarely() {
         SteppedVenue small = new SteppedVenue(25);
@@ -90,7 +90,8 @@ class MovingTest {
         small.runMillis(10_000);
 
         assertThat(small.frontEnd(1).gauge("closed_try_again") - displacedBefore)
-                .isBetween(1L, 100L);
+                .isLessThan(15);
+        assertThat(displacedBefore).isPositive();
         assertThat(crowd).allMatch(client -> client.logins == 1);
     }
 
