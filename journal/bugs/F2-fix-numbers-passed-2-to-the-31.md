@@ -17,9 +17,12 @@ A firm that was away says in its Logout which number it expected. Its next Logon
 
 A base kept in the core was not chosen: a primary and a standby of one session can be in different eras, and a stock engine cannot name the first report that it lacks when it asks for a reset.
 
+A review found that an engine which had reset its numbers, but had not counted the Logon that did it, asked for number 1 and was sent the old era's last report a second time. That number is now a gap fill.
+
 ## Test
 
 `StockEnginesTest.whenItsNumbersRunOut` and `whenItsNumbersHaveRunOutWhileItWasAway`, each on both QuickFIX engines. All four failed before. `DropCopyTest.theLibrarysNumbersNeverRunOut` guards the library. The reproduction says that the bug is gone.
+`DropCopyTest.aFirmThatWasResetButDidNotCountTheLogonGetsNoReportTwice` failed before the review's fix. A reset that a failover cuts short, NextExpectedMsgSeqNum across a reset, and a front end that remembers an engine's old number were sound, and have tests now.
 
 ## Cost
 

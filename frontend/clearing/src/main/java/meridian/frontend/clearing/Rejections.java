@@ -33,20 +33,26 @@ final class Rejections {
         return owed.add(original) ? original : NONE;
     }
 
-    /** @param sentFrom this connection has sent every number from this one on */
-    boolean needs(long repeat, long original, long sentFrom) {
+    /**
+     * @param sentFrom this connection has sent every number from this one on
+     * @param again whether this is part of a resend. An engine ignores that where it has gone past, so it pays no debt.
+     */
+    boolean needs(long repeat, long original, long sentFrom, boolean again) {
         long earlierRepeat = repeatOf.get(original);
-        return owed.contains(original) || earlierRepeat == repeat || (earlierRepeat == NONE && original < sentFrom);
+        return (!again && owed.contains(original))
+                || earlierRepeat == repeat
+                || (earlierRepeat == NONE && original < sentFrom);
     }
 
-    /** @param original the same as the number, unless that is a repeat's */
-    void onSent(long number, long original) {
-        if (!owed.isEmpty()) {
+    void onRepeated(long repeat, long original, boolean again) {
+        if (!again) {
             owed.remove(original);
         }
-        if (number != original) {
-            originalOf.put(number, original);
-            repeatOf.put(original, number);
-        }
+        originalOf.put(repeat, original);
+        repeatOf.put(original, repeat);
+    }
+
+    void forget(long original) {
+        owed.remove(original);
     }
 }

@@ -129,6 +129,11 @@ final class ReportStream {
         long highestMsgSeqNum = highestSent - era.base();
         if (loggedOnInEarlierEra && !hasResent && firstMsgSeqNum < expected) {
             session.refuse("your numbers have been reset since your last Logon here: log on again");
+        } else if (firstMsgSeqNum == 1 && era.base() > 0) {
+            sendGapFillOutsideStream(1, 2); // It was the Logon that reset the numbers.
+            if (lastMsgSeqNum != 1) {
+                resend(2, lastMsgSeqNum);
+            }
         } else if (firstMsgSeqNum <= highestMsgSeqNum) {
             long from = era.base() + firstMsgSeqNum;
             long end = lastMsgSeqNum == 0 ? highestSent : era.base() + Math.min(lastMsgSeqNum, highestMsgSeqNum);
@@ -139,8 +144,7 @@ final class ReportStream {
             hasResent = true;
             session.serveSoon();
         } else if (highestSent == era.last() && firstMsgSeqNum < spare) {
-            begin(Fix.SEQUENCE_RESET, firstMsgSeqNum, true, sendingNanos());
-            session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, spare));
+            sendGapFillOutsideStream(firstMsgSeqNum, spare);
             reset = Reset.NOT_DUE;
         }
     }
@@ -241,7 +245,7 @@ final class ReportStream {
             sendSessionMessage(number - era.base());
             highestSent = number;
         }
-        sentFrom = highestSent;
+        sentFrom = loggedOnInEarlierEra ? highestSent + 1 : highestSent;
         cursor.seek(highestSent + 1);
         long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
         if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {
@@ -258,7 +262,8 @@ final class ReportStream {
             }
             sent++;
         }
-        long oldestRetained = Math.max(cursor.oldestRetained(), originals.oldestRetained());
+        // A repeat is as gone as its original, and the firm can go on only after it.
+        long oldestRetained = originals.oldestRetained() != 0 ? cursor.next() + 1 : cursor.oldestRetained();
         if (oldestRetained != 0) {
             // A gap fill here would tell the firm that it had missed nothing.
             session.refuse("messages before " + (oldestRetained - era.base()) + " are " + Fix.NOT_RETAINED);
@@ -299,7 +304,9 @@ final class ReportStream {
             }
         } else if (isOurReservation(message, offset)) {
             sendSessionMessage(number - era.base());
-        } else if (reserved.token() < 0 && !logon.lifelong() && rejections.needs(number, -reserved.token(), sentFrom)) {
+        } else if (reserved.token() < 0
+                && !logon.lifelong()
+                && rejections.needs(number, -reserved.token(), sentFrom, number <= highestSent)) {
             if (!sendRepeat(number, -reserved.token(), nowNanos)) {
                 return false;
             }
@@ -327,7 +334,7 @@ final class ReportStream {
         if (run == null && original < number) {
             return false;
         }
-        rejections.onSent(original, original);
+        rejections.forget(original);
         sendGapFill(number); // What the firm rejected was no report.
         return true;
     }
@@ -341,10 +348,10 @@ final class ReportStream {
         begin(Fix.EXECUTION_REPORT, number - era.base(), number <= highestSent, fill.time());
         if (number != original) {
             writer.character(Tag.POSS_RESEND, 'Y');
+            rejections.onRepeated(number, original, number <= highestSent);
         }
         ExecutionReport.write(fill, notation, writer);
         session.send(writer);
-        rejections.onSent(number, original);
         hasSentReports = true;
         return true;
     }
@@ -353,6 +360,11 @@ final class ReportStream {
         long msgSeqNum = number - era.base();
         begin(Fix.SEQUENCE_RESET, msgSeqNum, number <= highestSent, reserved.time());
         session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, msgSeqNum + 1));
+    }
+
+    private void sendGapFillOutsideStream(long msgSeqNum, long nextMsgSeqNum) {
+        begin(Fix.SEQUENCE_RESET, msgSeqNum, true, sendingNanos());
+        session.send(writer.character(Tag.GAP_FILL_FLAG, 'Y').integer(Tag.NEW_SEQ_NO, nextMsgSeqNum));
     }
 
     private void sendSessionMessage(long msgSeqNum) {

@@ -38,6 +38,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class DropCopyTest {
     private static final int FIRM = 2;
     private static final int OTHER_FIRM = 3;
+    private static final int LONG_LIVED_FIRM = 4;
+
+    /** The last MsgSeqNum before a reset. */
+    private static final long LAST = 2_147_483_520;
 
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private List<InetSocketAddress> frontEnds;
@@ -221,6 +225,100 @@ class DropCopyTest {
                 .expect("9 A", "8 8 again repeat 1-1", "9 4 again 10");
         new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1))
                 .expectOnlyReports("1 8 again 1-1", "2 8 again 2-2");
+    }
+
+    @Test
+    void aResendThatIsUnderWayDoesNotCancelARepeat() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("4 8 3-1");
+
+        // The engine keeps 4 until its gap is filled, rejects it then, and ignores the copy that ends the resend.
+        venue.replicas.forEach(replica -> replica.replaySteps = 50);
+        firm.resend(1, 0);
+        firm.reject(4, 99);
+
+        firm.expectOnlyReports("1 8 again 1-1", "2 8 again 2-2", "4 8 again 3-1", "5 8 repeat 3-1");
+    }
+
+    @Test
+    void aRepeatOfWhatIsNoLongerRetainedNamesTheNumberToGoOnFrom() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.reject(1, 99);
+        firm.expect("4 8 repeat 1-1");
+        venue.trade(10, 11, 1, MID, 1);
+        venue.replicas.forEach(replica -> replica.oldestRetained = 2);
+        venue.restartFrontEnds();
+
+        Firm back = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 4));
+        back.expect("6 A", "0 3 messages before 5 are no longer retained", "closed");
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 5))
+                .expectOnlyReports("5 8 again 3-1");
+    }
+
+    @Test
+    void aFirmThatWasResetButDidNotCountTheLogonGetsNoReportTwice() {
+        tradeAcrossTheReset();
+        Firm firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.resend(1, 0);
+
+        firm.expect("1 4 again 2", "2 8 again 5-1", "3 4 again 4");
+    }
+
+    @Test
+    void aResetThatAFailoverCutsShortIsMadeAgain() {
+        tradeAcrossTheReset();
+        Firm firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, LAST));
+        firm.expect(LAST + 1 + " A", LAST + " 8 again 4-1", LAST + 2 + " 1 RESET");
+        venue.restartFrontEnds();
+
+        firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> {});
+        firm.expect("4 A");
+        firm.send(Fix.LOGOUT, body -> body.text(Tag.TEXT, "MsgSeqNum too low, expecting " + (LAST + 3) + " but"));
+        firm.expect("closed");
+        firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> {});
+        firm.expect(LAST + 3 + " A", LAST + 4 + " 1 RESET");
+        firm.send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, "RESET"));
+        firm.expect("1 A", "2 8 5-1", "3 4 4", "4 4 5", "5 4 6");
+    }
+
+    @Test
+    void aReportThatIsRejectedJustBeforeTheResetIsRepeatedAfterIt() {
+        tradeAcrossTheReset();
+        Firm firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, LAST));
+        firm.expect(LAST + 1 + " A", LAST + " 8 again 4-1", LAST + 2 + " 1 RESET");
+        firm.reject(LAST, 99);
+        firm.send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, "RESET"));
+
+        firm.expect("1 A", "2 8 5-1", "3 4 4", "4 8 repeat 4-1");
+    }
+
+    @Test
+    void soIsTheVeryLastIfTheFirmLogsOnAgainFirst() {
+        tradeAcrossTheReset();
+        Firm firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, LAST));
+        firm.expect(LAST + 1 + " A", LAST + " 8 again 4-1", LAST + 2 + " 1 RESET");
+        firm.reject(LAST, Fix.BAD_SENDING_TIME);
+        venue.run(100);
+
+        firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, LAST + 3));
+        firm.expect(LAST + 3 + " A", LAST + 4 + " 1 RESET");
+        firm.send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, "RESET"));
+        firm.expectOnlyReports("2 8 5-1", "4 8 repeat 4-1");
+    }
+
+    /** Its reports 3-1 and 4-1 have the last two numbers before the reset, and 5-1 the first after it. */
+    private void tradeAcrossTheReset() {
+        venue.openSession(LONG_LIVED_FIRM, SessionKind.Clearing);
+        venue.openTrader(12, LONG_LIVED_FIRM, 1_000_000_000_000L);
+        venue.earlierClearingMessages = LAST - 2;
+        venue.restartFrontEnds();
+        for (int count = 0; count < 3; count++) {
+            venue.trade(12, 11, 1, MID, 1);
+        }
     }
 
     @Test

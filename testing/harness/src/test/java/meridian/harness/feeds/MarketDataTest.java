@@ -171,14 +171,18 @@ class MarketDataTest {
     }
 
     enum ReplicaFailure {
-        FENCED(ScriptedReplica::fence),
-        FROZEN(replica -> replica.frozen = true),
-        CUT_OFF(replica -> replica.current = replica.certifying = false);
+        FENCED(ScriptedReplica::fence, "no output is coming"),
+        FROZEN(replica -> replica.frozen = true, "the links to its replicas are slow"),
+        CUT_OFF(replica -> replica.current = replica.certifying = false, "nothing is being sequenced");
 
         final Consumer<ScriptedReplica> strike;
 
-        ReplicaFailure(Consumer<ScriptedReplica> strike) {
+        /** What subscribers are told if it strikes both. */
+        final String warning;
+
+        ReplicaFailure(Consumer<ScriptedReplica> strike, String warning) {
             this.strike = strike;
+            this.warning = warning;
         }
     }
 
@@ -232,7 +236,7 @@ class MarketDataTest {
         venue.replicas.forEach(failure.strike);
         tradeFor(20);
         venue.run(1_500);
-        assertThat(subscriber.warnings).isNotEmpty();
+        assertThat(subscriber.warnings).containsExactly(failure.warning);
         assertThat(subscriber.disconnections).isEmpty();
         assertThat(venue.frontEnds).noneMatch(ScriptedFrontEnd::isReady);
 

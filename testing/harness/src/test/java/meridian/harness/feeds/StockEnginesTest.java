@@ -31,7 +31,14 @@ class StockEnginesTest {
 
     enum Engine {
         JAVA,
-        CPP
+        CPP;
+
+        StockEngine start(Path directory, List<InetSocketAddress> frontEnds, int expected, Map<String, String> settings)
+                throws Exception {
+            return this == JAVA
+                    ? new StockInitiator(frontEnds, FIRM, expected, settings)
+                    : new CppInitiator(directory, frontEnds, expected, settings);
+        }
     }
 
     @TempDir
@@ -122,13 +129,37 @@ class StockEnginesTest {
         trade(500);
         start(engine);
         awaitEveryReportOnce();
+
+        // The other front end still remembers which of the old numbers the engine expected.
+        venue.frontEnds.get(0).stop();
+        trade(5);
+        awaitEveryReportOnce();
+    }
+
+    @Test
+    void whenItsNumbersHaveRunOutAndTheLogonSaysWhatIsExpected() throws Exception {
+        venue.earlierClearingMessages = NEARLY_OUT_OF_NUMBERS;
+        trade(500);
+        settings.put("EnableNextExpectedMsgSeqNum", "Y");
+        start(Engine.JAVA);
+        awaitEveryReportOnce();
+
+        venue.restartFrontEnds();
+        keepRealTime();
+        trade(5);
+        awaitEveryReportOnce();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whenItRejectsReportsOnBothSidesOfAReset(Engine engine) throws Exception {
+        venue.earlierClearingMessages = NEARLY_OUT_OF_NUMBERS;
+        whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem(engine);
     }
 
     private void start(Engine engine) throws Exception {
         int expected = (int) venue.earlierClearingMessages + 1;
-        firm = engine == Engine.JAVA
-                ? new StockInitiator(frontEnds, FIRM, expected, settings)
-                : new CppInitiator(directory, frontEnds, expected, settings);
+        firm = engine.start(directory, frontEnds, expected, settings);
         keepRealTime();
     }
 

@@ -1,0 +1,114 @@
+package meridian.harness.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import meridian.harness.feeds.StockEnginesTest.Engine;
+import meridian.platform.Clock;
+import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.FixReader;
+import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.Tag;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Why F3 stays open: the test plays a front end that dies with a Reject unread, and then the next one, which asks for it. */
+class LostRejectTest {
+    private static final int PATIENCE_MILLIS = 40_000;
+
+    private final FixWriter writer = new FixWriter(Fix.VENUE, "CLEARCO");
+
+    @ParameterizedTest
+    @EnumSource
+    void anEngineNeverSaysAgainThatItHasRejectedAReport(Engine engine, @TempDir Path directory) throws Exception {
+        try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                StockEngine firm = engine.start(
+                        directory,
+                        List.of(new InetSocketAddress("127.0.0.1", port.getLocalPort())),
+                        1,
+                        Map.of("HeartBtInt", "30", "UseDataDictionary", "N"))) {
+            port.setSoTimeout(PATIENCE_MILLIS);
+            try (Call first = new Call(port.accept())) {
+                first.logOn(1);
+                long anHourAgo = Clock.SYSTEM.epochNanos() - TimeUnit.HOURS.toNanos(1);
+                first.send(writer.begin(Fix.EXECUTION_REPORT, 2, anHourAgo).text(Tag.EXEC_ID, "1-1"));
+                assertThat(first.next()).isEqualTo("Reject");
+                first.socket.getInputStream().readAllBytes(); // Until the engine has hung up.
+            }
+            try (Call second = new Call(port.accept())) {
+                second.logOn(3);
+                second.send(writer.begin(Fix.RESEND_REQUEST, 4, Clock.SYSTEM.epochNanos())
+                        .integer(Tag.BEGIN_SEQ_NO, 1)
+                        .integer(Tag.END_SEQ_NO, 0));
+                second.send(writer.begin(Fix.TEST_REQUEST, 5, Clock.SYSTEM.epochNanos())
+                        .text(Tag.TEST_REQ_ID, "DONE"));
+
+                assertThat(List.of(second.next(), second.next())).containsExactly("SequenceReset", "Heartbeat");
+            }
+            assertThat(firm.execIds()).isEmpty();
+        }
+    }
+
+    private final class Call implements AutoCloseable {
+        private final Socket socket;
+        private final Queue<String> heard = new ArrayDeque<>();
+        private final FixReader reader = new FixReader(this::note);
+
+        Call(Socket socket) throws IOException {
+            this.socket = socket;
+            socket.setSoTimeout(PATIENCE_MILLIS);
+        }
+
+        void logOn(long number) throws IOException {
+            assertThat(next()).isEqualTo("Logon");
+            send(writer.begin(Fix.LOGON, number, Clock.SYSTEM.epochNanos())
+                    .integer(Tag.ENCRYPT_METHOD, 0)
+                    .integer(Tag.HEART_BT_INT, 30));
+        }
+
+        void send(FixWriter message) throws IOException {
+            socket.getOutputStream()
+                    .write(ScriptedVenue.copy(message.finish(), message.offset(), message.length())
+                            .byteArray());
+        }
+
+        String next() throws IOException {
+            byte[] bytes = new byte[4_096];
+            while (heard.isEmpty()) {
+                int length = socket.getInputStream().read(bytes);
+                assertThat(length).as("bytes read").isPositive();
+                reader.read(new UnsafeBuffer(bytes), 0, length);
+            }
+            return heard.remove();
+        }
+
+        private void note(FixMessage message) {
+            heard.add(
+                    switch (message.type()) {
+                        case Fix.LOGON -> "Logon";
+                        case Fix.REJECT -> "Reject";
+                        case Fix.SEQUENCE_RESET -> "SequenceReset";
+                        case Fix.HEARTBEAT -> "Heartbeat";
+                        default -> String.valueOf(message.type());
+                    });
+        }
+
+        @Override
+        public void close() throws IOException {
+            socket.close();
+        }
+    }
+}
