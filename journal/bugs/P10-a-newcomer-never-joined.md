@@ -1,6 +1,6 @@
-# P10: A newcomer never finished reopening its log, and so never joined
+# P10: A newcomer waited for the name server whenever it reopened its log, and so never joined
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -8,15 +8,17 @@ Once, under the outsider's `wilder` schedule. A wiped newcomer fetched a checkpo
 
 ## Cause
 
-Not found. Its log shows that the reopened Ratis server started, and that nothing was applied afterwards, so the slow lane had stopped. Either a call in it never returned, or an `Error` ended the lane's chain of tasks without a word. Five such joins on real processes did not repeat it.
+A newcomer that opens its log at a checkpoint is not among the members. Ratis then describes it by its own address, and asks the name server for that address's name. Since D10 that happens at every such opening. The outsider's name server is silent, so each opening outlasted the leader's patience, and the log had moved on by the end of it. On loopback the name is in `/etc/hosts`, which is why five joins there did not repeat it.
 
 ## Fix
 
-Both now end by themselves, and say where. An `Error` is logged and handled like any other failure of its task. If no task has ended for 45 s, the process halts with the stuck thread's stack, to be started again.
+Ratis is given an address that needs no look-up. It never dials one.
+
+Before a review found the cause, the slow lane was made to end by itself if it stops, and that stays. An `Error` is logged and handled like any other failure of its task. If no task has ended for 45 s, the process halts with the stuck thread's stack, to be started again.
 
 ## Test
 
-`SlowLaneTest` has both cases. No test shows the stop itself, since its cause is not known.
+The sequencer's `SilentNameServerTest`, which without the fix hangs in that look-up. `SlowLaneTest` has the other two cases.
 
 ## Cost
 

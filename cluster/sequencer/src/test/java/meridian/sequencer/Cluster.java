@@ -22,6 +22,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.config.FreePorts;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
@@ -39,6 +40,7 @@ final class Cluster implements AutoCloseable {
     private final Map<String, LiveNode> running = new TreeMap<>();
     private final LiveNode gateway;
     private final List<Trader> traders;
+    private final List<Integer> heldPorts;
     private ClusterConfig config;
 
     /** Without it, every start is like one after a reboot. */
@@ -62,6 +64,8 @@ final class Cluster implements AutoCloseable {
                 .set(Setting.SEGMENT_MB, 1);
         settings.forEach(layout::set);
         ClusterConfig full = layout.build();
+        heldPorts = full.nodes().stream().map(NodeConfig::port).toList();
+        heldPorts.forEach(FreePorts::hold);
         List<NodeConfig> first = full.nodes(NodeRole.SEQUENCER).subList(0, founders);
         String name = directory.toString(); // Ratis registers its groups by name, for the whole JVM.
         config = new ClusterConfig(name, "", first, full.settings());
@@ -369,5 +373,6 @@ final class Cluster implements AutoCloseable {
         gateway.close();
         running.values().forEach(node -> node.isolate(true));
         running.values().forEach(LiveNode::close);
+        heldPorts.forEach(FreePorts::release);
     }
 }

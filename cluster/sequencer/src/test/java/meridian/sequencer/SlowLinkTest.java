@@ -28,8 +28,6 @@ class SlowLinkTest {
     /** Otherwise an entry that is long on its way passes for silence, and the leader is replaced by chance. */
     private static final long ELECTION_TIMEOUT_MS = 1_000;
 
-    private static final long LINKS_GIVEN_UP_MILLIS = 1_300;
-
     private record Way(String from, SlowProxy proxy) {}
 
     private final List<Way> ways = new ArrayList<>();
@@ -39,17 +37,18 @@ class SlowLinkTest {
     void start(@TempDir Path directory) throws IOException {
         cluster = new Cluster(directory, 3, 3, Map.of(Setting.ELECTION_TIMEOUT_MS, ELECTION_TIMEOUT_MS));
         ClusterConfig file = cluster.file();
-        for (String name : cluster.names()) {
+        // Only a restart is sure to end the direct links. A starved member can sleep through a cut and keep them.
+        List<String> members = cluster.names();
+        members.forEach(cluster::crash);
+        for (String name : members) {
             List<NodeConfig> nodes = new ArrayList<>();
             for (NodeConfig node : file.nodes()) {
                 boolean peer = node.has(NodeRole.SEQUENCER) && !node.name().equals(name);
                 nodes.add(peer ? behindAProxy(name, node) : node);
             }
-            cluster.readdress(name, new ClusterConfig(file.name(), "", nodes, file.settings()));
+            cluster.useFile(new ClusterConfig(file.name(), "", nodes, file.settings()));
+            cluster.start(name);
         }
-        cluster.names().forEach(name -> cluster.isolate(name, true));
-        Cluster.pause(LINKS_GIVEN_UP_MILLIS);
-        cluster.names().forEach(name -> cluster.isolate(name, false));
         cluster.await(
                 "new links", () -> ways.stream().allMatch(way -> way.proxy().isUsed()));
         cluster.trade(100);

@@ -41,13 +41,17 @@ final class SlowProxy implements AutoCloseable {
         try {
             while (true) {
                 Socket in = listener.accept();
-                Socket out = new Socket(server.getAddress(), server.getPort());
-                THREADS.newThread(() -> copy(in, out, () -> bytesPerSecond)).start();
-                THREADS.newThread(() -> copy(out, in, () -> UNLIMITED)).start();
-                used = true;
+                try {
+                    Socket out = new Socket(server.getAddress(), server.getPort());
+                    THREADS.newThread(() -> copy(in, out, () -> bytesPerSecond)).start();
+                    THREADS.newThread(() -> copy(out, in, () -> UNLIMITED)).start();
+                    used = true;
+                } catch (IOException serverIsDown) {
+                    in.close();
+                }
             }
         } catch (IOException stopped) {
-            // The proxy or its server has been closed, so the test is over.
+            // The proxy has been closed, so the test is over.
         }
     }
 

@@ -7,8 +7,10 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import meridian.platform.NodeConfig;
 
@@ -23,13 +25,14 @@ public final class FreePorts {
     private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
     private static final int BLOCK_PORTS = 128;
     private static final int GROUPS_PER_BLOCK = BLOCK_PORTS / NodeConfig.MAX_PORTS - 1;
-    private static final int MAX_BLOCKS = 8;
+    private static final int MAX_BLOCKS = 16;
     private static final int CLAIM_ATTEMPTS = 1_000;
 
     private static final int END_PORT = endPort(ephemeralRange());
     private static final int FIRST_PORT = Math.max(FIRST_UNPRIVILEGED_PORT, END_PORT - PORTS_SEARCHED);
 
     private static final List<ServerSocket> CLAIMS = new ArrayList<>();
+    private static final Set<Integer> HELD = new HashSet<>();
     private static int nextGroup;
 
     private FreePorts() {}
@@ -43,11 +46,20 @@ public final class FreePorts {
                 CLAIMS.add(claimBlock());
             }
             int port = CLAIMS.get(block).getLocalPort() + (1 + group % GROUPS_PER_BLOCK) * NodeConfig.MAX_PORTS;
-            if (areFree(port, NodeConfig.MAX_PORTS)) {
+            if (!HELD.contains(port) && areFree(port, NodeConfig.MAX_PORTS)) {
                 return port;
             }
         }
         throw new IllegalStateException("all the ports that this process may use are taken");
+    }
+
+    /** Ports are handed out again in turn, and those of a node that is down look free. This keeps them for its return. */
+    public static synchronized void hold(int firstPort) {
+        HELD.add(firstPort);
+    }
+
+    public static synchronized void release(int firstPort) {
+        HELD.remove(firstPort);
     }
 
     public static boolean areFree(int firstPort, int count) {

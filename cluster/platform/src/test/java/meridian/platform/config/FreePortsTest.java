@@ -13,6 +13,19 @@ class FreePortsTest {
     }
 
     @Test
+    void portsThatAreHeldAreNotHandedOutAgain() {
+        int held = FreePorts.next();
+        FreePorts.hold(held);
+        try {
+            for (int i = 0; i < 500; i++) {
+                assertThat(FreePorts.next()).isNotEqualTo(held);
+            }
+        } finally {
+            FreePorts.release(held);
+        }
+    }
+
+    @Test
     void usesTheUsualPortsWhereTheRangeIsUnknownOrLeavesNoRoom() {
         assertThat(FreePorts.endPort("")).isEqualTo(32_768);
         assertThat(FreePorts.endPort("1024\t65535")).isEqualTo(32_768);

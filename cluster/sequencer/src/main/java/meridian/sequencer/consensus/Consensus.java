@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -64,6 +65,9 @@ public final class Consensus implements Duty {
     private volatile boolean betterReached;
     private volatile long reach;
 
+    /** No later entry had been committed when this member last found a leader, after a start or an absence. */
+    private volatile long missedUpToIndex = Long.MAX_VALUE;
+
     public Consensus(
             Node node,
             Network network,
@@ -122,6 +126,7 @@ public final class Consensus implements Duty {
         if (ratis != surveyedServer) {
             surveyedServer = ratis;
             openedNanos = nowNanos;
+            missedUpToIndex = Long.MAX_VALUE;
         }
         if (ratis != null) {
             raft.watchDisk(ratis, nowNanos);
@@ -132,6 +137,7 @@ public final class Consensus implements Duty {
             relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             guard.consider(own, survey.reportsSince(openedNanos));
+            reviewWhatWasMissed(own, nowNanos);
             watch.standIfFittest(own, survey::reportsSince, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
             links.review(own.is(Flag.LEADS), own.membership(), nowNanos);
@@ -140,6 +146,16 @@ public final class Consensus implements Duty {
             }
         }
         survey.ask(auditedIndex, nowNanos);
+    }
+
+    /** Any leader's log has all that was committed. A later leader's may end sooner than the first one's. */
+    private void reviewWhatWasMissed(Report own, long nowNanos) {
+        List<Report> heard = survey.reportsSince(Math.max(openedNanos, nowNanos - FRESH_NANOS));
+        missedUpToIndex = Stream.concat(Stream.of(own), heard.stream())
+                .filter(member -> member.is(Flag.LEADS) && member.term() >= own.term())
+                .mapToLong(leader -> Math.min(missedUpToIndex, leader.last().index()))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private void reviewLeadership(RatisServer ratis, long nowNanos) {
@@ -218,7 +234,14 @@ public final class Consensus implements Duty {
                 .flatMap(RelayCheck.Finding::shortfall)
                 .map(text -> "; " + text)
                 .orElse("");
-        return whatItWaitsFor().map(reason -> reason + shortfall);
+        return whatItWaitsFor().or(this::whatItHasMissed).map(reason -> reason + shortfall);
+    }
+
+    /** Being a few entries behind is not enough after an absence, since one entry can hold thousands of records. */
+    private Optional<String> whatItHasMissed() {
+        return applier.appliedIndex() < missedUpToIndex
+                ? Optional.of("catching up with what was sequenced while it was away")
+                : Optional.empty();
     }
 
     private Optional<String> whatItWaitsFor() {

@@ -92,9 +92,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
         return new RatisPlugin();
     }
 
+    /** Ratis only describes the member with it, and would ask the name server for the name of a real one. */
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return node.config().extraAddress();
+        return InetSocketAddress.createUnresolved(node.config().name(), 0);
     }
 
     // The links belong to Peers, which finds addresses in the cluster file and outlives any one Ratis server.
