@@ -1,4 +1,4 @@
-# L12: The audit's 50 ms for a replica's fault were measured from its worst calm, and left requests out
+# L12, P14: The audit's 50 ms for a replica's fault were measured from its worst calm, and left requests out
 
 Status: fixed.
 
@@ -12,7 +12,10 @@ The allowance was added to the worst of four calm stretches, one of them while t
 
 ## Fix
 
-The allowance is added to the lower median of the four. Every request is timed, from when it was first sent, on whichever connection. The forgery is the smallest delay that must show.
+The allowance is added to the lower median of the four. Every request is timed. One whose session moved counts from the Login Request of the connection that had its outcome. The forgery is the smallest delay that must show.
+
+A first draft timed those requests from when they were first sent, and failed with waits of 115 to 156 ms, which were reported as P14. The draft was wrong, and P14 is no bug: the audit's own client rests for up to 150 ms
+before it logs in again, and the same record has waits of 144 and 113 ms in calm stretches. The present form was then held against that same record.
 
 ## Test
 

@@ -7,14 +7,16 @@ FIRST_LOGIN_NANOS = 2 * 10**9
 
 
 def round_trips(evidence):
-    """Yields (sent, answered) for each request that was sent, on whichever connection its outcome came."""
-    first_sent = {}
+    """
+    Yields (sent, answered) for every request. One that was first sent on an earlier connection counts from the Login Request of
+    the connection that had its outcome, since the client rests for up to 150 ms between the two.
+    """
     for connection in evidence.at("orders"):
-        for request, nanos in connection.first_sent.items():
-            first_sent[connection.session, request] = min(nanos, first_sent.get((connection.session, request), nanos))
-    for key, sent in first_sent.items():
-        if key in evidence.outcomes:
-            yield sent, evidence.outcomes[key].nanos
+        for nanos, response in connection.received:
+            if response.clientOrderId and evidence.outcomes[connection.session, response.clientOrderId].nanos == nanos:
+                asked = evidence.intents[connection.session, response.clientOrderId].nanos
+                sent = connection.first_sent.get(response.clientOrderId, nanos)
+                yield connection.login_sent if asked < connection.accepted or sent >= nanos else sent, nanos
 
 
 def worst_waits(evidence):

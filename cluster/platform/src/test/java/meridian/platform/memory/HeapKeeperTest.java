@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Admin;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapKeeperTest {
     private static final long MEGABYTE = 1 << 20;
@@ -57,6 +58,22 @@ class HeapKeeperTest {
 
         assertThat(heap.aSecondPasses().pauses).contains("collect");
         assertThat(twin.aSecondPasses().pauses).doesNotContain("collect");
+    }
+
+    /** Under load, more garbage comes between two looks than the twins' allowances differ by. */
+    @Test
+    @ExpectedToFail(value = "P13: busy twins collect in the same second", withExceptions = AssertionError.class)
+    void busyTwinsDoNotPauseTogether() {
+        KeptHeap twin = new KeptHeap(1);
+        for (int second = 0; second < 20; second++) {
+            heap.pauses.clear();
+            twin.pauses.clear();
+            heap.aSecondPasses().garbageBytes += 30 * MEGABYTE;
+            twin.aSecondPasses().garbageBytes += 30 * MEGABYTE;
+
+            assertThat(heap.pauses.contains("collect") && twin.pauses.contains("collect"))
+                    .isFalse();
+        }
     }
 
     private static final class KeptHeap implements Heap {
