@@ -1,5 +1,10 @@
 package meridian.platform.net;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.agrona.concurrent.UnsafeBuffer;
+import java.nio.charset.StandardCharsets;
+import java.lang.reflect.Field;
+import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +74,23 @@ class NettyNetworkTest {
         pollUntil(() -> server.heard.size() > frames.size());
         assertThat(server.heard.subList(1, server.heard.size()).equals(frames)).isTrue();
         assertThat(client.link.queuedBytes()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "R3: bytes that wait for a client's socket have no checksum",
+            withExceptions = AssertionError.class)
+    void aPacketThatIsDamagedWhileItWaitsToBeWrittenIsNotPassedOn() throws ReflectiveOperationException {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.link.send(new UnsafeBuffer("700".getBytes(StandardCharsets.US_ASCII)), 0, 3);
+        Field batch = FramedLink.class.getDeclaredField("batch");
+        batch.setAccessible(true);
+        ByteBuf waiting = (ByteBuf) batch.get(server.link);
+        waiting.setByte(waiting.writerIndex() - 1, '4');
+        server.link.flush();
+
+        pollUntil(() -> client.heard.size() > 1);
+        assertThat(client.heard).doesNotContain("704");
     }
 
     @Test

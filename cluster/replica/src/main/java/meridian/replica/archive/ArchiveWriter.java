@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import meridian.core.DamagedStateException;
-import meridian.platform.disk.SharedDisk;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import org.agrona.DirectBuffer;
@@ -127,14 +126,17 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
                 spares.add(unwritten.remove().batch());
             }
             while (!uncertified.isEmpty() && uncertified.peek().throughSequence() <= certified) {
+                store.publishThinnedThrough(certified);
                 Chunk chunk = uncertified.remove();
                 store.publish(chunk.uncertifiedPath(store.directory()), chunk);
             }
             // A long replay may outgrow the archive before any of it is certified.
             while (uncertified.size() > 1
                     && uncertified.stream().mapToLong(Chunk::bytes).sum() > store.maxBytes()) {
-                SharedDisk.delete(uncertified.remove().uncertifiedPath(store.directory()));
+                store.thinUncertified(uncertified.remove());
             }
+        } catch (ChunkReader.DamagedException e) {
+            damage = new DamagedStateException(e.getMessage());
         } catch (IOException e) {
             closed = true;
             throw new UncheckedIOException("cannot write the output archive in " + store.directory(), e);

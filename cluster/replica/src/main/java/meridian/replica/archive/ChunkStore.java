@@ -1,5 +1,7 @@
 package meridian.replica.archive;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -32,6 +34,9 @@ final class ChunkStore implements ArchivedFiles {
     private final StreamIndex index = new StreamIndex();
     private final ChunkReader reader = new ChunkReader();
     private final ChunkWriter writer = new ChunkWriter();
+    /** Thinned before they were certified, oldest first. */
+    private final Queue<Chunk> thinnedEarly = new ConcurrentLinkedQueue<>();
+
     private volatile BiConsumer<Chunk, String> onDamage = (chunk, damage) -> {};
     private volatile Holdings holdings;
     private volatile long venueSecond;
@@ -110,6 +115,38 @@ final class ChunkStore implements ArchivedFiles {
         for (int thinned = 0; thinned < MOST_SPARES && isTooLarge(); thinned++) {
             thinOldest();
         }
+    }
+
+    /** For the oldest uncertified chunk, once those are too many. What is left of it waits for {@link #publishThinnedThrough}. */
+    synchronized void thinUncertified(Chunk whole) throws IOException {
+        Path file = whole.uncertifiedPath(directory);
+        Chunk thinned = new Chunk(whole.afterSequence(), whole.throughSequence(), 0, venueSecond);
+        long bytes = writer.write(thinned.uncertifiedPath(directory), pages -> reader.copy(file, deliveries::isOwed, pages));
+        thinnedEarly.add(thinned.withBytes(bytes));
+        SharedDisk.delete(file);
+    }
+
+    /** Their age counts from now, since nobody could be sent them before. */
+    synchronized void publishThinnedThrough(long certified) throws IOException {
+        while (!thinnedEarly.isEmpty() && thinnedEarly.element().throughSequence() <= certified) {
+            Chunk chunk = thinnedEarly.remove();
+            publish(
+                    chunk.uncertifiedPath(directory),
+                    new Chunk(chunk.afterSequence(), chunk.throughSequence(), chunk.bytes(), venueSecond));
+        }
+    }
+
+    boolean owesUncertified() {
+        return thinnedEarly.stream().anyMatch(chunk -> !chunk.isEmpty());
+    }
+
+    /** Gives up the oldest chunk that was thinned before it was certified, and returns it; or null if there is none. */
+    synchronized Chunk dropUncertified() throws IOException {
+        Chunk oldest = thinnedEarly.poll();
+        if (oldest != null) {
+            SharedDisk.delete(oldest.uncertifiedPath(directory));
+        }
+        return oldest;
     }
 
     boolean isTooLarge() {
@@ -242,7 +279,8 @@ final class ChunkStore implements ArchivedFiles {
                 .path(directory);
     }
 
-    void deleteUncertified() throws IOException {
+    synchronized void deleteUncertified() throws IOException {
+        thinnedEarly.clear();
         for (Path file : files()) {
             if (file.toString().endsWith(Chunk.UNCERTIFIED_SUFFIX)) {
                 Files.delete(file);

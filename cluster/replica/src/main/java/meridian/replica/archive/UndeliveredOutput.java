@@ -56,7 +56,7 @@ final class UndeliveredOutput {
             return false;
         }
         List<Chunk> thinned = store.holdings().thinned;
-        boolean anyOwed = thinned.stream().anyMatch(chunk -> !chunk.isEmpty());
+        boolean anyOwed = thinned.stream().anyMatch(chunk -> !chunk.isEmpty()) || store.owesUncertified();
         long free = anyOwed ? freeBytes.getAsLong() : Long.MAX_VALUE;
         boolean shortOfRoom = free < WARNING_RESERVES * reserveBytes;
         if (shortOfRoom != (shortSinceNanos != NEVER)) {
@@ -99,8 +99,16 @@ final class UndeliveredOutput {
         if (!urgent && nowNanos - shortSinceNanos < MINUTE_NANOS) {
             return false;
         }
-        drop(thinned.get(0), "the disk has less room than output_reserve_mb", nowNanos);
-        return true;
+        String reason = "the disk has less room than output_reserve_mb";
+        if (!thinned.isEmpty()) {
+            drop(thinned.get(0), reason, nowNanos);
+            return true;
+        }
+        Chunk uncertified = store.dropUncertified();
+        if (uncertified != null) {
+            countDropped(uncertified, reason, nowNanos);
+        }
+        return uncertified != null;
     }
 
     /** The warning is timed by this machine's own clock, so that no step of venue time can cut it short. */
@@ -128,6 +136,10 @@ final class UndeliveredOutput {
     private void drop(Chunk chunk, String reason, long nowNanos) throws IOException {
         store.expire(chunk);
         warnedAtNanos.remove(chunk.throughSequence());
+        countDropped(chunk, reason, nowNanos);
+    }
+
+    private void countDropped(Chunk chunk, String reason, long nowNanos) {
         if (chunk.isEmpty()) {
             return;
         }

@@ -50,6 +50,7 @@ final class SimulatedArchives {
 
     UnaryOperator<byte[]> onQuestion = frame -> frame;
     long head;
+    long certifiedAtMost = Long.MAX_VALUE;
     long venueAheadNanos;
     /** Of a disk that holds nothing else. */
     long diskBytes = Long.MAX_VALUE;
@@ -190,7 +191,7 @@ final class SimulatedArchives {
             node.run("replica", network, slowly(nowNanos -> {
                 archive.onVenueTime(scheduler.epochNanos() + venueAheadNanos);
                 try {
-                    writer.advance(head, head);
+                    writer.advance(head, Math.min(head, certifiedAtMost));
                 } catch (DamagedStateException e) {
                     fencedFor = e;
                 }

@@ -1,5 +1,7 @@
 package meridian.replica.archive;
 
+import meridian.replica.archive.SimulatedArchives.Reading;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static meridian.protocol.Channel.CLEARING;
@@ -139,6 +141,48 @@ class UndeliveredOutputTest {
 
         venue.expectMessages(RESPONSE, AWAY, 1, 10);
         assertThat(venue.snapshotters[0].gauge("archive_unmended")).isZero();
+    }
+
+    /** As when both snapshotters replay a long absence, or the witnesses are too few to certify. */
+    @Test
+    void itOutlastsMoreUncertifiedOutputThanTheArchiveHolds() {
+        startWithUncertifiedOutput();
+        Reading early = venue.read(RESPONSE, AWAY, 1, 1);
+        assertThat(List.of(early.next, early.oldestRetained)).containsExactly(1L, 0L);
+
+        venue.certifiedAtMost = Long.MAX_VALUE;
+        venue.runMillis(5_000);
+
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+        assertThat(venue.read(FEED, BUSY, 1, 1).oldestRetained).isGreaterThan(1);
+    }
+
+    @Test
+    void whatAFencedCoreHasLeftOfItIsNeverServed() throws IOException {
+        startWithUncertifiedOutput();
+
+        venue.snapshotters[0].writer.close();
+
+        assertThat(venue.snapshotters[0].files()).isEmpty();
+    }
+
+    @Test
+    void whileItIsUncertifiedItStillRaisesTheAlertAndMakesWayOnAFullDisk() {
+        startWithUncertifiedOutput();
+
+        leaveFree(3 * RESERVE_BYTES);
+        assertThat(atRisk()).isTrue();
+        assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isZero();
+
+        leaveFree(0);
+        assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isOne();
+    }
+
+    private void startWithUncertifiedOutput() {
+        venue = new SimulatedArchives(layout());
+        venue.certifiedAtMost = 0;
+        venue.produce(RESPONSE, AWAY, 10);
+        overfill();
     }
 
     private void startWithUndeliveredOutput() {

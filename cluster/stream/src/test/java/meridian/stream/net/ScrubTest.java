@@ -1,5 +1,7 @@
 package meridian.stream.net;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -107,6 +109,20 @@ class ScrubTest {
 
         assertThat(nodes.get(0).admin().number("stream_archive_damage")).isOne();
         assertThat(nodes.get(1).admin().number("stream_archive_damage")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K3: no node serves stream-archive, so only an operator can mend it",
+            withExceptions = AssertionError.class)
+    void damageInTheArchiveIsMendedFromTheOther() throws IOException {
+        Path archive = nodes.get(0).config().directory().resolve("stream-archive");
+        Disks.flipBit(Disks.segmentsIn(archive).get(0), 500_000);
+
+        runMinutes(31);
+
+        assertThatCode(() -> SegmentReader.replay(archive, 1, RECORDS, new History.Checker(1)))
+                .doesNotThrowAnyException();
     }
 
     private void runMinutes(long minutes) {

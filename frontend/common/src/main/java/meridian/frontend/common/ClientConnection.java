@@ -213,6 +213,12 @@ public abstract class ClientConnection {
         drop(Notice.Code.TRY_AGAIN, "the password has been changed, or the session disabled");
     }
 
+    /** For damaged output that cannot be replaced in the middle of a subscription. */
+    public final void dropForDamage() {
+        onDamagedOutput();
+        drop(Notice.Code.TRY_AGAIN, "a book was damaged in this front end: log in again and resume");
+    }
+
     final void onDamagedOutput() {
         frontEnd.port
                 .node

@@ -1,5 +1,6 @@
 package meridian.frontend.feeds;
 
+import meridian.frontend.feeds.snapshot.Sums;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.ArrayList;
@@ -33,7 +34,10 @@ final class ConflatedBook {
     private final Packets published = new Packets(Packets.sizeOf(ConflatedLevelsEncoder.BLOCK_LENGTH));
     private final ConflatedLevelsEncoder best = published.add(new ConflatedLevelsEncoder());
     private long publishedNumber;
+    private int stateSum;
+    private int publishedSum = sumOfPublished();
     private boolean loaded;
+    private boolean damaged;
 
     ConflatedBook(int instrumentId) {
         this.instrumentId = instrumentId;
@@ -42,6 +46,7 @@ final class ConflatedBook {
     void load(BookCopy copy) {
         state.putBytes(0, copy.state(), 0, state.capacity());
         copy.forEach((side, orderId, price, quantity) -> levels(side).set(price, quantity));
+        stateSum = sumOfState();
         loaded = true;
     }
 
@@ -50,7 +55,9 @@ final class ConflatedBook {
     }
 
     void apply(FeedMessage message) {
+        damaged |= stateSum != sumOfState();
         message.copyState(state, 0);
+        stateSum = sumOfState();
         BookOrderAddedDecoder change = message.change();
         if (change != null) {
             levels(change.side()).set(change.price(), change.levelQuantity());
@@ -68,8 +75,16 @@ final class ConflatedBook {
             best.bidPrices(rank, bids.price(rank)).bidQuantities(rank, bids.quantity(rank));
             best.askPrices(rank, asks.price(rank)).askQuantities(rank, asks.quantity(rank));
         }
+        publishedSum = sumOfPublished();
+        damaged |= stateSum != sumOfState() || !bids.isSound() || !asks.isSound();
         publishedNumber = number();
         publishedAtNanos = nowNanos;
+    }
+
+    /** Once this is false, nothing of the book may be sent again. */
+    boolean isSound() {
+        damaged |= publishedSum != sumOfPublished();
+        return !damaged;
     }
 
     Packets published() {
@@ -78,6 +93,14 @@ final class ConflatedBook {
 
     long publishedNumber() {
         return publishedNumber;
+    }
+
+    private int sumOfState() {
+        return Sums.of(state, 0, state.capacity());
+    }
+
+    private int sumOfPublished() {
+        return Sums.of(published.bytes(), 0, published.length());
     }
 
     private PriceLevels levels(Side side) {

@@ -16,6 +16,11 @@ final class ConflatedSubscription extends Subscription {
 
     @Override
     boolean send(long nowNanos) {
+        if (!book.isSound()) {
+            conflation.forget(book);
+            subscriber.dropForDamage();
+            return false;
+        }
         if (book.publishedNumber() < lowestWanted) {
             return false;
         }

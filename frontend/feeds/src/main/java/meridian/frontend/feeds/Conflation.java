@@ -49,7 +49,14 @@ final class Conflation {
 
     void release(ConflatedBook book, int owner) {
         book.copying.leave(owner);
-        if (--book.users == 0 && books[book.instrumentId] == book) {
+        if (--book.users == 0) {
+            forget(book);
+        }
+    }
+
+    /** Whoever takes the book next has it copied again. */
+    void forget(ConflatedBook book) {
+        if (books[book.instrumentId] == book) {
             books[book.instrumentId] = null;
         }
     }

@@ -1,16 +1,15 @@
 package meridian.frontend.feeds;
 
+import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
 import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;
-import meridian.protocol.soup.Packets;
 
 /** A subscription to every message of a feed, after a snapshot if one was asked for. */
 final class FullSubscription extends Subscription {
     private static final int MESSAGES_PER_TURN = MessageRun.CHECKED_AT_ONCE;
-    private static final int SNAPSHOT_BYTES_PER_TURN = 32 << 10;
 
     private final Book book;
     private final BookView view;
@@ -19,7 +18,7 @@ final class FullSubscription extends Subscription {
     /** Null once it has been sent. */
     private Snapshots.Claim snapshot;
 
-    private int snapshotSent;
+    private int partsSent;
 
     FullSubscription(
             Subscriber subscriber, int instrumentId, Book book, BookView view, Snapshots.Claim snapshot, long from) {
@@ -56,13 +55,15 @@ final class FullSubscription extends Subscription {
     }
 
     private boolean sendSnapshot() {
-        Packets packets = snapshot.snapshot().packets();
-        int from = snapshotSent;
-        while (snapshotSent < packets.length() && snapshotSent - from < SNAPSHOT_BYTES_PER_TURN) {
-            snapshotSent = Packets.next(packets.bytes(), snapshotSent);
+        Snapshot made = snapshot.snapshot();
+        Snapshot.Part part = made.parts().get(partsSent);
+        if (!made.isSound(part)) {
+            snapshot.onDamaged();
+            subscriber.dropForDamage();
+            return false;
         }
-        subscriber.sendPackets(packets.bytes(), from, snapshotSent - from);
-        if (snapshotSent == packets.length()) {
+        subscriber.sendPackets(made.packets().bytes(), part.offset(), part.length());
+        if (++partsSent == made.parts().size()) {
             releaseSnapshot();
         }
         return true;

@@ -1,5 +1,6 @@
 package meridian.frontend.feeds;
 
+import meridian.frontend.feeds.snapshot.Sums;
 import java.util.Arrays;
 import meridian.protocol.sbe.Side;
 
@@ -12,6 +13,7 @@ final class PriceLevels {
     private long[] quantities = new long[0];
     private int best;
     private int end;
+    private long sum;
 
     PriceLevels(Side side) {
         sign = side == Side.Buy ? -1 : 1;
@@ -20,6 +22,8 @@ final class PriceLevels {
     /** A quantity of 0 removes the level. */
     void set(long price, long quantity) {
         int index = Arrays.binarySearch(keys, best, end, sign * price);
+        sum -= index >= 0 ? Sums.of(keys[index], quantities[index]) : 0;
+        sum += quantity > 0 ? Sums.of(sign * price, quantity) : 0;
         if (index >= 0 && quantity > 0) {
             quantities[index] = quantity;
         } else if (index >= 0) {
@@ -27,6 +31,15 @@ final class PriceLevels {
         } else if (quantity > 0) {
             insert(-index - 1 - best, sign * price, quantity);
         }
+    }
+
+    /** It reads every level, since a damaged one far from the best can mislead the search for any other. */
+    boolean isSound() {
+        long found = 0;
+        for (int index = best; index < end; index++) {
+            found += Sums.of(keys[index], quantities[index]);
+        }
+        return found == sum;
     }
 
     /** Ranks start at 0, and beyond the last level the answer is 0. */

@@ -69,7 +69,7 @@ final class ResponseCursor implements Replay.Reader {
     void report(DeliveryReport delivered) {
         if (connection.accepted() && !connection.isClosed()) {
             delivered.add(sessionId, deliveredFrom, sentByLastReport);
-            sentByLastReport = next - 1;
+            sentByLastReport = connection.holdsNothing() ? next - 1 : sentByLastReport;
         }
     }
 

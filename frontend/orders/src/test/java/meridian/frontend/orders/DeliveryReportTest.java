@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static meridian.frontend.orders.BareClient.loggedIn;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** What a desk tells the archive that it may drop first. */
 class DeliveryReportTest {
+    /** And too few for their client to be dropped as a slow reader. */
+    private static final int ORDERS_THAT_FILL_A_SOCKET = 1_000;
+
     private final SteppedVenue venue = new SteppedVenue();
 
     @Test
@@ -45,6 +49,30 @@ class DeliveryReportTest {
         stay(alice, 41);
 
         assertThat(reported()).containsOnly(List.of(first, first));
+    }
+
+    @Test
+    void norDoesWhatTheSocketHasNotTaken() {
+        BareClient alice = loggedIn(venue, 1, ALICE, 1);
+        alice.link.pauseReading(true);
+        alice.orders(1, ORDERS_THAT_FILL_A_SOCKET);
+        stay(alice, 61);
+
+        assertThat(venue.frontEnd(1).gauge("closed_slow_reader")).isZero();
+        assertThat(reported()).allMatch(run -> run.get(1) <= ORDERS_THAT_FILL_A_SOCKET);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K5: a client acknowledges no response, so what waits in its socket passes for delivered",
+            withExceptions = AssertionError.class)
+    void norDoesWhatAClientThatStillSendsHeartbeatsHasNotRead() {
+        BareClient alice = loggedIn(venue, 1, ALICE, 1);
+        alice.link.pauseReading(true);
+        alice.orders(1, 10);
+        stay(alice, 41);
+
+        assertThat(reported()).allMatch(run -> run.get(1) == 1);
     }
 
     private void stay(BareClient client, int seconds) {

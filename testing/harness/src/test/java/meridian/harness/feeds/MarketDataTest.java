@@ -1,5 +1,11 @@
 package meridian.harness.feeds;
 
+import meridian.protocol.sbe.BookOrderAddedDecoder;
+import meridian.protocol.sbe.SnapshotEntryEncoder;
+import meridian.protocol.sbe.SnapshotEndEncoder;
+import meridian.protocol.sbe.InstrumentUpdateEncoder;
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.Packets;
 import static meridian.client.marketdata.MarketDataClient.FROM_SNAPSHOT;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
@@ -158,6 +164,98 @@ class MarketDataTest {
         venue.runUntil("the feed again", () -> late.received.size() == subscriber.received.size());
 
         assertThat(late.received).isEqualTo(subscriber.received);
+    }
+
+    enum ConflatedPart {
+        LEVELS,
+        STATE,
+        PUBLISHED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aConflatedBookThatIsDamagedInTheFrontEndsMemoryIsCopiedAgain(ConflatedPart part)
+            throws ReflectiveOperationException {
+        client.subscribe(1, BookView.Conflated, FROM_SNAPSHOT);
+        awaitEnd(subscriber, 1);
+        InetSocketAddress frontEnd = client.replica();
+        Object book = ((Object[]) field(venue.frontEndAt(frontEnd), "duty", "conflation", "books"))[1];
+        switch (part) {
+            case LEVELS -> ((long[]) field(book, "asks", "quantities"))[(int) field(book, "asks", "best")] ^= 1 << 12;
+            case STATE ->
+                ((UnsafeBuffer) field(book, "state")).byteArray()[InstrumentUpdateEncoder.markPriceEncodingOffset()] ^=
+                        0x10;
+            case PUBLISHED -> flipLastPacket((Packets) field(book, "published"));
+        }
+        if (part != ConflatedPart.PUBLISHED) {
+            venue.place(10, 1, Side.Buy, MID - 900, 1);
+            venue.run(200);
+        }
+
+        Subscriber late = new Subscriber();
+        MarketDataClient lateClient = new MarketDataClient(venue, venue, List.of(frontEnd), 11, PASSWORD, late);
+        venue.clients.add(lateClient);
+        lateClient.subscribe(1, BookView.Conflated, FROM_SNAPSHOT);
+
+        for (Subscriber each : List.of(subscriber, late)) {
+            awaitEnd(each, 1);
+            assertThat(List.of(each.book(1).levels(Side.Buy, 99), each.book(1).levels(Side.Sell, 99)))
+                    .isEqualTo(bestOfCore());
+            assertThat(each.book(1).markPrice()).isEqualTo(venue.core.instrument(1).markPrice());
+        }
+    }
+
+    private static void flipLastPacket(Packets packets) {
+        packets.bytes().byteArray()[packets.length() - 3 * Long.BYTES] ^= 0x10;
+    }
+
+    @Test
+    void aSnapshotThatIsDamagedWhileItIsSentStartsAgain() throws ReflectiveOperationException {
+        subscribeToALargeBook();
+        venue.runUntil("the first entries", () -> !subscriber.received.isEmpty());
+        Map<?, ?> held = (Map<?, ?>) field(venue.frontEndAt(client.replica()), "duty", "snapshots", "newest");
+        Packets packets = (Packets) field(held.values().iterator().next(), "snapshot", "packets");
+        int lastEntry = packets.length()
+                - Packets.sizeOf(SnapshotEndEncoder.BLOCK_LENGTH)
+                - SnapshotEntryEncoder.BLOCK_LENGTH;
+        packets.bytes().byteArray()[lastEntry + SnapshotEntryEncoder.quantityEncodingOffset() + 1] ^= 0x10;
+
+        awaitEnd(subscriber, 1);
+        assertMatchesCore(subscriber.book(1), BookView.Orders);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBookThatIsDamagedWhileItIsCopiedIsCopiedAgain(boolean inItsFeed) throws ReflectiveOperationException {
+        subscribeToALargeBook();
+        List<?> jobs = (List<?>) field(venue.frontEndAt(client.replica()), "duty", "copies", "running");
+        venue.runUntil("the copy", () -> !jobs.isEmpty());
+        Object copy = field(jobs.get(0), "copy");
+        Map<?, ?> levels = (Map<?, ?>) field(copy, "bids", "levels");
+        venue.runUntil("its first range", () -> !levels.isEmpty());
+        if (inItsFeed) {
+            List<?> messages = (List<?>) field(copy, "feedOffsets");
+            venue.place(11, 1, Side.Buy, venue.core.levels(1, Side.Buy, 1).get(0).price(), 1);
+            venue.runUntil("the order", () -> !messages.isEmpty());
+            int body = (int) messages.get(0) + Envelope.HEADER_BYTES;
+            ((DirectBuffer) field(copy, "feed")).byteArray()[body + BookOrderAddedDecoder.orderIdEncodingOffset()] ^=
+                    0x10;
+        } else {
+            ((long[]) field(levels.values().iterator().next(), "queue"))[1] ^= 1 << 12;
+        }
+        assertThat(jobs).as("the copy is still under way").isNotEmpty();
+
+        awaitEnd(subscriber, 1);
+        assertMatchesCore(subscriber.book(1), BookView.Orders);
+        assertThat(subscriber.disconnections).isEmpty();
+    }
+
+    private void subscribeToALargeBook() {
+        for (int order = 0; order < 60_000; order++) {
+            venue.place(10, 1, Side.Buy, MID - 100 - order % 500, 1);
+        }
+        venue.run(200);
+        client.subscribe(1, BookView.Orders, FROM_SNAPSHOT);
     }
 
     private static Object field(Object owner, String... path) throws ReflectiveOperationException {

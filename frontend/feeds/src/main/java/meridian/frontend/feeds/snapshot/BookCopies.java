@@ -121,7 +121,11 @@ public final class BookCopies {
             if (!isWanted()) {
                 return;
             }
-            if (copy.add(BookRange.Contents.decode(answer, offset, length))) {
+            boolean complete = copy.add(BookRange.Contents.decode(answer, offset, length));
+            if (copy.isDamaged()) {
+                copy = new BookCopy(copy.instrumentId, copy.byOrder);
+                askForNextRange();
+            } else if (complete) {
                 running.remove(this);
                 then.accept(copy);
                 copy = null;

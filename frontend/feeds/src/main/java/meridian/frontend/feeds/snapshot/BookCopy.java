@@ -1,5 +1,6 @@
 package meridian.frontend.feeds.snapshot;
 
+import java.util.zip.CRC32C;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.List;
@@ -30,7 +31,9 @@ public final class BookCopy {
     private final SideCopy asks = new SideCopy(Side.Sell);
     private final ExpandableArrayBuffer feed = new ExpandableArrayBuffer();
     private final IntArrayList feedOffsets = new IntArrayList();
+    private final CRC32C feedSum = new CRC32C();
     private int feedBytes;
+    private boolean damaged;
     private UnsafeBuffer state;
 
     BookCopy(int instrumentId, boolean byOrder) {
@@ -41,6 +44,7 @@ public final class BookCopy {
     void onFeed(DirectBuffer message, int offset, int length) {
         feedOffsets.addInt(feedBytes);
         feed.putBytes(feedBytes, message, offset, length);
+        feedSum.update(feed.byteArray(), feedBytes, length);
         feedBytes += length;
     }
 
@@ -58,10 +62,18 @@ public final class BookCopy {
         state = range.state();
         unfinished().add(range, number());
         if (asks.complete()) {
-            catchUp();
+            damaged = !bids.isSound() || !asks.isSound() || (int) feedSum.getValue() != Sums.of(feed, 0, feedBytes);
+            if (!damaged) {
+                catchUp();
+            }
         }
         boolean unlisted = number() == 0 && feedOffsets.isEmpty();
         return asks.complete() || unlisted;
+    }
+
+    /** Known once the last range has been added. */
+    boolean isDamaged() {
+        return damaged;
     }
 
     /** The last feed message that the copy reflects; 0 if the instrument is not listed. */

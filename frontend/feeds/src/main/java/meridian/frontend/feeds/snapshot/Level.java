@@ -17,6 +17,9 @@ final class Level {
 
     private int places;
 
+    /** Of the places as they were when they were filled. Only a complete copy is changed otherwise, and is then used at once. */
+    private long sum;
+
     /** For each part but the last of a level that came in parts: the feed's number when it was read, and the places so far. */
     private NavigableMap<Long, Integer> parts;
 
@@ -50,8 +53,20 @@ final class Level {
         }
         queue[2 * places] = orderId;
         queue[2 * places + 1] = quantity;
-        places++;
+        sum += sumOf(places++);
         total += quantity;
+    }
+
+    boolean isSound() {
+        long found = 0;
+        for (int place = 0; place < places; place++) {
+            found += sumOf(place);
+        }
+        return found == sum;
+    }
+
+    private long sumOf(int place) {
+        return Sums.of(Sums.of(price, orderId(place)), quantity(place));
     }
 
     void endPart(long number) {

@@ -81,6 +81,12 @@ final class SideCopy {
         }
     }
 
+    /** For before the feed is applied. */
+    boolean isSound() {
+        return levels.entrySet().stream()
+                .allMatch(at -> at.getKey() == at.getValue().price && at.getValue().isSound());
+    }
+
     /** Best first. Some may be empty. */
     Collection<Level> levels() {
         return levels.values();

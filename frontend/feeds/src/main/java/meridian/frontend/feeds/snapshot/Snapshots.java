@@ -103,6 +103,11 @@ public final class Snapshots {
             return shared == null ? null : shared.snapshot;
         }
 
+        /** Whoever asks next gets a new one. */
+        public void onDamaged() {
+            shared.damaged = true;
+        }
+
         public void release() {
             if (shared != null) {
                 shared.claims.remove(this);
@@ -122,6 +127,7 @@ public final class Snapshots {
         long order;
         long madeAtNanos;
         boolean fresh;
+        boolean damaged;
 
         Shared(Key key) {
             this.key = key;
@@ -130,6 +136,9 @@ public final class Snapshots {
 
         /** That an instrument was not listed is no news to be passed on. */
         boolean mayBeJoined(long nowNanos) {
+            if (damaged) {
+                return false;
+            }
             return snapshot == null
                     || fresh
                     || (bytes > 0
