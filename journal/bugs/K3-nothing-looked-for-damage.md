@@ -1,6 +1,6 @@
 # K3: Nothing looked for damage in stored history, and a damaged chunk was never mended
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 By reading. Copies could rot one by one, and the first sign would be that the last was needed.
@@ -19,3 +19,6 @@ unreadable or missing counts as a gap, which `ArchiveRefill` fills from the othe
 
 ## Cost
 Up to 4 MB/s of reads for each of a node's stores, by default.
+
+## Still open
+Damage in `stream-archive/` is found and reported, but an operator must mend it from another node's archive. `ScrubTest.damageInTheArchiveIsMendedFromTheOther`

@@ -17,7 +17,7 @@ All by reading, in journals 116, 144 and 191. Going back to an older binary, the
 3. A relay that hears no leader, while a sequencer outside its list is out of reach, does not know that the sequence has ended. After 2 s it is not ready. Such members could only ever vouch for committed blocks.
 4. The directory is forced first.
 
-**Still open:** the record of an action is lost if its node loses its disk before there is a quorum. The action itself takes effect. Some actions are what brings a quorum back, and must work on a node that reaches
+The record of an action is lost if its node loses its disk before there is a quorum. The action itself takes effect. Some actions are what brings a quorum back, and must work on a node that reaches
 nobody, whose own disk is then the only place for the record. So the loss cannot be ruled out, other than by refusing those actions. It could be made rarer by leaving a copy with whichever nodes can be reached, which was not tried.
 
 ## Test
@@ -26,3 +26,6 @@ nobody, whose own disk is then the only place for the record. So the loss cannot
 
 ## Cost
 Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
+
+## Still open
+The record of an operator's action is lost if its node loses its disk before the sequencers have a quorum again; the action itself takes effect. `NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum`

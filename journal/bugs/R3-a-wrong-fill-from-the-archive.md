@@ -1,6 +1,6 @@
 # R3: A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 A fill of 700 came back as 4,796 when the trader resumed, and nothing raised an alarm.
@@ -15,10 +15,19 @@ the archive's questions and answers on the network, frames that wait in a front 
 - A waiting frame is verified again when it is taken.
 - `MessageRun` keeps a CRC of each message, which is checked before it is sent. A damaged run is emptied, so a replica replays it.
 
-Not covered: bytes between two checksums within one cycle of one thread, bytes queued for a client's socket, and a book snapshot, which a feeds front end makes from checked frames and holds only until it is sent.
+A review found that a feeds front end still passed on damage to the books that it keeps. Conflated levels lie there for as long as anybody follows them, and a snapshot for half a minute or more.
+- A conflated book keeps a total over its levels, which is checked at each publication, and a CRC of its state and of what it last published.
+- A snapshot has a CRC for each part that is sent. Either kind of damage closes the subscriber's connection with `try_again`, and the book is copied again.
+- A copy that is under way sums its levels and the feed that it keeps meanwhile. If it is damaged it starts again, and nobody is disconnected.
 
 ## Test
 `ArchiveFaultTest` (three cases), `ReplicaPairTest.aFrameThatIsDamagedWhileItWaitsIsNotPassedOn` and `MarketDataTest.messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain`. All failed before. The reproduction says "gone".
+`MarketDataTest` has three more tests, for a conflated book, a snapshot and a copy. All six of their cases gave a subscriber a wrong book before.
 
 ## Cost
 A snapshotter's core sums each message, and its background does once more. A feeds or clearing front end makes a CRC of each message when it keeps it, and once in each cycle that sends it. None of this was timed. The archive's wire has changed.
+Each publication of a conflated book reads all its levels, at most ten times a second, and each snapshot is read twice more.
+
+## Still open
+Bytes that wait for a client's socket, in the front end or in the kernel, have no checksum, so a bit that flips there reaches the client. TLS covers them from the moment that they are encrypted;
+without it, only a checksum in the clients' protocols could. `NettyNetworkTest.aPacketThatIsDamagedWhileItWaitsToBeWrittenIsNotPassedOn`

@@ -11,8 +11,10 @@ Half a minute after the name server fell silent, orders had no outcome. Desks an
 ## Fix
 `HostNames` keeps each name's last address. A node looks up all its cluster's names as it starts, and again at `readdress`. Otherwise a name is looked up on another thread, at most every 30 s, and a failure changes nothing.
 
+A review found that links with TLS still left a name that had no address to Netty, which looked it up on the duty's thread at every attempt. One retired machine in the cluster file was enough. Every kind of link now asks `HostNames`.
+
 ## Test
-`SilentNameServerTest`, which hung before, and `HostNamesTest`. The reproduction says "gone".
+`SilentNameServerTest` and `UnknownNameTest`, which both hung before, and `HostNamesTest`. The reproduction says "gone".
 
 ## Cost
 A name that has changed is noticed one connection attempt later. A node that starts while the name server is silent still waits for it.

@@ -12,11 +12,11 @@ A full front end counted as ready, and it stopped listening to everybody.
 
 ## Fix
 
-Front ends report `free_places`. A front end may stop only if the others have places for its sessions, and for those of any other that is not ready. A full desk still leaves newcomers to a desk with room, but when all are full they listen, refuse traders with `try_again`, and admit operators.
+Front ends report `free_places`. A front end may stop only if the others have places for its sessions, and for those of any other that is not ready. A full desk still leaves newcomers to a desk with room, but when all are full they listen, refuse traders with `try_again`, and admit operators. A review found that price feeds were refused with the traders, so that a feed which lost its connection to a full venue left perpetuals without prices. They are admitted too.
 
 ## Test
 
-`StopSafetyTest.aFrontEndStaysWhileTheOthersHaveNoRoomForItsSessions` and `FrontEndFaultTest.aFullFrontEndSaysSoAndStillTakesAnOperator`, seen to fail first. The reproduction says "gone".
+`StopSafetyTest.aFrontEndStaysWhileTheOthersHaveNoRoomForItsSessions`, `FrontEndFaultTest.aFullFrontEndSaysSoAndStillTakesAnOperator` and `aFullFrontEndStillTakesAPriceFeed`, seen to fail first. The reproduction says "gone".
 
 ## Cost
 

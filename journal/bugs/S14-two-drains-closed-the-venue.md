@@ -1,6 +1,6 @@
 # S14: Two `drain` commands at once closed the venue, and left it closed
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ Both front ends were drained, both commands then failed, and nobody could log in
 ## Cost
 
 A node that was drained and never restarted holds up other maintenance until `drain --undo`; the refusal says so. `ready-to-stop` only looks, so it does not replace `drain`.
+
+## Still open
+
+`drain` can leave no claim on a node that does not answer. If that node comes back before it is stopped, a second `drain` counts on it, and stopping both can halt trading until one returns. `MaintenanceTest.aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither`

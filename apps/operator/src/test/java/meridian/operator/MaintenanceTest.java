@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -97,13 +98,7 @@ class MaintenanceTest {
 
     @Test
     void oneWitnessesHashIsNoAgreement() throws IOException {
-        String text = Files.readString(cluster.clusterFile());
-        int unusedPort = 1;
-        for (String name : List.of("matching-1", "matching-2")) {
-            text = text.replace("port = " + cluster.cluster().node(name).port() + "\n", "port = " + unusedPort + "\n");
-            unusedPort += 10;
-        }
-        Path outOfReach = Files.writeString(cluster.directory().resolve("other.toml"), text);
+        Path outOfReach = fileThatMisses("matching-1", "matching-2");
 
         Shell.Result hashes = Shell.on(outOfReach, "hashes");
 
@@ -115,6 +110,28 @@ class MaintenanceTest {
     @Test
     void goingBelowThreeWitnessesMustBeAskedFor() {
         assertThat(refusal("witness --remove matching-3")).contains("--fewer-than-three");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S14: a node that did not answer 'drain' has no claim on it when it is heard again",
+            withExceptions = AssertionError.class)
+    void aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither() throws IOException {
+        Shell.succeed(fileThatMisses("matching-1"), "drain matching-1");
+
+        assertThat(Shell.on(cluster.directory(), "ready-to-stop matching-2").output())
+                .contains("matching-1: has been drained");
+    }
+
+    /** A cluster file in which these nodes have ports where nothing listens. */
+    private Path fileThatMisses(String... names) throws IOException {
+        String text = Files.readString(cluster.clusterFile());
+        int unusedPort = 1;
+        for (String name : names) {
+            text = text.replace("port = " + cluster.cluster().node(name).port() + "\n", "port = " + unusedPort + "\n");
+            unusedPort += 10;
+        }
+        return Files.writeString(cluster.directory().resolve("other.toml"), text);
     }
 
     private String succeed(String command) {

@@ -1,7 +1,5 @@
 package meridian.replica.archive;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -11,7 +9,9 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -121,7 +121,8 @@ final class ChunkStore implements ArchivedFiles {
     synchronized void thinUncertified(Chunk whole) throws IOException {
         Path file = whole.uncertifiedPath(directory);
         Chunk thinned = new Chunk(whole.afterSequence(), whole.throughSequence(), 0, venueSecond);
-        long bytes = writer.write(thinned.uncertifiedPath(directory), pages -> reader.copy(file, deliveries::isOwed, pages));
+        long bytes =
+                writer.write(thinned.uncertifiedPath(directory), pages -> reader.copy(file, deliveries::isOwed, pages));
         thinnedEarly.add(thinned.withBytes(bytes));
         SharedDisk.delete(file);
     }

@@ -1,7 +1,5 @@
 package meridian.replica.archive;
 
-import meridian.replica.archive.SimulatedArchives.Reading;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static meridian.protocol.Channel.CLEARING;
@@ -12,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
+import meridian.replica.archive.SimulatedArchives.Reading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

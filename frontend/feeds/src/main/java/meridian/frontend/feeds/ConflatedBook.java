@@ -1,6 +1,5 @@
 package meridian.frontend.feeds;
 
-import meridian.frontend.feeds.snapshot.Sums;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import meridian.frontend.feeds.snapshot.BookCopies;
 import meridian.frontend.feeds.snapshot.BookCopy;
 import meridian.frontend.feeds.snapshot.FeedMessage;
+import meridian.frontend.feeds.snapshot.Sums;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.ConflatedLevelsEncoder;
 import meridian.protocol.sbe.InstrumentUpdateEncoder;

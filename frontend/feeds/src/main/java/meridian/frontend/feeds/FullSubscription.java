@@ -1,8 +1,8 @@
 package meridian.frontend.feeds;
 
-import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.common.MessageRun;
+import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;

@@ -1,7 +1,7 @@
 package meridian.frontend.feeds;
 
-import meridian.frontend.feeds.snapshot.Sums;
 import java.util.Arrays;
+import meridian.frontend.feeds.snapshot.Sums;
 import meridian.protocol.sbe.Side;
 
 /** One side of a book, in arrays that have room at both ends. A change moves only the levels between it and the nearer end. */

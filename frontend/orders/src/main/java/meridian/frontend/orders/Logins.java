@@ -14,7 +14,6 @@ import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Clock;
 import meridian.platform.Node;
-import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
@@ -179,11 +178,11 @@ final class Logins {
             attempt.tryAgain("this front end was held up");
             return;
         }
-        if (full.getAsBoolean() && verdict.kind() != SessionKind.Operator) {
+        attempt.connection().onAdmitted(verdict.kind());
+        if (full.getAsBoolean() && !attempt.connection().runsTheVenue()) {
             attempt.tryAgain("this front end is full");
             return;
         }
-        attempt.connection().onAdmitted(verdict.kind());
         if (!sequenced.offer(attempt, verdict.epoch(), verdict.ticket())) {
             retry(attempt, "another login to this session came first");
         }

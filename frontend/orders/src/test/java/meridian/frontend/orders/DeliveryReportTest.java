@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static meridian.frontend.orders.BareClient.loggedIn;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import meridian.protocol.soup.Soup;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a desk tells the archive that it may drop first. */
 class DeliveryReportTest {

@@ -122,6 +122,22 @@ class FrontEndFaultTest {
         assertThat(small.frontEnd(2).gauge("free_places")).isEqualTo(5);
     }
 
+    /** Traders can fill every place, and without prices nobody can trade a perpetual. */
+    @Test
+    void aFullFrontEndStillTakesAPriceFeed() {
+        SteppedVenue small = new SteppedVenue(5);
+        int feedId = SteppedVenue.LAST_OF_CROWD + 1;
+        small.openSession(feedId, SessionKind.PriceFeed);
+        IntStream.range(0, 5).forEach(each -> loggedIn(small, 1, FIRST_OF_CROWD + each, 0));
+        small.runMillis(100);
+
+        BareClient feed = new BareClient(small, 1);
+        feed.logIn(feedId, SteppedVenue.PASSWORD, 0);
+        small.runMillis(100);
+
+        assertThat(feed.accepted && !feed.closed).isTrue();
+    }
+
     @Test
     void aSlowReplayIsWaitedFor() {
         loggedIn(venue, 1, ALICE, 0);

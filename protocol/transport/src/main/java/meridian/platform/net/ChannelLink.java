@@ -14,6 +14,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -60,6 +61,14 @@ final class ChannelLink extends FramedLink {
 
     @Override
     void startConnecting() {
+        try {
+            connectTo(resolvedAddress());
+        } catch (UnknownHostException e) {
+            end(e);
+        }
+    }
+
+    private void connectTo(InetSocketAddress address) {
         new Bootstrap()
                 .group(network.loop())
                 .channelFactory(transport::newChannel)
@@ -73,7 +82,7 @@ final class ChannelLink extends FramedLink {
                         equip(opened, READ_SIZES);
                     }
                 })
-                .connect(remoteAddress())
+                .connect(address)
                 .addListener(attempt -> {
                     if (!attempt.isSuccess()) {
                         end(attempt.cause());

@@ -3,6 +3,7 @@ package meridian.platform.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -204,6 +205,17 @@ abstract class FramedLink implements Link {
     @Override
     public final InetSocketAddress remoteAddress() {
         return remoteAddress;
+    }
+
+    /** Where to connect. Left to Netty, a name would be looked up on this thread at every attempt. */
+    final InetSocketAddress resolvedAddress() throws UnknownHostException {
+        InetSocketAddress found = remoteAddress.isUnresolved()
+                ? HostNames.OF_THIS_PROCESS.address(remoteAddress.getHostString(), remoteAddress.getPort())
+                : remoteAddress;
+        if (found.isUnresolved()) {
+            throw new UnknownHostException("unknown host " + remoteAddress.getHostString());
+        }
+        return found;
     }
 
     @Override

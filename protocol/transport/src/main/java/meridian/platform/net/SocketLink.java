@@ -13,7 +13,6 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +63,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
     @Override
     void startConnecting() {
         try {
-            InetSocketAddress address = resolved(remoteAddress());
+            InetSocketAddress address = resolvedAddress();
             register(Socket.newSocketStream());
             useEveryLocalPort();
             socket.connect(address);
@@ -89,16 +88,6 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
         } catch (IOException olderKernel) {
             return; // It is only slower.
         }
-    }
-
-    private static InetSocketAddress resolved(InetSocketAddress address) throws UnknownHostException {
-        InetSocketAddress found = address.isUnresolved()
-                ? HostNames.OF_THIS_PROCESS.address(address.getHostString(), address.getPort())
-                : address;
-        if (found.isUnresolved()) {
-            throw new UnknownHostException("unknown host " + address.getHostString());
-        }
-        return found;
     }
 
     private void register(Socket opened) throws IOException {

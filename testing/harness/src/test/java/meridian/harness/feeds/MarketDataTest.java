@@ -1,11 +1,5 @@
 package meridian.harness.feeds;
 
-import meridian.protocol.sbe.BookOrderAddedDecoder;
-import meridian.protocol.sbe.SnapshotEntryEncoder;
-import meridian.protocol.sbe.SnapshotEndEncoder;
-import meridian.protocol.sbe.InstrumentUpdateEncoder;
-import meridian.protocol.Envelope;
-import meridian.protocol.soup.Packets;
 import static meridian.client.marketdata.MarketDataClient.FROM_SNAPSHOT;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
@@ -29,13 +23,19 @@ import meridian.harness.feeds.ScriptedVenue.Output;
 import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.InstrumentUpdateEncoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.SnapshotEndEncoder;
+import meridian.protocol.sbe.SnapshotEntryEncoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
 import meridian.protocol.sbe.SubscribeEncoder;
 import meridian.protocol.soup.LoginRequest;
+import meridian.protocol.soup.Packets;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -201,7 +201,8 @@ class MarketDataTest {
             awaitEnd(each, 1);
             assertThat(List.of(each.book(1).levels(Side.Buy, 99), each.book(1).levels(Side.Sell, 99)))
                     .isEqualTo(bestOfCore());
-            assertThat(each.book(1).markPrice()).isEqualTo(venue.core.instrument(1).markPrice());
+            assertThat(each.book(1).markPrice())
+                    .isEqualTo(venue.core.instrument(1).markPrice());
         }
     }
 
@@ -215,9 +216,8 @@ class MarketDataTest {
         venue.runUntil("the first entries", () -> !subscriber.received.isEmpty());
         Map<?, ?> held = (Map<?, ?>) field(venue.frontEndAt(client.replica()), "duty", "snapshots", "newest");
         Packets packets = (Packets) field(held.values().iterator().next(), "snapshot", "packets");
-        int lastEntry = packets.length()
-                - Packets.sizeOf(SnapshotEndEncoder.BLOCK_LENGTH)
-                - SnapshotEntryEncoder.BLOCK_LENGTH;
+        int lastEntry =
+                packets.length() - Packets.sizeOf(SnapshotEndEncoder.BLOCK_LENGTH) - SnapshotEntryEncoder.BLOCK_LENGTH;
         packets.bytes().byteArray()[lastEntry + SnapshotEntryEncoder.quantityEncodingOffset() + 1] ^= 0x10;
 
         awaitEnd(subscriber, 1);
@@ -235,7 +235,8 @@ class MarketDataTest {
         venue.runUntil("its first range", () -> !levels.isEmpty());
         if (inItsFeed) {
             List<?> messages = (List<?>) field(copy, "feedOffsets");
-            venue.place(11, 1, Side.Buy, venue.core.levels(1, Side.Buy, 1).get(0).price(), 1);
+            venue.place(
+                    11, 1, Side.Buy, venue.core.levels(1, Side.Buy, 1).get(0).price(), 1);
             venue.runUntil("the order", () -> !messages.isEmpty());
             int body = (int) messages.get(0) + Envelope.HEADER_BYTES;
             ((DirectBuffer) field(copy, "feed")).byteArray()[body + BookOrderAddedDecoder.orderIdEncodingOffset()] ^=

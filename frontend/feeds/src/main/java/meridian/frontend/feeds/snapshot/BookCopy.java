@@ -1,9 +1,9 @@
 package meridian.frontend.feeds.snapshot;
 
-import java.util.zip.CRC32C;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.List;
+import java.util.zip.CRC32C;
 import meridian.delivery.topics.BookRange;
 import meridian.protocol.sbe.BookOrderAddedDecoder;
 import meridian.protocol.sbe.Side;

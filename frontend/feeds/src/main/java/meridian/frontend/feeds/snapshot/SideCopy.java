@@ -84,7 +84,8 @@ final class SideCopy {
     /** For before the feed is applied. */
     boolean isSound() {
         return levels.entrySet().stream()
-                .allMatch(at -> at.getKey() == at.getValue().price && at.getValue().isSound());
+                .allMatch(at ->
+                        at.getKey() == at.getValue().price && at.getValue().isSound());
     }
 
     /** Best first. Some may be empty. */
