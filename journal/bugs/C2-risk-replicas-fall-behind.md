@@ -23,3 +23,8 @@ a little behind could go on proposing, since the core judges each proposal afres
 ## Cost
 
 None.
+
+## Still open
+
+In a falling market at full load the risk replicas can fall over 2 s behind, and they liquidate nothing until they have caught up, which can cost the insurance fund money:
+`KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind`.

@@ -25,3 +25,7 @@ Two wild prices in a row are still believed. From one feed they are the same byt
 
 In a fall of more than a step at each message, the index is a message behind and is not trusted, so accounts on that book can only close. Bids at the true price are then out of a liquidation's reach, and
 it deleverages at the last confirmed price instead. In a fall of a third in 12, 11 or 10 messages, a long of $4.8 million left the fund $18,819, $18,244 and $432 in penalties, where with bids it had left $21,704. A faster feed avoids all this.
+
+## Still open
+
+Two wild prices in a row from a price feed look like a true jump, so they move the mark and can have healthy accounts liquidated: `PricesTest.twoWildPricesFromOneFeedMoveNothing`.

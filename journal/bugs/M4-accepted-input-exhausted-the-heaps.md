@@ -18,9 +18,13 @@ Directories go by an account's place in the order of opening. Replicas announce 
 from the state alone, and refuses with `VenueFull` whatever would take it past two fifths of the smallest heap. Traders are stopped a sixteenth earlier, so that withdrawals go on, and can always close.
 Order indexes are kept packed, and a slab that they leave is used again.
 
+A review found that where the heap and not the capacity is the limit, one large account could take the footprint to the traders' share. Small accounts then lost the places that are kept for them, and could
+add no position even once that account had cancelled. An account with 100 orders is now stopped another sixteenth earlier.
+
 ## Test
 
 Eight cases of `MemoryTest` failed before, as did the line of `StolenKeyTest` in which a front end announces a heap. The reproduction says "gone": 12,400 orders rest.
+`aLargeAccountCannotUseUpTheRoomForOthers` failed before the review's change. `theStatedSizeFitsTheDefaultHeap` shows that honest trading is not refused.
 
 `VenueCommandsTest` had set a capacity of 8 million on default heaps, to see the warning. It now sees that refused, and the warning at 2,550,000. `CoreMemoryTest` compares the costliest orders with the footprint in place of a constant.
 

@@ -31,7 +31,11 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private static final int REQUESTS_PER_CYCLE = 1_024;
 
     private record Call(
-            DirectBuffer request, int length, CompletableFuture<Response> outcome, CompletableFuture<?> handled) {}
+            UnsafeBuffer request,
+            int length,
+            long madeNanos,
+            CompletableFuture<Response> outcome,
+            CompletableFuture<?> handled) {}
 
     private final SessionConfig config;
     private final Consumer<Response> responses;
@@ -71,6 +75,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
 
     /** @param encode writes a header and request at the start of a zeroed buffer */
     <T extends Response> CompletableFuture<T> call(Class<T> outcomeType, Consumer<UnsafeBuffer> encode) {
+        long madeNanos = System.nanoTime();
         UnsafeBuffer request = new UnsafeBuffer(new byte[MAX_ENCODED_BYTES]);
         encode.accept(request);
         int length = Envelope.HEADER_BYTES
@@ -84,7 +89,11 @@ final class SessionThread implements SessionListener, AutoCloseable {
         CompletableFuture<T> typed = outcome.thenApply(outcomeType::cast);
         // The caller may complete its own future, say for a timeout, and that is no outcome.
         Call call = new Call(
-                request, length, outcome, CompletableFuture.allOf(outcome, typed.handle((response, failure) -> null)));
+                request,
+                length,
+                madeNanos,
+                outcome,
+                CompletableFuture.allOf(outcome, typed.handle((response, failure) -> null)));
         synchronized (unsent) {
             unsent.add(call);
             newest = call.handled();
@@ -145,6 +154,8 @@ final class SessionThread implements SessionListener, AutoCloseable {
             } else {
                 unanswered.add(call);
                 newestSent = call.handled();
+                // The call may have waited for room through a whole outage.
+                Envelope.stampObservation(call.request(), 0, call.length(), session.venueNanosAt(call.madeNanos()));
                 session.send(call.request(), 0, call.length());
             }
         }

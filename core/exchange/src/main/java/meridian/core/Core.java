@@ -71,7 +71,9 @@ public final class Core extends ExchangeView implements RecordHandler {
             int offset,
             int length) {
         state.venue.beginRecord(sequence, timeNanos);
-        state.nodes.onTimePassed(timeNanos - state.venue.lastTimeNanos());
+        long gapNanos = timeNanos - state.venue.lastTimeNanos();
+        state.nodes.onTimePassed(gapNanos);
+        trading.indexPrices().onTimePassed(gapNanos);
         input.load(kind, writerId, payload, offset, length);
         input.begin(chain);
         switch (kind) {

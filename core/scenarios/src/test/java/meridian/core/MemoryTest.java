@@ -13,6 +13,7 @@ import meridian.core.fixture.Crowd;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.FundInsuranceEncoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,42 @@ class MemoryTest {
         int session = venue.open(1, 1_000_000_000_000L);
 
         fill(700_000, each -> venue.order(session, 1 + each % BOOKS, Side.Sell, 1, PRICE + each / BOOKS * 128));
+    }
+
+    /** The footprint never falls, so the others would be refused for good, on an empty venue. */
+    @Test
+    void aLargeAccountCannotUseUpTheRoomForOthers() {
+        send.alive(Sender.NODE, 2, HEAP_MEGABYTES);
+        int large = venue.open(1, 1_000_000_000_000L);
+        int[] small = IntStream.rangeClosed(2, 20)
+                .map(account -> venue.open(account, 1_000_000))
+                .toArray();
+        fill(700_000, each -> venue.order(large, 1, Side.Sell, 1, PRICE));
+        int filled = venue.core.openOrders();
+
+        for (int session : small) {
+            IntStream.rangeClosed(1, BOOKS).forEach(book -> venue.order(session, book, Side.Buy, 1, PRICE - 1));
+        }
+
+        assertThat(venue.core.openOrders()).isEqualTo(filled + small.length * BOOKS);
+    }
+
+    /** 60,000 accounts with two sessions each, 200 perpetuals, a coin for each of 200 spot books, and a million orders. */
+    @Test
+    void theStatedSizeFitsTheDefaultHeap() {
+        Crowd stated = new Crowd(200);
+        stated.send.alive(Sender.NODE, 2, 4_090);
+        IntStream.rangeClosed(2, 201).forEach(asset -> stated.send.listAsset(asset, 0));
+        int[] sessions = IntStream.rangeClosed(1, 60_000)
+                .map(account -> stated.open(account, 1_000_000))
+                .toArray();
+        stated.send.openSession(120_000, SessionKind.Trader, 1);
+
+        for (int each = 0; each < 1_000_000; each++) {
+            stated.order(sessions[each / 200], 1 + each % 200, Side.Buy, 1, PRICE);
+        }
+
+        assertThat(stated.core.openOrders()).isEqualTo(1_000_000);
     }
 
     @Test

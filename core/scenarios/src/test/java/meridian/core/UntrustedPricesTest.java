@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import meridian.core.fixture.Cores;
+import meridian.core.fixture.Crowd;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
@@ -18,6 +19,7 @@ import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,6 +87,69 @@ class UntrustedPricesTest {
         send.index(FEED, PERPETUAL, MARK, send.nowNanos() - 3 * SECOND_NANOS);
 
         assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK - 100);
+    }
+
+    @Test
+    void norDoesOneEndADoubtThatANewerPriceRaised() {
+        long seenNanos = send.nowNanos();
+        send.advance(4 * SECOND_NANOS);
+        send.index(PERPETUAL, MARK * 7 / 10);
+
+        send.index(FEED, PERPETUAL, MARK, seenNanos);
+        trader.buys(COIN).at(MARK);
+
+        trader.isRefused(RejectReason.StaleIndex);
+    }
+
+    @Test
+    void norCanPricesThatAreEachALittleOlderWalkItBack() {
+        send.advance(4 * SECOND_NANOS);
+        long newestNanos = send.nowNanos();
+        send.index(FEED, PERPETUAL, MARK - 300, newestNanos);
+        send.index(FEED, PERPETUAL, MARK - 200, newestNanos - SECOND_NANOS);
+
+        send.index(FEED, PERPETUAL, MARK, newestNanos - 2 * SECOND_NANOS);
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK - 200);
+    }
+
+    /** Venue time moves on by just a minute for an outage that it could not measure. */
+    @Test
+    void anOutageOfAMinuteOutlastsAnyTimeout() {
+        Crowd venue = new Crowd(1);
+        int buyer = venue.open(1, 1_000);
+        venue.trade(buyer, venue.open(2, 1_000), 1, 1, Crowd.PRICE);
+        venue.send.advance(59 * SECOND_NANOS);
+        venue.send.withdraw(1, DOLLARS, 1);
+        assertThat(venue.rejection()).isNull();
+
+        venue.send.advance(60 * SECOND_NANOS);
+        venue.send.withdraw(1, DOLLARS, 1);
+        assertThat(venue.rejection()).isEqualTo(RejectReason.StaleIndex);
+        venue.order(buyer, 1, Side.Buy, 1, Crowd.PRICE);
+        assertThat(venue.rejection()).isEqualTo(RejectReason.StaleIndex);
+
+        venue.send.index(1, Crowd.PRICE);
+        venue.order(buyer, 1, Side.Buy, 1, Crowd.PRICE);
+        assertThat(venue.rejection()).isNull();
+    }
+
+    /** The feed's clock ran on for ten minutes, and venue time for one. So some of the prices that waited look new. */
+    @Test
+    void pricesFromTheFutureShowThatThoseBeforeThemWereOld() {
+        goLong(trader);
+        long beganNanos = send.nowNanos();
+        send.advance(60 * SECOND_NANOS);
+
+        for (int second = 1; second <= 600; second++) {
+            send.index(FEED, PERPETUAL, MARK, beganNanos + second * SECOND_NANOS);
+        }
+
+        send.withdraw(trader.account(), DOLLARS, 1);
+        exchange.expectOperator("rejected: StaleIndex 0");
+        send.index(FEED, PERPETUAL, MARK, send.nowNanos());
+        send.withdraw(trader.account(), DOLLARS, 1);
+        exchange.expectOperator("done");
     }
 
     @Test

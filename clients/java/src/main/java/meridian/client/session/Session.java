@@ -125,6 +125,11 @@ public final class Session implements Duty {
         return nextClientOrderId++;
     }
 
+    /** The best estimate of venue time at that moment of the local clock. There is one once it {@link #canSend}. */
+    public long venueNanosAt(long localNanos) {
+        return venueTime.at(localNanos);
+    }
+
     /** Sends a copy of an earlier request, which the venue will drop. Does nothing if that is yet to be sent. */
     public void sendAgain(DirectBuffer request, int offset, int length) {
         if (ready && Envelope.requestId(request, offset) < nextClientOrderId - unanswered.backlog()) {

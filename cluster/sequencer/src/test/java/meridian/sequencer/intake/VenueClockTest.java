@@ -92,15 +92,16 @@ class VenueClockTest {
 
     @Test
     @ExpectedToFail(
-            value = "M1: an outage that venue time does not measure ages a price by only a minute",
+            value = "M1: a price sent a minute into an outage that venue time does not measure looks new",
             withExceptions = AssertionError.class)
-    void anOutageTooLongToBelieveOutlastsALongTimeoutToo() {
+    void aPriceSentDuringAnOutageTooLongToBelieveIsOldAfterIt() {
         VenueClock clock = new VenueClock(RIGHT);
         clock.onStamped(RIGHT - 2 * DAY);
 
         clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
 
-        assertThat(clock.timeNanos(0)).isGreaterThan(RIGHT - 2 * DAY + HOUR);
+        // The core takes a price that is within 5 s of venue time, and a feed may have sent one at any time until then.
+        assertThat(clock.timeNanos(0)).isGreaterThanOrEqualTo(RIGHT - 5 * SECOND);
     }
 
     private static VenueClock agreed() {

@@ -205,11 +205,6 @@ public final class Instrument extends Cursor {
         set(INDEX_TIME, observedNanos);
     }
 
-    /** When the index was observed, which is before it was set. */
-    public long indexTimeNanos() {
-        return get(INDEX_TIME);
-    }
-
     public int indexTimeoutMillis() {
         return (int) get(INDEX_TIMEOUT);
     }
@@ -233,7 +228,7 @@ public final class Instrument extends Cursor {
     }
 
     long indexLiveUntilNanos() {
-        return indexTimeNanos() + get(INDEX_TIMEOUT) * 1_000_000;
+        return get(INDEX_TIME) + get(INDEX_TIMEOUT) * 1_000_000;
     }
 
     /** Whether a liquidation may close a position of this size. A suspect price in its favour may be the true one. */

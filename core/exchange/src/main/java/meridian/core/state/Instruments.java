@@ -141,6 +141,7 @@ public final class Instruments extends DenseTable {
         set(id, INDEX_TIME, Math.max(0, Math.min(observedNanos, venue.nowNanos())));
         derive(id);
         pricing.list(listing, venue.nowNanos());
+        pricing.noteObservation(id, get(id, INDEX_TIME));
         if (byId[id].isPerpetual()) {
             pricing.startInterval(id, venue.nowNanos(), 0);
         }

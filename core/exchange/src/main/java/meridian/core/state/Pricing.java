@@ -15,6 +15,7 @@ public final class Pricing extends DenseTable {
     private static final Column SUSPECT_PRICES = LAYOUT.number("suspectPrices");
     private static final Column FEED_NUMBER = LAYOUT.number("feedNumberAtIndex");
     private static final Column SET_AT = LAYOUT.number("indexSetNanos");
+    private static final Column NEWEST_OBSERVATION = LAYOUT.number("newestObservationNanos");
     private static final Column ACCRUED = LAYOUT.number("accrued");
     private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
     private static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
@@ -58,6 +59,15 @@ public final class Pricing extends DenseTable {
 
     public void setFeedNumberAtIndex(int id, long number) {
         set(id, FEED_NUMBER, number);
+    }
+
+    /** When the newest price was seen, even if it is only suspect. */
+    public long newestObservationNanos(int id) {
+        return get(id, NEWEST_OBSERVATION);
+    }
+
+    public void noteObservation(int id, long observedNanos) {
+        set(id, NEWEST_OBSERVATION, Math.max(get(id, NEWEST_OBSERVATION), observedNanos));
     }
 
     /** Notes that the index is set now, and returns the milliseconds since it last was, or since the listing. */

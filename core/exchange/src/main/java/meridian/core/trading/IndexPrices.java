@@ -22,6 +22,8 @@ public final class IndexPrices {
     private static final long OLDEST_PRICE_NANOS = 5_000_000_000L;
     /** Senders only estimate venue time, so prices that are in order may not look it. */
     private static final long DISORDER_NANOS = 1_000_000_000L;
+    /** Venue time moves on by this much for an outage that it could not measure, so such a gap may stand for any. */
+    private static final long UNMEASURED_OUTAGE_NANOS = 60_000_000_000L;
 
     private final DistrustedBooks distrusted;
     private final Venue venue;
@@ -39,6 +41,12 @@ public final class IndexPrices {
         this.pricing = state.pricing;
         this.marks = marks;
         this.feed = feed;
+    }
+
+    public void onTimePassed(long nanos) {
+        if (nanos >= UNMEASURED_OUTAGE_NANOS) {
+            instruments.forEach(id -> expire(instruments.listed(id)));
+        }
     }
 
     public RejectReason onIndexPrice(IndexPriceDecoder request, SessionKind sender) {
@@ -59,10 +67,16 @@ public final class IndexPrices {
         long nowNanos = venue.nowNanos();
         boolean vouched = request.observedAt() == 0 && sender == SessionKind.Operator;
         long observedNanos = vouched ? nowNanos : request.observedAt();
+        pricing.check(instrument.id());
+        if (observedNanos > nowNanos + OLDEST_PRICE_NANOS) {
+            // The sender has counted time that the venue has not, so its earlier prices were older than they looked.
+            expire(instrument);
+            return RejectReason.StaleIndex;
+        }
         if (!isFresh(instrument, observedNanos, nowNanos)) {
             return RejectReason.StaleIndex;
         }
-        pricing.check(instrument.id());
+        pricing.noteObservation(instrument.id(), Math.min(observedNanos, nowNanos));
         long believed = believe(instrument, price);
         instrument.setSuspectPrice(believed == price ? 0 : price);
         if (believed == 0) {
@@ -74,10 +88,14 @@ public final class IndexPrices {
         return believed == 0 ? RejectReason.SuspectIndex : null;
     }
 
-    private static boolean isFresh(Instrument instrument, long observedNanos, long nowNanos) {
+    private void expire(Instrument instrument) {
+        instrument.setIndexPrice(instrument.indexPrice(), 0);
+        distrusted.onChange(instrument);
+    }
+
+    private boolean isFresh(Instrument instrument, long observedNanos, long nowNanos) {
         return observedNanos >= nowNanos - OLDEST_PRICE_NANOS
-                && observedNanos <= nowNanos + OLDEST_PRICE_NANOS
-                && observedNanos >= instrument.indexTimeNanos() - DISORDER_NANOS;
+                && observedNanos >= pricing.newestObservationNanos(instrument.id()) - DISORDER_NANOS;
     }
 
     /** Returns the new index, or 0 if nothing bears this price out. */

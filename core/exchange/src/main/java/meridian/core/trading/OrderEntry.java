@@ -201,7 +201,8 @@ public final class OrderEntry {
         if (refusal == null && mayRest) {
             refusal = checkRoom(account, instrument, reduceOnly);
         }
-        if (refusal == null && !footprint.fitsOrder(mayRest, instrument.isPerpetual() && !ticket.position.exists())) {
+        boolean newHolding = instrument.isPerpetual() && !ticket.position.exists();
+        if (refusal == null && !footprint.fitsOrder(isLarge(account), mayRest, newHolding)) {
             refusal = RejectReason.VenueFull;
         }
         if (refusal == null) {
@@ -224,8 +225,12 @@ public final class OrderEntry {
                 || reduceOnly && openOrders.selectReduceOnly(account, instrument.id(), null) >= MAX_REDUCE_ONLY) {
             return RejectReason.TooManyOpenOrders;
         }
-        int places = account.openOrders() < ORDERS_OF_A_LARGE_ACCOUNT ? venue.capacity() : venue.capacity() * 3 / 4;
+        int places = isLarge(account) ? venue.capacity() * 3 / 4 : venue.capacity();
         return openOrders.count() < places ? null : RejectReason.VenueFull;
+    }
+
+    private static boolean isLarge(Account account) {
+        return account.openOrders() >= ORDERS_OF_A_LARGE_ACCOUNT;
     }
 
     private RejectReason checkReplacement(Instrument instrument, Order order, long price, long total) {

@@ -51,6 +51,7 @@ public final class Exchange implements RecordHandler {
     private final Governance governance;
     private final Liquidation liquidation;
     private final Delisting delisting;
+    private final Prices prices;
 
     public Exchange(OutputHandler handler) {
         outputs = new Outputs(venue, handler);
@@ -65,7 +66,7 @@ public final class Exchange implements RecordHandler {
         Trading trading = new Trading(venue, outputs, openOrders, cancelling, matching);
         Markets markets = new Markets(venue, outputs, delisting);
         Transfers transfers = new Transfers(venue);
-        Prices prices = new Prices(venue, outputs, cancelling);
+        prices = new Prices(venue, outputs, cancelling);
 
         requests = new Requests(venue, outputs, trading);
         requests.on(new NewOrderDecoder(), TRADERS, trading::newOrder);
@@ -93,8 +94,10 @@ public final class Exchange implements RecordHandler {
     public void onRecord(
             long sequence, long timeNanos, RecordKind kind, int writerId, DirectBuffer buffer, int offset, int length) {
         venue.sequence = sequence;
-        governance.onGapBetweenRecords(timeNanos - venue.nowNanos);
+        long gapNanos = timeNanos - venue.nowNanos;
         venue.nowNanos = timeNanos;
+        governance.onGapBetweenRecords(gapNanos);
+        prices.onGapBetweenRecords(gapNanos);
         payload.wrap(buffer, offset, length);
         cancelling.onRecord();
         Session session = venue.sessions.get(writerId);

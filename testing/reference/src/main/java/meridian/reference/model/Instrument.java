@@ -62,6 +62,7 @@ final class Instrument {
 
     long index;
     long indexObservedNanos;
+    long newestObservationNanos;
     long indexSetNanos;
     /** The record that last set the index, or 0 if none has. */
     long indexSetIn;
@@ -107,6 +108,7 @@ final class Instrument {
         reference = index;
         long observedAt = listing.observedAt();
         indexObservedNanos = observedAt == 0 || observedAt > nowNanos ? nowNanos : Math.max(0, observedAt);
+        newestObservationNanos = indexObservedNanos;
         indexSetNanos = nowNanos;
         lastFundingNanos = nowNanos;
     }

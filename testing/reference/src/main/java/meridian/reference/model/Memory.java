@@ -74,8 +74,9 @@ final class Memory {
     void checkOrder(Order order) {
         long footprint = after(accepting(order)).footprint();
         venue.countIf(footprint == counts.footprint() && footprint > room(), Case.ORDER_NEEDS_NO_MEMORY);
+        int sixteenths = order.account.openOrders >= OpenOrders.LARGE_ACCOUNT ? 14 : 15;
         venue.check(
-                footprint == counts.footprint() || footprint <= room() * 15 / 16,
+                footprint == counts.footprint() || footprint <= room() * sixteenths / 16,
                 RejectReason.VenueFull,
                 Case.NO_MEMORY_FOR_ORDER);
     }

@@ -31,6 +31,12 @@ final class Prices {
         this.cancelling = cancelling;
     }
 
+    void onGapBetweenRecords(long nanos) {
+        if (nanos >= 60 * Numbers.SECOND) {
+            venue.instruments.forEach((id, instrument) -> endLife(instrument, Case.INDEX_ENDED_BY_OUTAGE));
+        }
+    }
+
     void indexPrice(Session sender, IndexPriceDecoder request) {
         Instrument instrument = venue.instrument(request.instrumentId());
         require(instrument.status != InstrumentStatus.Delisted, RejectReason.InstrumentNotOpen);
@@ -41,6 +47,8 @@ final class Prices {
                 venue.insuranceFund < LOWEST_FUND ? Case.INDEX_REFUSED_FOR_FUND : Case.INDEX_REFUSED_FOR_BALANCES);
 
         long observedAt = checkedTime(sender, request.observedAt(), instrument);
+        instrument.newestObservationNanos =
+                Math.max(instrument.newestObservationNanos, Math.min(observedAt, venue.nowNanos));
         moveIndex(instrument, request.price());
         instrument.reference = instrument.index;
         if (instrument.perpetual) {
@@ -58,10 +66,20 @@ final class Prices {
         venue.countIf(standsForNow, Case.PRICE_VOUCHED_FOR);
         long time = standsForNow ? venue.nowNanos : given;
         venue.check(time >= venue.nowNanos - 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_TOO_OLD);
-        venue.check(time <= venue.nowNanos + 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_FROM_THE_FUTURE);
+        if (time > venue.nowNanos + 5 * Numbers.SECOND) {
+            endLife(instrument, Case.PRICE_FROM_THE_FUTURE);
+            throw new Rejection(RejectReason.StaleIndex, 0);
+        }
         venue.check(
-                instrument.indexObservedNanos - time <= Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_OVERTAKEN);
+                instrument.newestObservationNanos - time <= Numbers.SECOND,
+                RejectReason.StaleIndex,
+                Case.PRICE_OVERTAKEN);
         return time;
+    }
+
+    private void endLife(Instrument instrument, Case cause) {
+        venue.countIf(instrument.indexIsLive(venue.nowNanos), cause);
+        instrument.indexObservedNanos = 0;
     }
 
     private void moveIndex(Instrument instrument, long price) {
