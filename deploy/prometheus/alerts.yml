@@ -165,7 +165,7 @@ groups:
       - alert: StorageTrouble
         # A kind of event has no series before its first, which increase() would therefore miss.
         expr: |
-          meridian_events_total{kind=~".*(damage|damaged|failed|unreadable|unrepaired|unusable|forked)"}
+          meridian_events_total{kind=~".*(damage|damaged|failed|unreadable|unrepaired|unusable|forked|dropped)"}
             unless meridian_events_total == meridian_events_total offset 15m
         labels: {severity: ticket}
         annotations:

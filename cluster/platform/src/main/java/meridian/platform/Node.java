@@ -1,5 +1,7 @@
 package meridian.platform;
 
+import java.io.File;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import meridian.platform.memory.Heap;
@@ -36,6 +38,12 @@ public interface Node {
 
     /** For slow work, such as fsync or reading a snapshot, that must not hold up a duty. */
     Executor background();
+
+    /** The room left on a directory's disk, or the largest number if that cannot be told. It blocks. */
+    default long freeBytes(Path directory) {
+        File disk = directory.toFile();
+        return disk.getTotalSpace() > 0 ? disk.getUsableSpace() : Long.MAX_VALUE;
+    }
 
     default Heap heap() {
         return Heap.LEFT_ALONE;

@@ -12,6 +12,7 @@ import meridian.core.Core;
 import meridian.platform.Admin;
 import meridian.platform.Clock;
 import meridian.platform.Node;
+import meridian.replica.certify.ChainHistory;
 
 /** What a replica shows on its admin port. The replica's thread writes it and the port's threads read it. */
 final class ReplicaStatus {
@@ -100,8 +101,7 @@ final class ReplicaStatus {
         head = newHead;
         stoppedToSave = follower.isLentOut();
         starved = applied > 0 && !follower.isLentOut() && nowNanos - appliedMovedNanos > STILL_NANOS;
-        certified = Math.min(applied, follower.certifier().certified());
-        certifiedChain = follower.chains().atOr(certified, 0);
+        showCertified(Math.min(applied, follower.certifier().certified()), follower.chains());
         requests = core.requests();
         witnesses = follower.certifier().witnesses();
         secondsToCatchUp = progress.secondsToCatchUp();
@@ -120,6 +120,15 @@ final class ReplicaStatus {
         lastSwitch = core.lastSwitch();
         rules = core.rules();
         rulesInUse = core.rulesInUse();
+    }
+
+    /** In a long replay the chain value is soon gone, and the pair that was shown before is still true. */
+    private void showCertified(long sequence, ChainHistory chains) {
+        long chain = chains.atOr(sequence, 0);
+        if (chains.has(sequence)) {
+            certified = sequence;
+            certifiedChain = chain;
+        }
     }
 
     /**

@@ -20,11 +20,8 @@ final class Saving {
     /** Returns whether the core's thread has something new to do. */
     boolean poll(long nowNanos, Follower follower, Agreement agreement) {
         writer.publishThrough(follower.certifier().certified());
-        if (writer.hasDraft()
-                && rescue.isLastResort()
-                && agreement.isStalled(nowNanos)
-                && !follower.certifier().disputed()) {
-            writer.publishUncertified();
+        if (rescue.isOnlyCopy() && agreement.isStalled(nowNanos)) {
+            writer.keepUncertified();
         }
         if (follower.isLentOut()) {
             return saveAndGiveBack(follower);

@@ -115,6 +115,10 @@ final class Clients implements Duty {
         return !traders.isEmpty();
     }
 
+    void acceptThatReportsAreGone() {
+        subscribers.ifPresent(Subscribers::acceptThatReportsAreGone);
+    }
+
     void stopTrading() {
         trading = false;
     }

@@ -2,6 +2,7 @@ package meridian.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.EnumMap;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replicas lose their disks after history has been dropped, so that the stream alone cannot bring them back. */
 class LostDisksTest {
+    private static final Map<String, String> REASON = Map.of("reason", "all other disks are lost");
+
     private Venue venue;
     private Simulation simulation;
 
@@ -55,20 +58,50 @@ class LostDisksTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void theMemoryOfOneReplicaIsEnough(long seed, Layout layout) {
-        openAndDropHistory(seed, layout);
-        Machine survivor = machines(NodeRole.GATEWAY).get(0);
+    void theMemoryOfOneReplicaIsEnoughOnceAnOperatorAcceptsIt(long seed, Layout layout) {
+        Machine survivor = loseAllButOneCore(seed, layout);
 
-        Disks.wipe(survivor.config().directory().resolve("snapshots"));
-        replace(machine -> machine.config().isReplica() && machine != survivor);
+        survivor.admin().perform("accept-state", REASON);
+
+        // What was put out before the survivor's state cannot be made again. A firm's logon is enough to leave a gap.
+        venue.clients.acceptThatReportsAreGone();
+        expectRecovery();
+    }
+
+    /** The operator may take a while, and until then there is no other copy. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aStateThatAwaitsTheOperatorOutlivesItsProcess(long seed, Layout layout) {
+        Machine survivor = loseAllButOneCore(seed, layout);
+
+        venue.clients.process().kill(); // What the survivor had put out for them ends with its process.
+        survivor.process().kill();
+        survivor.start();
+        awaitCallForAnOperator(survivor);
+        survivor.admin().perform("accept-state", REASON);
 
         runFor(15);
         simulation.awaitEveryNode();
+    }
+
+    /** Witnesses that started from it would all agree with it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSurvivorThatHasGoneWrongDoesNotBecomeTheMajority(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Machine survivor = machines(NodeRole.GATEWAY).get(0);
+        List<Machine> others = venue.machines(machine -> machine.config().isReplica() && machine != survivor);
+
+        survivor.corrupt("misread", Map.of());
+        others.forEach(machine -> machine.process().kill());
         venue.clients.sendOneOrderEach();
-        // Nothing from before the survivor's state can be replayed, so a firm may rightly be told that a message is
-        // gone.
-        simulation.await(() -> venue.clients.whatTheyAwait().filter(what -> !what.startsWith("drop copy has stopped")));
-        venue.oracle.checkMoney();
+        runFor(1);
+        Disks.wipe(survivor.config().directory().resolve("snapshots"));
+        replace(others::contains);
+
+        runFor(40); // The simulation holds every certified chain value against the true one.
+        assertThat(survivor.admin().whyNotReady("last state"))
+                .hasValueSatisfying(why -> assertThat(why).contains("accept-state"));
     }
 
     /** The replica that is away may hold a certified snapshot, which is worth more than the word of one. */
@@ -83,30 +116,33 @@ class LostDisksTest {
         Disks.wipe(survivor.config().directory().resolve("snapshots"));
         replace(machine -> machine.config().isReplica() && machine != survivor && machine != away);
         runFor(30);
+        assertThatThrownBy(() -> survivor.admin().perform("accept-state", REASON))
+                .hasMessageContaining(away.config().name());
         away.start();
 
         expectRecovery();
         assertThat(venue.trace.events()).doesNotContain("snapshot_uncertified");
     }
 
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void theStreamKeepsToItsSizeWhileNoSnapshotterRuns(long seed, Layout layout) {
-        open(seed, layout, Setting.RETAIN_MB, 64);
-        machines(NodeRole.SNAPSHOTTER).forEach(machine -> machine.process().kill());
-        long killedAt = venue.oracle.sequence();
-
-        runFor(40);
-
-        assertThat(oldestRecord()).isGreaterThan(killedAt);
-        machines(NodeRole.SNAPSHOTTER).forEach(Machine::start);
-        simulation.awaitEveryNode();
+    private Machine loseAllButOneCore(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Machine survivor = machines(NodeRole.GATEWAY).get(0);
+        Disks.wipe(survivor.config().directory().resolve("snapshots"));
+        replace(machine -> machine.config().isReplica() && machine != survivor);
+        runFor(15);
+        awaitCallForAnOperator(survivor);
+        return survivor;
     }
 
-    private void open(long seed, Layout layout, Setting limit, long value) {
+    private void awaitCallForAnOperator(Machine survivor) {
+        simulation.await(() -> Optional.of("no call for an operator")
+                .filter(why -> survivor.admin().whyNotReady("last state").isEmpty()));
+    }
+
+    private void open(long seed, Layout layout) {
         venue = new Venue(seed, layout, Fabric.Tap.NONE, drawn -> {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
-            settings.put(limit, value);
+            settings.put(Setting.RETAIN_MESSAGES, 0L);
             return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
         });
         simulation = new Simulation(venue);
@@ -115,7 +151,7 @@ class LostDisksTest {
     }
 
     private void openAndDropHistory(long seed, Layout layout) {
-        open(seed, layout, Setting.RETAIN_MESSAGES, 0);
+        open(seed, layout);
         simulation.await(() -> Optional.of("history stays").filter(why -> oldestRecord() <= 1));
         // Every client has its answers by then, for those that only the lost disks held are gone with them.
         venue.clients.stopTrading();

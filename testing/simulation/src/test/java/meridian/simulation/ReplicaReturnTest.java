@@ -93,7 +93,7 @@ class ReplicaReturnTest {
         Machine witness = witnesses.get(2);
         runFor(5_000);
         witness.process().kill();
-        witness.limitReplay(20_000);
+        witness.limitReplay(1_000);
         witness.start();
         simulation.awaitEveryNode();
         runFor(2_000);
@@ -120,6 +120,25 @@ class ReplicaReturnTest {
         simulation.settle();
 
         assertThat(venue.trace.story()).noneMatch(line -> line.contains("stopped_serving"));
+    }
+
+    /** Nobody can vouch for its output any more, so it opens its roles anew. Its peers serve meanwhile. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPauseBeyondTheChainValuesThatWitnessesKeepDisturbsNoClient(long seed) {
+        open(seed, Map.of(Setting.RECENT_OUTPUT_MB, 16L, Setting.RETAIN_MESSAGES, Long.MAX_VALUE));
+        venue.clients.demandPromptOutcomes();
+        long before = simulation.interruptions();
+
+        Runnable resume = witnesses.get(2).process().pause();
+        for (long until = venue.oracle.sequence() + 5_000; venue.oracle.sequence() < until; ) {
+            simulation.advance();
+        }
+        resume.run();
+        simulation.awaitEveryNode();
+        simulation.settle();
+
+        assertThat(simulation.interruptions()).isEqualTo(before);
     }
 
     @Test

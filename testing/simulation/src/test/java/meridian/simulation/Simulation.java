@@ -97,7 +97,7 @@ public final class Simulation {
         }
     }
 
-    private long interruptions() {
+    long interruptions() {
         return venue.machines.stream().mapToLong(Machine::interruptions).sum() + venue.oracle.readersDisconnected();
     }
 

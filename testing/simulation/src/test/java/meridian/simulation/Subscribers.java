@@ -36,6 +36,8 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     private final Enquirer enquirer;
     private final long[] feedMessages = new long[Listings.BOOKS + 1];
     private long lastReport;
+    private boolean reportsMayBeGone;
+    private boolean toldThatReportsAreGone;
 
     Subscribers(Oracle oracle, Network network, Clock clock, ClusterConfig cluster) {
         this.oracle = oracle;
@@ -68,13 +70,18 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
         viewers.forEach(viewer -> viewer.doWork(nowNanos));
     }
 
+    /** The firm may then go without, but only once it has been told so. */
+    void acceptThatReportsAreGone() {
+        reportsMayBeGone = true;
+    }
+
     Optional<String> whatTheyAwait() {
         for (int book = 1; book <= Listings.BOOKS; book++) {
             if (feedMessages[book] < oracle.output(Channel.FEED, book).size()) {
                 return Optional.of("feed " + book + " has stopped at " + feedMessages[book]);
             }
         }
-        return nextReport() == 0
+        return nextReport() == 0 || (reportsMayBeGone && toldThatReportsAreGone)
                 ? viewers.stream()
                         .flatMap(viewer -> viewer.whatItAwaits().stream())
                         .findFirst()
@@ -107,6 +114,7 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
 
     @Override
     public void onDisconnected(InetSocketAddress replica, String reason) {
+        toldThatReportsAreGone |= reason.contains("no longer retained");
         oracle.onReaderDisconnected(reason);
     }
 

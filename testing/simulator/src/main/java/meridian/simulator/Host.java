@@ -9,6 +9,7 @@ public final class Host {
     private final String ipAddress;
     private final List<Host> unreachable = new ArrayList<>();
     private LongSupplier latencyNanos = () -> 0;
+    private LongSupplier freeBytes = () -> Long.MAX_VALUE;
     private int isolations;
 
     public Host(String ipAddress) {
@@ -22,6 +23,15 @@ public final class Host {
     /** Asked once for each frame that it sends. */
     public void setLatency(LongSupplier nanos) {
         latencyNanos = nanos;
+    }
+
+    /** What its process is told of the room on its disks. No write fails for it. */
+    public void setFreeBytes(LongSupplier bytes) {
+        freeBytes = bytes;
+    }
+
+    long freeBytes() {
+        return freeBytes.getAsLong();
     }
 
     /** Returns what undoes it. Isolations may overlap. */

@@ -39,6 +39,15 @@ public final class SimulatedAdmin implements Admin {
         return conditions.get(condition).get();
     }
 
+    /** For an action that needs no other thread. */
+    public Object perform(String name, Map<String, String> parameters) {
+        try {
+            return actions.get(name).perform(parameters);
+        } catch (Exception refused) {
+            throw new IllegalStateException(nodeName + " refused " + name + ": " + refused.getMessage(), refused);
+        }
+    }
+
     /** Starts an action or a fault, if the node has it yet. Waiting for the result would stop the only thread. */
     public void begin(String name, Map<String, String> parameters) {
         Thread.currentThread().interrupt();

@@ -1,5 +1,6 @@
 package meridian.simulator;
 
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -72,6 +73,11 @@ public final class SimulatedNode implements Node, AutoCloseable {
     @Override
     public Executor background() {
         return process::inBackground;
+    }
+
+    @Override
+    public long freeBytes(Path directory) {
+        return process.host().freeBytes();
     }
 
     @Override

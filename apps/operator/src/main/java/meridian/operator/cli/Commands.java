@@ -7,6 +7,7 @@ import meridian.operator.Subcommand;
 import meridian.operator.cli.history.HashesCommand;
 import meridian.operator.cli.history.RehearseCommand;
 import meridian.operator.cli.history.ReplayCommand;
+import meridian.operator.cli.nodes.AcceptStateCommand;
 import meridian.operator.cli.nodes.CredentialCommand;
 import meridian.operator.cli.nodes.DownCommand;
 import meridian.operator.cli.nodes.KeysCommand;
@@ -85,6 +86,7 @@ public final class Commands {
                             ReaddressCommand.class,
                             UpgradeCommands.Snapshot.class,
                             WitnessCommand.class,
+                            AcceptStateCommand.class,
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
                             SequencerCommands.AcceptTime.class,

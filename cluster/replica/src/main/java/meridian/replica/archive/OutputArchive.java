@@ -1,6 +1,5 @@
 package meridian.replica.archive;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
@@ -50,9 +49,7 @@ public final class OutputArchive {
     }
 
     public static OutputArchive start(Node node) {
-        File disk = node.config().directory().toFile();
-        // Some file systems report no size at all.
-        return start(node, () -> disk.getTotalSpace() > 0 ? disk.getUsableSpace() : Long.MAX_VALUE);
+        return start(node, () -> node.freeBytes(node.config().directory()));
     }
 
     static OutputArchive start(Node node, LongSupplier freeBytes) {

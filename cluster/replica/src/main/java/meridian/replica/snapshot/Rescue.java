@@ -15,7 +15,7 @@ public final class Rescue {
 
     private int neededRounds;
     private boolean wanted;
-    private boolean lastCopy;
+    private boolean onlyCopy;
 
     Rescue(ClusterConfig cluster, NodeConfig self) {
         List<Integer> inTurn = cluster.nodes().stream()
@@ -26,11 +26,10 @@ public final class Rescue {
         patienceRounds = 1 + inTurn.indexOf(self.id());
     }
 
-    /** @param noneAnywhere every replica has answered, and none has a snapshot to start from */
-    void onRound(boolean needed, boolean noneAnywhere) {
+    void onRound(boolean needed, boolean startOnOffer) {
         neededRounds = needed ? neededRounds + 1 : 0;
         wanted = neededRounds > patienceRounds;
-        lastCopy = noneAnywhere;
+        onlyCopy = !startOnOffer;
     }
 
     public boolean isWanted() {
@@ -42,8 +41,8 @@ public final class Rescue {
         neededRounds = 0;
     }
 
-    /** Whether the state is in memory and nowhere else, so that no witness can come back to certify it. */
-    public boolean isLastResort() {
-        return lastCopy;
+    /** Whether no replica in reach has a snapshot to start from, so that no witness may come back to certify anything. */
+    public boolean isOnlyCopy() {
+        return onlyCopy;
     }
 }

@@ -22,14 +22,15 @@ record Retention(long base, Set<Long> kept) {
      * @param copies a snapshot's number once for each holder
      * @param excessThrough the stream is too large unless it is dropped through this number. That narrows the window, as far as
      *     such a pair of snapshots allows
+     * @param latestBase nothing after this may be dropped, whatever the rest says
      */
-    static Retention of(List<Long> copies, int wantedCopies, long windowStart, long excessThrough, int maxKept) {
+    static Retention of(List<Long> copies, int wantedCopies, long windowStart, long excessThrough, long latestBase, int maxKept) {
         TreeSet<Long> safe = new TreeSet<>(copies);
         safe.removeIf(sequence -> Collections.frequency(copies, sequence) < wantedCopies);
         safe.pollLast();
         safe.add(0L);
         long bySize = safe.ceiling(Math.min(excessThrough, safe.last()));
-        long base = safe.floor(Math.max(windowStart, bySize));
+        long base = safe.floor(Math.min(latestBase, Math.max(windowStart, bySize)));
 
         List<Long> kept = new ArrayList<>(new TreeSet<>(copies).tailSet(base));
         // Thinning where snapshots are densest keeps old ones too, so the base can follow the window.

@@ -28,7 +28,7 @@ import meridian.stream.log.StreamSize;
  *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that snapshots safely replace.
  *   <li>A stand-in holds those that too few snapshotters hold, so that history can go on being dropped while one is away.
  *   <li>Every matching replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
- *       their part as far as the stream's size demands.
+ *       their part, but drop history only to keep a disk from filling.
  * </ul>
  */
 public final class SnapshotKeeper {
@@ -58,6 +58,7 @@ public final class SnapshotKeeper {
     private final Ingress ingress;
     private final List<NodeConfig> snapshotters;
     private final Rescue rescue;
+    private final LastState lastState;
     private final LongSupplier stateBytes;
     private boolean busy;
     private long nextRoundNanos;
@@ -68,6 +69,7 @@ public final class SnapshotKeeper {
     private long roundsWithoutSnapshotters;
     private boolean startOnOffer = true;
     private volatile long newestHeld;
+    private volatile long streamRoomBytes = Long.MAX_VALUE;
     private volatile boolean hasRoom;
     private volatile boolean hasAnyRoom;
     private volatile StreamSize streamSize = StreamSize.UNKNOWN;
@@ -82,6 +84,7 @@ public final class SnapshotKeeper {
         this.ingress = ingress;
         snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
         rescue = new Rescue(node.cluster(), node.config());
+        lastState = new LastState(node.admin(), store);
         nextRoundNanos = node.clock().nanoTime();
         node.admin().gauge("snapshot_held", "The newest snapshot on this node's disk; 0 if none", () -> newestHeld);
     }
@@ -100,12 +103,14 @@ public final class SnapshotKeeper {
         long round = rounds++;
         sources.runInBackground(() -> {
                     checkSome(round);
+                    streamRoomBytes = has(NodeRole.MATCHING) ? measureStreamRoom() : Long.MAX_VALUE;
                     hasAnyRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
                     hasRoom = DiskRoom.hasRoomFor(node.config().directory(), stateBytes.getAsLong());
                     streamSize = isIdle() ? StreamSize.UNKNOWN : measureStream();
                 })
                 .thenCompose(checked -> survey(oldestRecord))
-                .thenCompose(survey -> tidy(survey, head, oldestRecord, ownThrough))
+                .thenCompose(survey -> tidy(survey, head, oldestRecord, ownThrough)
+                        .thenCombine(reviewLastState(survey, oldestRecord), (tidied, reviewed) -> null))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
                         node.admin().event("snapshot_upkeep_failed", head, String.valueOf(failure.getCause()));
@@ -128,6 +133,30 @@ public final class SnapshotKeeper {
                 .map(relay -> StreamSize.of(relay.directory()))
                 .max(Comparator.comparingLong(StreamSize::newestSegment))
                 .orElse(StreamSize.UNKNOWN);
+    }
+
+    /** The least room that a node of this machine has for its stream. */
+    private long measureStreamRoom() {
+        return node.cluster().nodes().stream()
+                .filter(each -> each.has(NodeRole.RELAY) || each.has(NodeRole.SEQUENCER))
+                .filter(each -> each.host().equals(node.config().host()))
+                .mapToLong(each -> node.freeBytes(each.directory()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * History that no snapshotter has replayed is the only source of output that clients may never have had. So a replica that
+     * acts for them gives up none while there is room, and then only as much as restores twice the reserve.
+     */
+    private long unaffordableThrough() {
+        long reserve = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
+        long room = streamRoomBytes;
+        if (room >= reserve) {
+            return 0;
+        }
+        long affordable = streamSize.bytesAfter(0) + room - 2 * reserve;
+        return streamSize.excessThrough(Math.max(affordable, node.cluster().bytes(Setting.RETAIN_MB)));
     }
 
     private void checkSome(long round) {
@@ -157,7 +186,7 @@ public final class SnapshotKeeper {
         return !has(NodeRole.SNAPSHOTTER) && !has(NodeRole.MATCHING) && !sources.isStandIn();
     }
 
-    /** Not before the stream is half its size, since history that no snapshotter has replayed is output that nobody has archived. */
+    /** They save and copy from half the stream's size on, so that history can be dropped at once if a disk runs short. */
     private boolean actsForSnapshotters() {
         return has(NodeRole.MATCHING)
                 && roundsWithoutSnapshotters >= ROUNDS_BEFORE_A_WITNESS_STANDS_IN
@@ -178,21 +207,24 @@ public final class SnapshotKeeper {
         newestHeld = own(copies).stream().findFirst().orElse(0L);
         startOnOffer = survey.offersStart(oldestRecord);
         boolean acting = actsForSnapshotters();
-        rescue.onRound(
-                !startOnOffer ? hasAnyRoom : acting && wantsMarker(survey.newest()) && hasRoom,
-                !startOnOffer && survey.silent().isEmpty());
+        rescue.onRound(!startOnOffer ? hasAnyRoom : acting && wantsMarker(survey.newest()) && hasRoom, startOnOffer);
 
         int wantedCopies = Math.min(2, snapshotters.size());
         Retention retention = Retention.of(
                 Retention.independentCopies(copies, snapshotters),
                 wantedCopies,
                 acting ? 0 : head - node.cluster().get(Setting.RETAIN_MESSAGES),
-                streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
+                acting ? unaffordableThrough() : streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
+                // Others' snapshots say nothing of what a snapshotter that is still replaying has archived.
+                has(NodeRole.SNAPSHOTTER) ? head : Long.MAX_VALUE,
                 MAX_SNAPSHOTS);
         if (has(NodeRole.SNAPSHOTTER) || acting) {
             if (retention.base() > released) {
                 released = retention.base();
                 ingress.releaseHistoryBefore(released + 1);
+                if (acting) {
+                    node.admin().event("unarchived_history_dropped", released, "no snapshotter runs, and the disk has less room than output_reserve_mb");
+                }
             }
             return holdOnly(retention.kept(), copies, sequence -> sequence <= ownThrough);
         }
@@ -214,6 +246,10 @@ public final class SnapshotKeeper {
         }
         return holdOnly(
                 wanted, copies, sequence -> scarceRounds >= patience || (renews && sequence == survey.newest()));
+    }
+
+    private CompletableFuture<Void> reviewLastState(Survey survey, long oldestRecord) {
+        return sources.runInBackground(() -> lastState.review(survey, oldestRecord));
     }
 
     private static Set<Long> scarce(List<Copy> copies, Set<Long> kept, int wantedCopies) {

@@ -1,5 +1,6 @@
 package meridian.replica.snapshot;
 
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.core.UnknownRulesException;
 import meridian.platform.Node;
+import meridian.platform.NodeRole;
 import meridian.protocol.OutputHandler;
 import meridian.replica.snapshot.SnapshotSources.Copy;
 
@@ -33,7 +35,9 @@ public final class SnapshotLoader {
         CompletableFuture<List<Copy>> held = sources.survey().thenApply(Survey::copies);
         boolean wantsNewest = latestStart == Long.MAX_VALUE;
         return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held)
-                .thenCompose(copies -> firstUsable(copies, outputs, oldestRecord, latestStart))
+                .thenCompose(copies -> archivesAlone(copies, oldestRecord, latestStart)
+                        ? earliest(outputs, oldestRecord)
+                        : firstUsable(copies, outputs, oldestRecord, latestStart))
                 .exceptionallyCompose(unknownRules -> loadAfter(latestStart, outputs)
                         .thenCompose(later -> later.isPresent()
                                 ? CompletableFuture.completedFuture(later)
@@ -53,6 +57,28 @@ public final class SnapshotLoader {
                                 .filter(copy -> copy.sequence() > sequence)
                                 .iterator(),
                         outputs));
+    }
+
+    /** Whether this is a snapshotter that cannot go on where its archive ends, and no other is known to have what it would skip. */
+    private boolean archivesAlone(List<Copy> copies, long oldestRecord, long latestStart) {
+        return node.config().has(NodeRole.SNAPSHOTTER)
+                && copies.stream()
+                        .filter(copy -> copy.sequence() + 1 >= oldestRecord)
+                        .noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER)
+                                || (latestStart != Long.MAX_VALUE && copy.sequence() <= latestStart));
+    }
+
+    /** Gives nothing if the stream reaches back to the empty venue. */
+    private CompletableFuture<Optional<Core>> earliest(OutputHandler outputs, long oldestRecord) {
+        return oldestRecord <= 1
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : sources.surveyEveryReplica()
+                        .thenCompose(all -> firstGood(
+                                all.copies().stream()
+                                        .filter(copy -> copy.sequence() + 1 >= oldestRecord)
+                                        .sorted(Comparator.comparingLong(Copy::sequence))
+                                        .iterator(),
+                                outputs));
     }
 
     private CompletableFuture<Optional<Core>> firstUsable(

@@ -16,8 +16,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -34,6 +36,7 @@ import meridian.protocol.OutputHandler;
  */
 public final class SnapshotStore {
     private static final Pattern NAME = Pattern.compile("(\\d{19})\\.snapshot");
+    private static final Pattern UNCERTIFIED = Pattern.compile("(\\d{19})\\.uncertified");
     private static final int BUFFER_BYTES = Miniature.size(1 << 20, 1 << 10);
     /** A file is checked every few seconds. A larger buffer would be born old, and stay as garbage. */
     private static final int CHECK_BUFFER_BYTES = Miniature.size(8 << 10, 1 << 10);
@@ -50,8 +53,17 @@ public final class SnapshotStore {
 
     /** The numbers of the snapshots held, ascending. */
     public long[] list() {
+        return list(NAME);
+    }
+
+    /** The oldest {@link LastState}, which has had the least time to go wrong. */
+    OptionalLong uncertified() {
+        return LongStream.of(list(UNCERTIFIED)).findFirst();
+    }
+
+    private long[] list(Pattern names) {
         return files().stream()
-                .map(file -> NAME.matcher(file.getFileName().toString()))
+                .map(file -> names.matcher(file.getFileName().toString()))
                 .filter(Matcher::matches)
                 .mapToLong(name -> Long.parseLong(name.group(1)))
                 .sorted()
@@ -145,8 +157,31 @@ public final class SnapshotStore {
     }
 
     void publish(Path draft, long sequence) {
+        rename(draft, file(sequence));
+    }
+
+    /** Gives a draft a name under which it outlives this process, and is offered to nobody. */
+    Path keepUncertified(Path draft, long sequence) {
+        rename(draft, uncertifiedFile(sequence));
+        return uncertifiedFile(sequence);
+    }
+
+    void publishUncertified(long sequence) {
+        verify(uncertifiedFile(sequence));
+        publish(uncertifiedFile(sequence), sequence);
+    }
+
+    void dropUncertified(long sequence) {
+        delete(uncertifiedFile(sequence));
+    }
+
+    private Path uncertifiedFile(long sequence) {
+        return directory.resolve("%019d.uncertified".formatted(sequence));
+    }
+
+    private void rename(Path from, Path to) {
         unchecked(() -> {
-            Files.move(draft, file(sequence), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
             try (FileChannel names = FileChannel.open(directory)) {
                 names.force(true);
                 return null;

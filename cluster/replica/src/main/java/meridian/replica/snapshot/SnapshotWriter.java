@@ -1,7 +1,9 @@
 package meridian.replica.snapshot;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +17,13 @@ public final class SnapshotWriter {
 
     private record Draft(long sequence, Path file) {}
 
+    private record Kept(long sequence, CompletableFuture<Path> file) {}
+
     private final Node node;
     private final SnapshotStore store;
     private final SnapshotSources sources;
     private final Queue<Draft> drafts = new ArrayDeque<>();
+    private Kept kept;
     private boolean writing;
     /** Tells the cores of this process apart. */
     private int cores;
@@ -41,10 +46,20 @@ public final class SnapshotWriter {
     public CompletableFuture<Void> save(Core core) {
         long sequence = core.sequence();
         long startNanos = node.clock().nanoTime();
-        return sources.inBackground(core::freeze).thenAccept(copy -> {
+        return sources.inBackground(() -> copyOf(core)).thenAccept(copy -> {
             stoppedMillis = TimeUnit.NANOSECONDS.toMillis(node.clock().nanoTime() - startNanos);
-            write(copy, sequence);
+            copy.ifPresent(state -> write(state, sequence));
         });
+    }
+
+    /** A core for whose copy there is no memory is sound all the same. */
+    private Optional<FrozenState> copyOf(Core core) {
+        try {
+            return Optional.of(core.freeze());
+        } catch (OutOfMemoryError e) {
+            node.admin().event("snapshot_failed", core.sequence(), e.toString());
+            return Optional.empty();
+        }
     }
 
     /** Whether a copy is still on its way to the disk. */
@@ -82,50 +97,58 @@ public final class SnapshotWriter {
 
     /** Whether a file waits for the witnesses. */
     public boolean hasDraft() {
-        return !drafts.isEmpty();
+        return !drafts.isEmpty() || kept != null;
     }
 
-    /** Only for a state that is nowhere else, and that too few witnesses are left to certify. */
-    public void publishUncertified() {
-        node.admin()
-                .event(
-                        "snapshot_uncertified",
-                        drafts.element().sequence(),
-                        "no replica has a snapshot, and no majority has a core: the others start from this one's word");
-        publishThrough(drafts.element().sequence(), "saved");
+    /** Makes the oldest draft a {@link LastState}. It is still published if the witnesses come to certify it. */
+    public void keepUncertified() {
+        if (drafts.isEmpty() || kept != null) {
+            return;
+        }
+        Draft draft = drafts.remove();
+        kept = new Kept(
+                draft.sequence(), sources.inBackground(() -> store.keepUncertified(draft.file(), draft.sequence())));
     }
 
     public void publishThrough(long certified) {
-        publishThrough(certified, "saved and certified");
-    }
-
-    private void publishThrough(long sequence, String outcome) {
-        while (!drafts.isEmpty() && drafts.element().sequence() <= sequence) {
-            Draft draft = drafts.remove();
-            sources.runInBackground(() -> store.publish(draft.file(), draft.sequence()))
-                    .whenComplete((done, failure) -> {
-                        if (failure == null) {
-                            published = Math.max(published, draft.sequence());
-                            node.admin()
-                                    .event(
-                                            "snapshot",
-                                            draft.sequence(),
-                                            outcome + "; the core stood still for " + stoppedMillis + " ms");
-                        } else {
-                            node.admin()
-                                    .event(
-                                            "snapshot_failed",
-                                            draft.sequence(),
-                                            failure.getCause().toString());
-                            discard(draft);
-                        }
-                    });
+        if (kept != null && kept.file().isCompletedExceptionally()) {
+            kept = null;
+        } else if (kept != null && kept.file().isDone() && kept.sequence() <= certified) {
+            Draft draft = new Draft(kept.sequence(), kept.file().join());
+            kept = null;
+            // An operator may have accepted it meanwhile.
+            sources.inBackground(() -> Files.exists(draft.file())).thenAccept(there -> {
+                if (there) {
+                    publish(draft);
+                }
+            });
+        }
+        while (!drafts.isEmpty() && drafts.element().sequence() <= certified) {
+            publish(drafts.remove());
         }
     }
 
-    /** Drafts of a core that has been given up will never be certified. */
+    private void publish(Draft draft) {
+        sources.runInBackground(() -> store.publish(draft.file(), draft.sequence()))
+                .whenComplete((done, failure) -> {
+                    if (failure == null) {
+                        published = Math.max(published, draft.sequence());
+                        node.admin()
+                                .event(
+                                        "snapshot",
+                                        draft.sequence(),
+                                        "saved and certified; the core stood still for " + stoppedMillis + " ms");
+                    } else {
+                        node.admin().event("snapshot_failed", draft.sequence(), failure.getCause().toString());
+                        discard(draft);
+                    }
+                });
+    }
+
+    /** Drafts of a core that has been given up will never be certified. A {@link LastState} stays on the disk, for there may be no other. */
     public void discardDrafts() {
         cores++;
+        kept = null;
         while (!drafts.isEmpty()) {
             discard(drafts.remove());
         }

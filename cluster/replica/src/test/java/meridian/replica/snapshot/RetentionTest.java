@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 class RetentionTest {
     @Test
     void historyStaysUntilTwoSnapshotsAreEachHeldTwice() {
-        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 1_000, 0, 8).base())
+        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 1_000, 0, Long.MAX_VALUE, 8).base())
                 .isZero();
-        assertThat(Retention.of(List.of(100L, 100L, 200L, 200L), 2, 1_000, 0, 8).base())
+        assertThat(Retention.of(List.of(100L, 100L, 200L, 200L), 2, 1_000, 0, Long.MAX_VALUE, 8).base())
                 .isEqualTo(100);
     }
 
@@ -38,7 +38,7 @@ class RetentionTest {
 
     @Test
     void theWindowIsKeptHoweverManySnapshotsCoverIt() {
-        Retention retention = Retention.of(List.of(100L, 200L, 300L, 400L), 1, 250, 0, 8);
+        Retention retention = Retention.of(List.of(100L, 200L, 300L, 400L), 1, 250, 0, Long.MAX_VALUE, 8);
 
         assertThat(retention.base()).isEqualTo(200);
         assertThat(retention.kept()).containsExactlyInAnyOrder(200L, 300L, 400L);
@@ -46,16 +46,24 @@ class RetentionTest {
 
     @Test
     void aStreamThatIsTooLargeLosesPartOfTheWindow() {
-        assertThat(Retention.of(List.of(100L, 200L, 300L, 400L), 1, -1_000, 150, 8)
+        assertThat(Retention.of(List.of(100L, 200L, 300L, 400L), 1, -1_000, 150, Long.MAX_VALUE, 8)
                         .base())
                 .isEqualTo(200);
     }
 
     @Test
+    void aSnapshotterThatIsStillReplayingDropsNothingThatItHasYetToArchive() {
+        Retention retention = Retention.of(List.of(100L, 200L, 300L, 400L), 1, 0, 999, 150, 8);
+
+        assertThat(retention.base()).isEqualTo(100);
+        assertThat(retention.kept()).contains(100L);
+    }
+
+    @Test
     void noSizeDropsWhatTwoSnapshotsHeldTwiceDoNotCover() {
-        assertThat(Retention.of(List.of(), 2, 0, 999, 8).base()).isZero();
-        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 0, 999, 8).base()).isZero();
-        assertThat(Retention.of(List.of(100L, 100L, 200L, 200L, 300L), 2, 0, 999, 8)
+        assertThat(Retention.of(List.of(), 2, 0, 999, Long.MAX_VALUE, 8).base()).isZero();
+        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 0, 999, Long.MAX_VALUE, 8).base()).isZero();
+        assertThat(Retention.of(List.of(100L, 100L, 200L, 200L, 300L), 2, 0, 999, Long.MAX_VALUE, 8)
                         .base())
                 .isEqualTo(100);
     }
@@ -66,7 +74,7 @@ class RetentionTest {
         List<Long> held = new ArrayList<>();
         for (long head = 10; head <= 20_000; head += 10) {
             held.add(head);
-            Retention retention = Retention.of(held, 1, head - window, 0, 8);
+            Retention retention = Retention.of(held, 1, head - window, 0, Long.MAX_VALUE, 8);
             held.retainAll(retention.kept());
 
             assertThat(held).hasSizeLessThanOrEqualTo(8).contains(head);

@@ -20,7 +20,7 @@ public final class FrozenState implements AutoCloseable {
         this.chain = chain;
         try {
             store.savedTables().forEach(table -> tables.add(new FrozenTable(table)));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             close();
             throw e;
         }

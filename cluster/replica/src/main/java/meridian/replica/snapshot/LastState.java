@@ -1,0 +1,70 @@
+package meridian.replica.snapshot;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import meridian.platform.Admin;
+import meridian.platform.NodeConfig;
+
+/**
+ * A state that was saved when too few witnesses had a core to certify it. Nothing can prove it right, and witnesses that started
+ * from it would agree with it whatever it held. So it is offered to nobody until an operator accepts it.
+ */
+final class LastState {
+    private final Admin admin;
+    private final SnapshotStore store;
+    private volatile long sequence;
+    private volatile Optional<String> objection = Optional.of("the other replicas have not been asked yet");
+
+    LastState(Admin admin, SnapshotStore store) {
+        this.admin = admin;
+        this.store = store;
+        admin.readiness("last state", this::whyWaiting);
+        admin.action("accept-state", this::accept);
+    }
+
+    /** Blocks on the disk. Lets go of a state that can no longer be of use. */
+    synchronized void review(Survey survey, long oldestRecord) {
+        objection = objection(survey, oldestRecord);
+        OptionalLong held = store.uncertified();
+        boolean superseded =
+                held.isPresent() && (held.getAsLong() + 1 < oldestRecord || survey.newest() >= held.getAsLong());
+        if (superseded) {
+            store.dropUncertified(held.getAsLong());
+        }
+        sequence = superseded ? 0 : held.orElse(0);
+    }
+
+    private static Optional<String> objection(Survey survey, long oldestRecord) {
+        if (survey.offersStart(oldestRecord)) {
+            return Optional.of("replicas can start without it");
+        }
+        return Optional.of(survey.silent().stream().map(NodeConfig::name).toList())
+                .filter(silent -> !silent.isEmpty())
+                .map(silent -> silent + " may hold a certified snapshot; start each, with an empty disk if need be");
+    }
+
+    private Optional<String> whyWaiting() {
+        return sequence == 0 || objection.isPresent()
+                ? Optional.empty()
+                : Optional.of("waiting for an operator: no replica has a certified snapshot, and this one has its state at "
+                        + sequence + ". `meridian accept-state` starts the others from it");
+    }
+
+    private synchronized Object accept(Map<String, String> parameters) {
+        String reason = parameters.getOrDefault("reason", "");
+        if (reason.isBlank()) {
+            throw new IllegalArgumentException("give a reason, for the audit trail");
+        }
+        Optional<String> against = objection;
+        if (against.isPresent()) {
+            throw new IllegalStateException(against.get());
+        }
+        long accepted = store.uncertified()
+                .orElseThrow(() -> new IllegalStateException("this replica holds no uncertified state"));
+        store.publishUncertified(accepted);
+        sequence = 0;
+        admin.event("snapshot_uncertified", accepted, "an operator has accepted it unchecked: " + reason);
+        return Map.of("sequence", accepted);
+    }
+}

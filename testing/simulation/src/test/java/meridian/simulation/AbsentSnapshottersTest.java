@@ -1,0 +1,130 @@
+package meridian.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.simulator.Fabric;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** While no snapshotter runs, the stream is all there is to make clients' output from. */
+class AbsentSnapshottersTest {
+    private Venue venue;
+    private Simulation simulation;
+    private List<Machine> snapshotters;
+    private long killedAt;
+
+    static Stream<Arguments> seeds() {
+        return Stream.of(Layout.values())
+                .flatMap(layout -> LongStream.rangeClosed(1, 4).mapToObj(seed -> Arguments.of(seed, layout)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noOutputIsLostWhileTheDisksHaveRoom(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout);
+
+        runFor(40);
+
+        assertThat(oldestRecord()).isLessThanOrEqualTo(killedAt);
+        snapshotters.forEach(Machine::start);
+        simulation.awaitEveryNode();
+        assertThat(venue.trace.events()).doesNotContain("archive_gap");
+        assertArchivesReachBackTo(killedAt);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void emptySnapshottersArchiveAllThatTheStreamStillGives(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout);
+        runFor(40);
+
+        snapshotters.forEach(Machine::wipe);
+        snapshotters.forEach(Machine::start);
+        simulation.awaitEveryNode();
+
+        assertArchivesReachBackTo(killedAt);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theStreamKeepsToItsSizeOnceTheDisksAreNearlyFull(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout);
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
+
+        runFor(40);
+
+        assertThat(oldestRecord()).isGreaterThan(killedAt);
+        assertThat(venue.trace.events()).contains("unarchived_history_dropped");
+        snapshotters.forEach(Machine::start);
+        simulation.awaitEveryNode();
+    }
+
+    /** The others must hold the second copies for it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void oneMachineThatIsShortOfRoomIsEnough(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout);
+        machines(NodeRole.MATCHING).get(2).host().setFreeBytes(() -> 0);
+
+        runFor(40);
+
+        assertThat(oldestRecord()).isGreaterThan(killedAt);
+    }
+
+    private void openAndKillTheSnapshotters(long seed, Layout layout) {
+        venue = new Venue(seed, layout, Fabric.Tap.NONE, drawn -> {
+            Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
+            settings.put(Setting.RETAIN_MB, 64L);
+            return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
+        });
+        simulation = new Simulation(venue);
+        venue.machines.forEach(Machine::start);
+        simulation.awaitOpening();
+        snapshotters = machines(NodeRole.SNAPSHOTTER);
+        snapshotters.forEach(machine -> machine.process().kill());
+        killedAt = venue.oracle.sequence();
+    }
+
+    private void assertArchivesReachBackTo(long sequence) {
+        long head = venue.oracle.sequence();
+        simulation.await(() -> snapshotters.stream()
+                .filter(machine -> machine.admin().number("archived") < head
+                        || machine.admin().number("archived_after") > sequence)
+                .findFirst()
+                .map(machine -> machine.config().name() + " has archived only what follows "
+                        + machine.admin().number("archived_after")));
+    }
+
+    private long oldestRecord() {
+        return machines(NodeRole.RELAY).stream()
+                .mapToLong(relay -> relay.admin().number("stream_oldest"))
+                .min()
+                .orElseThrow();
+    }
+
+    private List<Machine> machines(NodeRole role) {
+        return venue.machines(machine -> machine.is(role));
+    }
+
+    private void runFor(int seconds) {
+        for (long end = venue.scheduler.nanoTime() + SECONDS.toNanos(seconds); venue.scheduler.nanoTime() < end; ) {
+            simulation.advance();
+        }
+    }
+
+    @AfterEach
+    void close() {
+        venue.close();
+    }
+}
