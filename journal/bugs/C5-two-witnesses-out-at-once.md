@@ -21,3 +21,7 @@ R12 and R13 are fixed. What is left is the time to load and replay, which cannot
 ## Cost
 
 None.
+
+## Still open
+
+While two of the three witnesses are down or replaying, no outcome is released until one of them has caught up, which can take far longer than 2 s. Five witnesses ride that out. Test: `ReplicaReturnTest.outputGoesOnWhileTwoWitnessesReplay`.

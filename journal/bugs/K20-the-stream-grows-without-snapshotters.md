@@ -12,12 +12,22 @@ Only snapshotters made snapshots and released history.
 
 ## Fix
 
-When no snapshotter has answered for five minutes and the stream is over half of `retain_mb`, the matching replicas save, copy and release by the same rule of two copies. They go by size alone. A cluster file that names no snapshotter still keeps all history.
+When no snapshotter has answered for five minutes and the stream is over half of `retain_mb`, the matching replicas save and copy snapshots. They drop history, by the usual rule of two copies, only once a relay or sequencer on one of their machines
+has less room than `output_reserve_mb`, and say `unarchived_history_dropped`. A cluster file that names no snapshotter still keeps all history.
 
 ## Test
 
-`LostDisksTest.theStreamKeepsToItsSizeWhileNoSnapshotterRuns`, which failed for every seed before.
+`AbsentSnapshottersTest`, and a case in `RetentionTest`. The room on the disks is simulated; no real disk was filled.
 
 ## Cost
 
-A witness stops for each such snapshot. The output of history that is dropped meanwhile is never archived, so a client that has not fetched it while it was in memory is told that it is gone. The alternative was a full disk under every sequencer.
+A witness stops for each such snapshot, and may hold eight. The output of history that is dropped is never archived, so a client that has not fetched it is told that it is gone. The alternative is a full disk under a sequencer.
+A disk on a machine with no matching replica is not watched. It fills, and its node stops with nothing lost.
+
+## Review
+
+A review found that the first fix lost data. It kept the stream to `retain_mb` however much room there was, and with that history went the only source of responses and reports that clients had not been sent (K5).
+It also found that snapshotters that came back empty started from the witnesses' newest snapshot, and never archived what the stream still held before it. They now start from the oldest, unless another snapshotter has one to offer.
+The tests of both failed in all eight cases. By reading, a snapshotter that was still replaying could release history beyond its own place, on the strength of others' snapshots. It no longer can.
+
+The new tests also showed that `/status` gave a chain value of 0 beside `certified` during a replay of over 3.6 million records. It now keeps the last true pair.

@@ -21,3 +21,7 @@ The wait is 250 ms. A role that is later than that is still closed, and its clie
 ## Cost
 
 A role that is stuck holds its core up once for 250 ms, not 50.
+
+## Still open
+
+A role whose thread is more than 250 ms late during a burst is closed and opened anew. If that happens in both its replicas at once, its clients are disconnected and resume from the archive, with nothing lost. Test: `GraceForRoleTest.aRoleThatIsASecondLateLosesNothing`.

@@ -1,6 +1,6 @@
 # P13: Both risk replicas stopped to collect their heaps at the same moment, and queries waited 2.8 s
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -12,16 +12,12 @@ Once, in the outsider's `overload` schedule, which squeezes all five replicas on
 
 ## Fix
 
-None yet. Twins could take turns by the clock, as snapshotters do by markers.
+Nodes of one role take turns of 5 s by the time of day, and each may begin a collection only in the first 2 s of its own (`Turn`). Clocks that are seconds apart undo this, and nothing else.
 
 ## Test
 
-`HeapKeeperTest.busyTwinsDoNotPauseTogether` is expected to fail.
+`HeapKeeperTest.busyTwinsDoNotPauseTogether`, which failed before. The outsider's schedule was not run again.
 
 ## Cost
 
-None.
-
-## Still open
-
-Under load both risk replicas can stop to collect garbage at the same moment. Where processors were short, that kept queries waiting for 2.8 s. `HeapKeeperTest.busyTwinsDoNotPauseTogether` shows it.
+Garbage may grow for up to 5 s more for each node of the role, and 40 s at most, before it is collected.

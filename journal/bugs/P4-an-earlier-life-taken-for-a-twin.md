@@ -21,3 +21,8 @@ Each core has a watch of its own.
 ## Cost
 
 None.
+
+## Review
+
+The test's replay had been sped up twentyfold, because one seed never caught up. The fault was in the simulation's `PacedTail`, which charged for records that the core gave back and for oversleeping, and so ran far below its stated pace.
+That is mended, and the test has its first pace again.

@@ -21,3 +21,7 @@ A live replica that is behind asks the witnesses for their chain values where it
 ## Cost
 
 Catching up takes a round trip for each half of a ring.
+
+## Review
+
+The test had been shortened to stay within the chain values that witnesses keep. `aPauseBeyondTheChainValuesThatWitnessesKeepDisturbsNoClient` now covers the longer pause: the replica opens its roles anew, and no client is disconnected or kept waiting.

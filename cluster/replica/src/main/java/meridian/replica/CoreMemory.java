@@ -20,7 +20,7 @@ final class CoreMemory {
     private volatile long heapNeededBytes;
 
     CoreMemory(Node node) {
-        keeper = new HeapKeeper(node.heap(), node.config().id(), node.admin());
+        keeper = new HeapKeeper(node);
         node.admin().gauge("state_bytes", "Memory that the core's state lies in", () -> stateBytes);
         node.admin().gauge("open_orders", "Orders open on the whole venue", () -> openOrders);
         node.admin().gauge("capacity", "The most orders that may be open", () -> capacity);

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
 import meridian.core.fixture.Cores;
+import meridian.core.fixture.Crowd;
 import meridian.core.snapshot.FrozenState;
+import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FrozenStateTest {
     private static final int RECORDS = 20_000;
     private static final int STEP = 2_000;
+    private static final int BOOKS = 20;
 
     private final Core core = new Core(Cores.DEAF);
 
@@ -31,6 +37,38 @@ class FrozenStateTest {
                 frozen.writeSnapshot(written);
                 assertThat(written.toByteArray()).isEqualTo(expected);
             }
+        }
+    }
+
+    /** The tables span many slabs, IDs leave slabs out, and rows have been freed and used again. */
+    @Test
+    void aCopyOfALargeStateGivesTheSameSnapshot() throws IOException {
+        Crowd crowd = new Crowd(BOOKS);
+        Random random = new Random(1);
+        int[] sessions = IntStream.rangeClosed(1, 2_000)
+                .map(index -> crowd.open(index % 2 == 0 ? index : 1_000_000 - index, 1_000_000_000))
+                .toArray();
+        Runnable trading = () -> {
+            for (int order = 0; order < 50_000; order++) {
+                boolean buys = random.nextBoolean();
+                crowd.order(
+                        sessions[random.nextInt(sessions.length)],
+                        1 + random.nextInt(BOOKS),
+                        buys ? Side.Buy : Side.Sell,
+                        1 + random.nextInt(3),
+                        Crowd.PRICE + (buys ? -1 : 1) * random.nextInt(-2, 8));
+            }
+        };
+        trading.run();
+        assertThat(crowd.core.openOrders()).isGreaterThan(20_000);
+        byte[] expected = Cores.snapshot(crowd.core);
+
+        try (FrozenState frozen = crowd.core.freeze()) {
+            trading.run();
+
+            ByteArrayOutputStream written = new ByteArrayOutputStream();
+            frozen.writeSnapshot(written);
+            assertThat(Arrays.mismatch(written.toByteArray(), expected)).isEqualTo(-1);
         }
     }
 

@@ -2,6 +2,7 @@ package meridian.platform.memory;
 
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Admin;
+import meridian.platform.Node;
 
 /**
  * Chooses the moments for full collections. Left to itself, the serial collector keeps old garbage until the heap is full,
@@ -12,20 +13,26 @@ public final class HeapKeeper {
 
     private static final long LOOK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Twins gather garbage at the same rate, and must not stop together. */
+    /** Twins gather garbage at the same rate, and must not stop together. Busy ones are kept apart by their {@link Turn}. */
     private static final long STAGGER_BYTES = 8L << 20;
 
     private static final int STAGGERS = 8;
 
     private final Heap heap;
+    private final Turn turn;
     private final long allowanceBytes;
     private boolean shrinkDue = true; // Starting leaves garbage too.
     private long lookedNanos;
     private long settledBytes;
     private volatile long collections;
 
-    public HeapKeeper(Heap heap, int nodeId, Admin admin) {
+    public HeapKeeper(Node node) {
+        this(node.heap(), node.config().id(), Turn.of(node), node.admin());
+    }
+
+    HeapKeeper(Heap heap, int nodeId, Turn turn, Admin admin) {
         this.heap = heap;
+        this.turn = turn;
         allowanceBytes = LEAST_ALLOWANCE_BYTES + nodeId % STAGGERS * STAGGER_BYTES;
         admin.gauge("heap_bytes", "Heap in use, garbage included", heap::usedBytes);
         admin.counter("heap_collections", "Times that the node has stopped to collect old garbage", () -> collections);
@@ -48,7 +55,7 @@ public final class HeapKeeper {
         lookedNanos = nowNanos;
         if (shrinkDue) {
             heap.collectAndShrink();
-        } else if (heap.usedBytes() - stateBytes - settledBytes > allowanceBytes) {
+        } else if (heap.usedBytes() - stateBytes - settledBytes > allowanceBytes && turn.isNow()) {
             heap.collect();
         } else {
             return;

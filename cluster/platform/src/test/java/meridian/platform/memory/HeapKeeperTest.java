@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Admin;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapKeeperTest {
     private static final long MEGABYTE = 1 << 20;
@@ -62,9 +61,9 @@ class HeapKeeperTest {
 
     /** Under load, more garbage comes between two looks than the twins' allowances differ by. */
     @Test
-    @ExpectedToFail(value = "P13: busy twins collect in the same second", withExceptions = AssertionError.class)
     void busyTwinsDoNotPauseTogether() {
-        KeptHeap twin = new KeptHeap(1);
+        KeptHeap heap = new KeptHeap(0, 2);
+        KeptHeap twin = new KeptHeap(1, 2);
         for (int second = 0; second < 20; second++) {
             heap.pauses.clear();
             twin.pauses.clear();
@@ -74,6 +73,7 @@ class HeapKeeperTest {
             assertThat(heap.pauses.contains("collect") && twin.pauses.contains("collect"))
                     .isFalse();
         }
+        assertThat(Math.max(heap.garbageBytes, twin.garbageBytes)).isLessThan(20 * 30 * MEGABYTE);
     }
 
     private static final class KeptHeap implements Heap {
@@ -85,7 +85,11 @@ class HeapKeeperTest {
         private long nowNanos;
 
         KeptHeap(int nodeId) {
-            keeper = new HeapKeeper(this, nodeId, UNWATCHED);
+            this(nodeId, 1);
+        }
+
+        KeptHeap(int nodeId, int twins) {
+            keeper = new HeapKeeper(this, nodeId, new Turn(() -> nowNanos, nodeId % twins, twins), UNWATCHED);
         }
 
         KeptHeap aSecondPasses() {

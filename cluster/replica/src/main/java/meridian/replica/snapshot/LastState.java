@@ -47,8 +47,9 @@ final class LastState {
     private Optional<String> whyWaiting() {
         return sequence == 0 || objection.isPresent()
                 ? Optional.empty()
-                : Optional.of("waiting for an operator: no replica has a certified snapshot, and this one has its state at "
-                        + sequence + ". `meridian accept-state` starts the others from it");
+                : Optional.of(
+                        "waiting for an operator: no replica has a certified snapshot, and this one has its state at "
+                                + sequence + ". `meridian accept-state` starts the others from it");
     }
 
     private synchronized Object accept(Map<String, String> parameters) {

@@ -24,7 +24,8 @@ record Retention(long base, Set<Long> kept) {
      *     such a pair of snapshots allows
      * @param latestBase nothing after this may be dropped, whatever the rest says
      */
-    static Retention of(List<Long> copies, int wantedCopies, long windowStart, long excessThrough, long latestBase, int maxKept) {
+    static Retention of(
+            List<Long> copies, int wantedCopies, long windowStart, long excessThrough, long latestBase, int maxKept) {
         TreeSet<Long> safe = new TreeSet<>(copies);
         safe.removeIf(sequence -> Collections.frequency(copies, sequence) < wantedCopies);
         safe.pollLast();

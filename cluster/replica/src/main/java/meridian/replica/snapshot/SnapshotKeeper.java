@@ -214,7 +214,9 @@ public final class SnapshotKeeper {
                 Retention.independentCopies(copies, snapshotters),
                 wantedCopies,
                 acting ? 0 : head - node.cluster().get(Setting.RETAIN_MESSAGES),
-                acting ? unaffordableThrough() : streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
+                acting
+                        ? unaffordableThrough()
+                        : streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
                 // Others' snapshots say nothing of what a snapshotter that is still replaying has archived.
                 has(NodeRole.SNAPSHOTTER) ? head : Long.MAX_VALUE,
                 MAX_SNAPSHOTS);
@@ -223,7 +225,11 @@ public final class SnapshotKeeper {
                 released = retention.base();
                 ingress.releaseHistoryBefore(released + 1);
                 if (acting) {
-                    node.admin().event("unarchived_history_dropped", released, "no snapshotter runs, and the disk has less room than output_reserve_mb");
+                    node.admin()
+                            .event(
+                                    "unarchived_history_dropped",
+                                    released,
+                                    "no snapshotter runs, and the disk has less room than output_reserve_mb");
                 }
             }
             return holdOnly(retention.kept(), copies, sequence -> sequence <= ownThrough);

@@ -139,7 +139,11 @@ public final class SnapshotWriter {
                                         draft.sequence(),
                                         "saved and certified; the core stood still for " + stoppedMillis + " ms");
                     } else {
-                        node.admin().event("snapshot_failed", draft.sequence(), failure.getCause().toString());
+                        node.admin()
+                                .event(
+                                        "snapshot_failed",
+                                        draft.sequence(),
+                                        failure.getCause().toString());
                         discard(draft);
                     }
                 });

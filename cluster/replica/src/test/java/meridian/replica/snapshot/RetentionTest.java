@@ -13,9 +13,11 @@ import org.junit.jupiter.api.Test;
 class RetentionTest {
     @Test
     void historyStaysUntilTwoSnapshotsAreEachHeldTwice() {
-        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 1_000, 0, Long.MAX_VALUE, 8).base())
+        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 1_000, 0, Long.MAX_VALUE, 8)
+                        .base())
                 .isZero();
-        assertThat(Retention.of(List.of(100L, 100L, 200L, 200L), 2, 1_000, 0, Long.MAX_VALUE, 8).base())
+        assertThat(Retention.of(List.of(100L, 100L, 200L, 200L), 2, 1_000, 0, Long.MAX_VALUE, 8)
+                        .base())
                 .isEqualTo(100);
     }
 
@@ -62,7 +64,9 @@ class RetentionTest {
     @Test
     void noSizeDropsWhatTwoSnapshotsHeldTwiceDoNotCover() {
         assertThat(Retention.of(List.of(), 2, 0, 999, Long.MAX_VALUE, 8).base()).isZero();
-        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 0, 999, Long.MAX_VALUE, 8).base()).isZero();
+        assertThat(Retention.of(List.of(100L, 100L, 200L), 2, 0, 999, Long.MAX_VALUE, 8)
+                        .base())
+                .isZero();
         assertThat(Retention.of(List.of(100L, 100L, 200L, 200L, 300L), 2, 0, 999, Long.MAX_VALUE, 8)
                         .base())
                 .isEqualTo(100);

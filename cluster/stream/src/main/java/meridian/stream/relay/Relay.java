@@ -36,7 +36,7 @@ public final class Relay implements Duty {
             throw new UncheckedIOException(
                     "cannot start the relay in " + node.config().directory(), e);
         }
-        heapKeeper = new HeapKeeper(node.heap(), node.config().id(), node.admin());
+        heapKeeper = new HeapKeeper(node);
         node.admin().gauge("sequence", "The newest number stored", log::lastSequence);
         node.admin().gauge("head", "The newest number known to exist", this::head);
         node.admin()
