@@ -113,7 +113,7 @@ final class Floor {
     /** The library had no room for an order. That counts as shed. Both times are on the timeline. */
     void onRefused(Trader trader, long dueNanos, long nowNanos) {
         refusals++;
-        stopwatch.onOutcome(dueNanos, nowNanos, true, true);
+        stopwatch.onRefusal(dueNanos, nowNanos);
         if (trader.isInQuietHalfOf(sessions)) {
             stopwatch.onQuietSessionsOutcome(dueNanos, nowNanos);
         }

@@ -45,10 +45,19 @@ final class Stopwatch {
 
     /** An outcome counts towards the rate of the phase in which it arrives, so a venue that falls behind shows it. */
     void onOutcome(long dueNanos, long nowNanos, boolean timed, boolean wasShed) {
-        int phase = timeline.phaseAt(dueNanos);
         if (nowNanos < timeline.endNanos()) {
             answered[timeline.phaseAt(nowNanos)]++;
         }
+        record(dueNanos, nowNanos, timed, wasShed);
+    }
+
+    /** It is shed and timed, but is no part of the rate, or a venue that had stopped would seem to keep up. */
+    void onRefusal(long dueNanos, long nowNanos) {
+        record(dueNanos, nowNanos, true, true);
+    }
+
+    private void record(long dueNanos, long nowNanos, boolean timed, boolean wasShed) {
+        int phase = timeline.phaseAt(dueNanos);
         if (wasShed) {
             shed[phase]++;
         }

@@ -60,6 +60,17 @@ class StopwatchTest {
         assertThat(figures().measuredRate()).isEqualTo(500);
     }
 
+    @Test
+    void aRefusalIsShedAndTimedButIsNoPartOfTheRate() {
+        for (long due = 1_000; due < 2_000; due++) {
+            stopwatch.onRefusal(due * MILLI, (due + 3) * MILLI);
+        }
+
+        assertThat(figures().shed()).isEqualTo(1_000);
+        assertThat(figures().measuredLatency().max()).isBetween(3_000L, 3_030L);
+        assertThat(figures().measuredRate()).isZero();
+    }
+
     private Measurements measurements() {
         Measurements measurements = new Measurements();
         stopwatch.addTo(measurements);
