@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import meridian.client.Order;
+import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
@@ -129,15 +131,16 @@ class OrderEntryTest {
     void theLibraryLosesAndDoublesNothingWhenItsGatewayGoes(String fault) {
         int openBefore = venue.query(risk -> risk.account(MARKET_MAKER)).openOrders();
         List<Response> responses = new CopyOnWriteArrayList<>();
+        List<CompletableFuture<Boolean>> refused = new ArrayList<>();
         try (TraderClient trader = venue.as(MARKET_MAKER).trader(responses::add)) {
             NodeConfig gateway = onlyBusyGateway();
-            bid(trader);
+            bid(trader, 500, refused);
             switch (fault) {
                 case "kill" -> cluster.process(gateway.name()).kill();
                 case "pause" -> cluster.process(gateway.name()).pause();
                 default -> cluster.cluster().action(gateway, "drain", Map.of("seconds", 0));
             }
-            bid(trader);
+            bid(trader, 500, refused);
             trader.awaitOutcomes(PATIENCE);
             switch (fault) {
                 case "kill" -> cluster.start(gateway.name());
@@ -145,8 +148,12 @@ class OrderEntryTest {
                 default -> cluster.cluster().action(gateway, "drain", Map.of("on", false));
             }
             cluster.awaitReady(PATIENCE);
-            bid(trader);
-            trader.awaitOutcomes(PATIENCE);
+            // A slow machine may have had the library refuse some. Those have no ID, and are placed again.
+            for (int left = 500; left > 0; refused.clear()) {
+                bid(trader, left, refused);
+                trader.awaitOutcomes(PATIENCE);
+                left = (int) refused.stream().filter(CompletableFuture::join).count();
+            }
         }
 
         long firstId = ((Response.LoggedIn) responses.get(0)).nextClientOrderId();
@@ -229,9 +236,10 @@ class OrderEntryTest {
         return new SessionConfig(cluster.cluster().addresses(NodeRole.GATEWAY), BOB, password(BOB));
     }
 
-    private static void bid(TraderClient trader) {
-        for (int i = 0; i < 500; i++) {
-            trader.place(Order.limit(BITCOIN, Side.Buy, BELOW_THE_BID, HUNDREDTH));
+    private static void bid(TraderClient trader, int orders, List<CompletableFuture<Boolean>> refused) {
+        for (int i = 0; i < orders; i++) {
+            refused.add(trader.place(Order.limit(BITCOIN, Side.Buy, BELOW_THE_BID, HUNDREDTH))
+                    .handle((accepted, failure) -> RejectedException.isRefusal(failure)));
         }
     }
 
