@@ -31,13 +31,14 @@ RESPONSES = {  # The fields that follow sequence, time and client order ID.
 }
 
 
-def gives_outcomes(gateway):
-    """Asks as a scout does, with a heartbeat in place of a login."""
+def is_better(gateway, own_ms):
+    """Asks as a scout does, with a heartbeat in place of a login. own_ms is 0 if our gateway gives no outcomes at all."""
     try:
         with socket.create_connection(gateway, PATIENCE_S) as scout:
             scout.sendall(b"\0\1R")
             code, number, _ = scout.recv(256)[3:].decode().split(" ", 2)
-            return code == "available" or (code == "unavailable" and number != "0")
+            much_quicker = int(number) > 0 and (own_ms == 0 or 2 * int(number) < own_ms)
+            return code == "available" or (code == "unavailable" and much_quicker)
     except (OSError, ValueError):
         return False
 
@@ -51,6 +52,7 @@ class Session:
         self.connection = None
         self.gateway = None
         self.asks_others = False  # Whether the gateway has said that its trouble may be its own.
+        self.outcomes_ms = 0  # How long it then said that its outcomes take.
         self.epoch = None
         self.in_own_epoch = False  # Whether the newest LoggedIn so far began one of our connections.
         self.next_response = 0
@@ -127,6 +129,7 @@ class Session:
                 self.epoch = int(number)
             elif code in ("ask_others", "available"):
                 self.asks_others = code == "ask_others"
+                self.outcomes_ms = int(number)
             elif code in FATAL_NOTICES:
                 sys.exit(text)
         elif kind == b"S":
@@ -139,8 +142,8 @@ class Session:
         """Asks the next gateway, and leaves for it if it is better."""
         if self.gateways[0] == self.gateway:
             self.gateways.rotate(-1)
-        if gives_outcomes(self.gateways[0]):
-            raise ConnectionError("another gateway gives outcomes")
+        if is_better(self.gateways[0], self.outcomes_ms):
+            raise ConnectionError("another gateway is better")
         self.gateways.rotate(-1)
 
     def on_response(self, message):

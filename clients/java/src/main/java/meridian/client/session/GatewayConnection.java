@@ -34,7 +34,9 @@ final class GatewayConnection implements LinkHandler {
     private boolean loginUnanswered;
     private boolean accepted;
     private boolean ended;
-    private boolean askOthers;
+    /** Null unless the gateway has said to ask the others, and has not taken it back. */
+    private Notice askOthers;
+
     private long nextNumber;
     private int epoch;
     private Notice lastNotice;
@@ -97,7 +99,17 @@ final class GatewayConnection implements LinkHandler {
     }
 
     boolean saysToAskOthers() {
-        return askOthers;
+        return askOthers != null;
+    }
+
+    /** Twice as quick, since two gateways that are equally slow never measure quite the same. */
+    boolean saysToLeaveFor(GatewayConnection scout) {
+        if (askOthers == null || scout.report().compareTo(Report.GIVES_OUTCOMES) < 0) {
+            return false;
+        }
+        return askOthers.number() == 0
+                || scout.report() == Report.PROMPT
+                || 2 * scout.offeredNanos() < MILLISECONDS.toNanos(askOthers.number());
     }
 
     void send(Request request, long nowNanos) {
@@ -224,8 +236,11 @@ final class GatewayConnection implements LinkHandler {
             epoch = (int) notice.number();
         }
         if (login != null) {
-            askOthers =
-                    notice.code() == Notice.Code.ASK_OTHERS || (askOthers && notice.code() != Notice.Code.AVAILABLE);
+            if (notice.code() == Notice.Code.ASK_OTHERS) {
+                askOthers = notice;
+            } else if (notice.code() == Notice.Code.AVAILABLE) {
+                askOthers = null;
+            }
             session.onNotice(notice, heardNanos);
         } else {
             session.moveIfBetter(heardNanos);

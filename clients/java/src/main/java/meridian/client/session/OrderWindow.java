@@ -18,10 +18,12 @@ final class OrderWindow {
 
     private long overloadedNanos;
     private long readingSinceNanos;
+    /** No request counts as older than this, once the client's own stalls are left out. */
+    private long runningSinceNanos;
 
     OrderWindow(long nowNanos) {
         overloadedNanos = nowNanos - OVERLOAD_ENDS_NANOS;
-        readingSinceNanos = nowNanos;
+        readingSinceNanos = runningSinceNanos = nowNanos;
     }
 
     void onOverload(long nowNanos) {
@@ -33,8 +35,24 @@ final class OrderWindow {
         readingSinceNanos = nowNanos;
     }
 
-    boolean isFull(long oldestMadeNanos, long nowNanos) {
+    /** Nor does time for which its thread did not run: the outcomes may be waiting in its socket. */
+    void onOwnStall(long oldestMadeNanos, long stallNanos, long nowNanos) {
+        runningSinceNanos = nowNanos - Math.max(0, runningNanos(oldestMadeNanos, nowNanos) - stallNanos);
+    }
+
+    /**
+     * A stall excuses nothing in an overload, which the venue has announced and which may well be its cause.
+     *
+     * @param stallNanos one that has only just ended
+     */
+    boolean isFull(long oldestMadeNanos, long stallNanos, long nowNanos) {
         long waitedNanos = Math.min(nowNanos - oldestMadeNanos, nowNanos - readingSinceNanos);
-        return waitedNanos > (nowNanos - overloadedNanos < OVERLOAD_ENDS_NANOS ? IN_OVERLOAD_NANOS : USUAL_NANOS);
+        return nowNanos - overloadedNanos < OVERLOAD_ENDS_NANOS
+                ? waitedNanos > IN_OVERLOAD_NANOS
+                : Math.min(waitedNanos, runningNanos(oldestMadeNanos, nowNanos) - stallNanos) > USUAL_NANOS;
+    }
+
+    private long runningNanos(long oldestMadeNanos, long nowNanos) {
+        return Math.min(nowNanos - oldestMadeNanos, nowNanos - runningSinceNanos);
     }
 }

@@ -96,7 +96,17 @@ public final class Session implements Duty {
      * sends it all the same may wait longer than 2 s. Cancels are always sent.
      */
     public boolean hasRoomForOrders() {
-        return unanswered.size() == 0 || paused || !window.isFull(unanswered.oldest().madeNanos, clock.nanoTime());
+        if (unanswered.size() == 0 || paused) {
+            return true;
+        }
+        long nowNanos = clock.nanoTime();
+        return !window.isFull(unanswered.oldest().madeNanos, excusedNanos(nowNanos), nowNanos);
+    }
+
+    /** How much of the time since the last cycle was this thread's own stall, and so says nothing about the venue. */
+    private long excusedNanos(long nowNanos) {
+        long awayNanos = nowNanos - cycleNanos - quietNanos;
+        return awayNanos > OWN_STALL_NANOS ? awayNanos - SILENCE_PER_STALL_NANOS : 0;
     }
 
     /**
@@ -160,13 +170,16 @@ public final class Session implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        long awayNanos = nowNanos - cycleNanos - quietNanos;
+        long excusedNanos = excusedNanos(nowNanos);
         cycleNanos = nowNanos;
+        if (excusedNanos > 0 && unanswered.size() > 0) {
+            window.onOwnStall(unanswered.oldest().madeNanos, excusedNanos, nowNanos);
+        }
         if (connection != null) {
             if (paused && ready) {
                 connection.excuseSilence(nowNanos);
-            } else if (awayNanos > OWN_STALL_NANOS) {
-                connection.excuseSilenceOf(awayNanos - SILENCE_PER_STALL_NANOS, nowNanos);
+            } else if (excusedNanos > 0) {
+                connection.excuseSilenceOf(excusedNanos, nowNanos);
             }
             if (!isOwedAnAnswer()) {
                 connection.reassure(nowNanos);
@@ -225,8 +238,8 @@ public final class Session implements Duty {
                 : Report.PROMPT;
         if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
             connection.endForSilence(nowNanos);
-        } else if (connection.saysToAskOthers() && best.report().compareTo(Report.GIVES_OUTCOMES) >= 0) {
-            connection.end("it gives no outcomes, and another gateway does");
+        } else if (connection.saysToLeaveFor(best)) {
+            connection.end("it is in trouble, and another gateway is better");
         } else {
             return false;
         }

@@ -40,7 +40,8 @@ final class Connection {
 
     private boolean paused;
     private boolean toldUnavailable;
-    private boolean toldToAskOthers;
+    /** Null unless the client has been told to ask the others, and not yet that all is well again. */
+    private Notice toldToAskOthers;
     /** What a client that has asked, before logging in, was last told of this front end. */
     private Notice toldScout;
 
@@ -195,8 +196,12 @@ final class Connection {
         return sentNanos + (session == null ? 0 : session.touch());
     }
 
-    /** Everything that depends on time alone. Called about twenty times a second. */
-    void visit(long nowNanos, boolean venueUnavailable, boolean mayBeAlone) {
+    /**
+     * Everything that depends on time alone. Called about twenty times a second.
+     *
+     * @param askOthers null unless clients should scout
+     */
+    void visit(long nowNanos, boolean venueUnavailable, Notice askOthers) {
         if (hasRoom()) {
             roomNanos = nowNanos;
         }
@@ -207,7 +212,7 @@ final class Connection {
         } else if (accepted && !paused && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
             close(Code.TIMED_OUT, 0, "not even a heartbeat has arrived for 15 s");
         } else if (loginRequested) {
-            reportAvailability(venueUnavailable, mayBeAlone);
+            reportAvailability(venueUnavailable, askOthers);
             if (session != null) {
                 session.visit(nowNanos);
             }
@@ -217,17 +222,23 @@ final class Connection {
         }
     }
 
-    private void reportAvailability(boolean unavailable, boolean mayBeAlone) {
+    private void reportAvailability(boolean unavailable, Notice askOthers) {
         if (unavailable && !toldUnavailable) {
             tell(Code.UNAVAILABLE, 0, "the venue cannot give outcomes; requests are pending, not rejected");
-        } else if (!unavailable && toldUnavailable) {
+        } else if (!unavailable && (toldUnavailable || (toldToAskOthers != null && askOthers == null))) {
             tell(Code.AVAILABLE, 0, "the venue is giving outcomes again");
-        }
-        if (mayBeAlone && !toldToAskOthers) {
-            tell(Code.ASK_OTHERS, 0, "this front end cannot tell whether the others give outcomes");
+            toldToAskOthers = null;
         }
         toldUnavailable = unavailable;
-        toldToAskOthers = unavailable && (toldToAskOthers || mayBeAlone);
+        if (askOthers != null && (toldToAskOthers == null || isWorse(askOthers, toldToAskOthers))) {
+            toldToAskOthers = askOthers;
+            tell(askOthers.code(), askOthers.number(), askOthers.text());
+        }
+    }
+
+    /** By enough to be worth another notice. The number is the time that outcomes take, or 0 if there are none. */
+    private static boolean isWorse(Notice now, Notice before) {
+        return before.number() != 0 && (now.number() == 0 || now.number() > before.number() * 3 / 2);
     }
 
     private void heartbeat(long nowNanos) {

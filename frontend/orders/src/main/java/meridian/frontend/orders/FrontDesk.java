@@ -1,6 +1,7 @@
 package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private static final long SHEDDING_NANOS = SECONDS.toNanos(1);
     private static final Notice STOPPING =
             new Notice(Code.DRAINING, 0, "this front end is being stopped; go to another");
+    private static final Notice NO_OUTCOMES =
+            new Notice(Code.ASK_OTHERS, 0, "this front end cannot tell whether the others give outcomes");
     private static final Notice SLOW_LINK = new Notice(Code.CUT_OFF, 0, "this front end's link is slow; go to another");
 
     private final Reception reception;
@@ -52,12 +55,14 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private AutoCloseable listener;
     private ClientPackets packets;
     private boolean cutOff;
-    /** It gives no outcomes, and some other front end does not say whether it does. */
-    private boolean mayBeAlone;
+    /** What clients are told while other front ends may be better, and do not say. Null otherwise. */
+    private Notice askOthers;
+
     /** Only while its link is slow. It is gradual, since losing some clients may be enough. */
     private Drain shedding;
 
     private long outdoneNanos;
+    private long slowAndAloneNanos;
     private long steppedNanos;
     private long unlistenedNanos;
 
@@ -172,7 +177,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
             node.admin().event("cut_off", 0, "clients are being sent to other front ends");
             sendEverybodyAway("this front end is cut off; go to another");
         }
-        mayBeAlone = health.venueUnavailable() && !others.allAnswer();
+        reviewWhetherAlone(nowNanos);
         if (!health.hasSlowLink() || !others.oneIsPrompt()) {
             shedding = null;
         } else if (shedding == null) {
@@ -181,8 +186,21 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         }
     }
 
+    /** The link that makes outcomes slow also carries the others' answers, while clients reach those by links of their own. */
+    private void reviewWhetherAlone(long nowNanos) {
+        if (health.venueUnavailable()) {
+            askOthers = others.allAnswer() ? null : NO_OUTCOMES;
+        } else if (health.works() && (health.isInTrouble() || health.hasSlowLink()) && others.allStaySilent()) {
+            slowAndAloneNanos = nowNanos;
+            long millis = 1 + NANOSECONDS.toMillis(health.delayNanos());
+            askOthers = new Notice(Code.ASK_OTHERS, millis, "outcomes are slow here, and no other front end answers");
+        } else if (askOthers == NO_OUTCOMES || (health.works() && nowNanos - slowAndAloneNanos > OUTDONE_NANOS)) {
+            askOthers = null;
+        }
+    }
+
     private void visit(Connection connection) {
-        connection.visit(connections.nowNanos(), health.venueUnavailable(), mayBeAlone);
+        connection.visit(connections.nowNanos(), health.venueUnavailable(), askOthers);
         Drain draining = shedding != null ? shedding : drain;
         if (draining != null) {
             draining.visit(connection, connections.nowNanos());

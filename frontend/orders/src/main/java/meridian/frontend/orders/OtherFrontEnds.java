@@ -37,6 +37,7 @@ final class OtherFrontEnds {
 
     private long nowNanos;
     private long doubtedNanos;
+    private long askingSinceNanos;
 
     OtherFrontEnds(Node node, Network network) {
         this.network = network;
@@ -50,6 +51,7 @@ final class OtherFrontEnds {
     }
 
     void poll(long pollNanos, boolean inDoubt) {
+        askingSinceNanos = nowNanos - doubtedNanos < LINGER_NANOS ? askingSinceNanos : pollNanos;
         nowNanos = pollNanos;
         doubtedNanos = inDoubt ? nowNanos : doubtedNanos;
         for (int i = 0; i < scouts.size(); i++) {
@@ -81,6 +83,11 @@ final class OtherFrontEnds {
     /** False if there are none. */
     boolean allAreSilent() {
         return !scouts.isEmpty() && scouts.stream().noneMatch(Scout::answers);
+    }
+
+    /** They have also had time to answer, since this sets every client scouting. */
+    boolean allStaySilent() {
+        return nowNanos - askingSinceNanos > STALE_NANOS && allAreSilent();
     }
 
     void close() {

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.client.Response;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions that keep to their windows are answered within 2 s, however little a rejection saves and whatever others send. */
 class BoundedWaitTest {
@@ -47,6 +49,42 @@ class BoundedWaitTest {
         crowd.trade(40, 5_000);
 
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** No desk has said {@code overloaded} yet, so every window fills to 1.25 s of twice what the venue can answer. */
+    @Test
+    @ExpectedToFail(
+            value = "O7: windows are too long for an overload that begins with a failover",
+            withExceptions = AssertionError.class)
+    void whenTwiceCapacityBeginsWithAnElection() {
+        Crowd crowd = new Crowd(venue, 1_500);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(10, 1_000);
+        venue.quorum = false;
+        crowd.trade(40, 900);
+        venue.quorum = true;
+        crowd.trade(40, 3_500);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** Refusing must not be a way to be quick. */
+    @Test
+    void windowsCostTheVenueNoOrders() {
+        assertThat(acceptedAtTwiceCapacity(true)).isGreaterThan(acceptedAtTwiceCapacity(false) * 98 / 100);
+    }
+
+    private static long acceptedAtTwiceCapacity(boolean keepsWindows) {
+        SteppedVenue busy = new SteppedVenue();
+        Crowd crowd = new Crowd(busy, 600);
+        crowd.keepsWindows = keepsWindows;
+        busy.replicas().forEach(replica -> replica.recordsPerCycle = 30);
+        crowd.trade(60, 3_000);
+        busy.runMillis(1_000);
+        return crowd.traders.stream()
+                .flatMap(trader -> trader.responses.stream())
+                .filter(Response.OrderAccepted.class::isInstance)
+                .count();
     }
 
     /** Here shedding does pay, so it needs no windows. */
@@ -130,6 +168,31 @@ class BoundedWaitTest {
         alice.offerOrder();
 
         assertThat(alice.refusals).isZero();
+    }
+
+    /** As in a long collection, or a slow listener. The venue is idle, and its answer is waiting in the socket. */
+    @Test
+    void orBecauseItsOwnThreadHasStalled() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.offerOrder();
+        alice.cycleMillis = Integer.MAX_VALUE;
+        venue.runMillis(2_000);
+        alice.offerOrder();
+        alice.session.doWork(alice.nanoTime());
+        alice.offerOrder();
+
+        assertThat(alice.refusals).isZero();
+    }
+
+    @Test
+    void butAThreadThatKeepsStallingStillHasAWindow() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.cycleMillis = 400;
+        venue.quorum = false;
+        alice.offerOrder();
+        venue.runMillis(4_000);
+
+        assertThat(alice.offerOrder()).isZero();
     }
 
     private void setSpeed(int recordsPerMilli) {

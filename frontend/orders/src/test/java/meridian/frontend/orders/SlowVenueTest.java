@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A venue that is slow all over, and what clients do then and afterwards. */
 class SlowVenueTest {
@@ -54,6 +55,23 @@ class SlowVenueTest {
 
         assertThat(crowd).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
         assertThat(LibraryClient.longestWaitMillis(crowd)).isLessThan(2_000);
+    }
+
+    /** Every desk has its clients ask the others, and they find that those are no quicker. */
+    @Test
+    void nobodyMovesBetweenSlowFrontEndsThatCannotHearEachOther() {
+        List<LibraryClient> crowd = crowd();
+        venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.partedFromFrontEnds = true);
+        for (int tenth = 1; tenth <= 100; tenth++) {
+            long delayMillis = Math.min(900, 10L * tenth);
+            venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.delayMillis = delayMillis);
+            trade(crowd, 100);
+        }
+        trade(crowd, 7_000);
+        venue.runMillis(1_000);
+
+        assertThat(crowd).allMatch(client -> client.logins == 1 && client.session.unanswered() == 0);
+        assertThat(crowd).allMatch(client -> client.uplink.dials > 1);
     }
 
     @Test
@@ -124,6 +142,23 @@ class SlowVenueTest {
     @ParameterizedTest
     @CsvSource({"true, false", "false, false", "true, true", "false, true"})
     void aFailedFrontEndIsLeftEvenIfTheOthersAreSlow(boolean frozen, boolean onTheirLinks) {
+        List<LibraryClient> crowd = loseAFrontEndBesideSlowOnes(frozen, onTheirLinks);
+
+        assertThat(crowd)
+                .allMatch(client -> client.frontEnd() != venue.frontEnd(1) && client.session.unanswered() == 0);
+        assertThat(LibraryClient.longestWaitMillis(crowd)).isLessThan(1_500 + (onTheirLinks ? 4 : 2) * 380);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L1: a move takes five round trips to the replicas, where it once took two",
+            withExceptions = AssertionError.class)
+    void andAsQuicklyIfItIsTheirLinksThatAreSlow() {
+        assertThat(LibraryClient.longestWaitMillis(loseAFrontEndBesideSlowOnes(true, true)))
+                .isLessThan(1_500 + 2 * 380);
+    }
+
+    private List<LibraryClient> loseAFrontEndBesideSlowOnes(boolean frozen, boolean onTheirLinks) {
         List<LibraryClient> crowd = crowd();
         for (int tenth = 1; tenth <= 20; tenth++) {
             for (int number = 1; number <= 3; number++) {
@@ -136,10 +171,7 @@ class SlowVenueTest {
         venue.frontEnd(1).cutFromSequencers = true;
         trade(crowd, 4_000);
         venue.runMillis(500);
-
-        assertThat(crowd)
-                .allMatch(client -> client.frontEnd() != venue.frontEnd(1) && client.session.unanswered() == 0);
-        assertThat(LibraryClient.longestWaitMillis(crowd)).isLessThan(1_500 + (onTheirLinks ? 4 : 2) * 380);
+        return crowd;
     }
 
     @Test
@@ -204,16 +236,17 @@ class SlowVenueTest {
         assertThat(LibraryClient.longestWaitMillis(busy)).isLessThan(2_000);
     }
 
-    /** Its clients' responses, twice over, are about four times what the link carries. */
+    /** Its clients' responses, twice over, are about four times what the link carries. The other front ends' answers may be lost on it too. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 25})
-    void aFrontEndWithANarrowLinkIsLeftInTime(int ordersPerMilli) {
+    @CsvSource({"2, false", "25, false", "2, true", "25, true"})
+    void aFrontEndWithANarrowLinkIsLeftInTime(int ordersPerMilli, boolean hearsNoOtherFrontEnd) {
         venue.setSocketBytes(1 << 20);
         SteppedFrontEnd narrow = venue.frontEnd(1);
         List<LibraryClient> busy =
                 crowd().stream().filter(client -> client.frontEnd() == narrow).toList();
         venue.runMillis(1_000);
         narrow.downlink.bytesPerMilli = 33L * ordersPerMilli;
+        narrow.downlink.partedFromFrontEnds = hearsNoOtherFrontEnd;
         for (int order = 0; order < 7_000 * ordersPerMilli; order++) {
             busy.get(order % busy.size()).order();
             venue.runMillis(order % ordersPerMilli == 0 ? 1 : 0);
