@@ -21,3 +21,7 @@ The oldest newcomer of the address that has the most makes way, and a client por
 ## Cost
 
 None.
+
+## Still open
+
+Strangers who share a trader's address, or who have thousands of addresses, can displace its connection before it has logged in: `MovingTest.strangersAtAClientsOwnAddressDoNotDisplaceIt`.

@@ -21,3 +21,7 @@ None was tried. A session's turn could be as long as its rate in the calm before
 ## Cost
 
 None.
+
+## Still open
+
+In an overload the busiest session's orders are shed first, even if it sends no more than it always has: `OverloadTest.aSteadilyBusySessionKeepsItsPartWhenACrowdFloods`.

@@ -1,4 +1,4 @@
-# O2, P1, K23, O12, O13, P7, L1, L2: Front ends guessed whether their trouble was their own
+# O2, P1, K23, O12, O13, P7, L2: Front ends guessed whether their trouble was their own
 
 Status: fixed.
 
@@ -18,7 +18,7 @@ One guess is left. A desk that hears no sequencer, no replica and no other front
 
 ## Test
 
-`MovingTest`, and the cases that are back in `FrontEndFaultTest` and `SlowVenueTest`. Those for each ID failed before. With two of three front ends behind, clients now go to the third, where the first design kept them. With 380 ms on the others' links a move takes five round trips, so that case allows 3 s. The reproductions of O2, K23, O12 and O13 say that the bugs are gone; in O2 the trader waited 0.9 s. The outsider, with a machine cut off for 8 s as in P1, found a worst wait of 1.85 s on full processors.
+`MovingTest`, and the cases that are back in `FrontEndFaultTest` and `SlowVenueTest`. Those for each ID failed before. One of them has [a longer limit than it had](L1-a-move-takes-five-round-trips.md). The reproductions of O2, K23, O12 and O13 say that the bugs are gone; in O2 the trader waited 0.9 s. The outsider, with a machine cut off for 8 s as in P1, found a worst wait of 1.85 s on full processors.
 
 ## Cost
 

@@ -21,3 +21,7 @@ The first cause is gone with [O3](O3-clients-gave-up-their-scouts.md), so a move
 ## Cost
 
 That of O3.
+
+## Still open
+
+Under TLS, the sessions of a lost front end wait over 2 s if they are more than the others can greet in about a second, which is some thousands: `MovingTest.everybodyMovesInTimeHoweverLongTheQueueForHandshakes`.
