@@ -14,7 +14,7 @@ A desk judged by its own pings, which look the same in both cases. The tests tha
 
 A desk only measures how long its outcomes take. When that is long it scouts the other front ends, and sends its clients away if one says that it is much quicker (`OtherFrontEnds`). If it cannot reach one of them it says `ask_others`, and both of our clients then scout for themselves. Clients do not scout on every `unavailable`, since in an outage 60,000 of them would make two handshakes each.
 
-One guess is left. A desk that hears no sequencer, no replica and no other front end closes its connections, so that stock clients leave it too. A stock client still stays at a machine that is cut off from the other front ends as well, if a replica runs on that machine.
+One guess is left. A desk that hears no sequencer, no replica and no other front end closes its connections, so that stock clients leave it too. A review found that a stock client still stayed, without limit, at a machine that was cut off together with a replica, which is the very case of P1. So after 1.5 s a desk also closes its connections if it hears just one replica, and none of two or more other front ends (`MovingTest.evenIfItCannotAskTheOtherFrontEnds`, which failed before). With only two front ends it cannot tell that from the loss of the other's machine, and waits.
 
 ## Test
 
@@ -22,4 +22,4 @@ One guess is left. A desk that hears no sequencer, no replica and no other front
 
 ## Cost
 
-Front ends for orders must reach each other's client addresses. Protocol: the notice `ask_others`, a number in the answer to a scout, and an answer to each of its heartbeats. A desk now stops if it would send a session's requests out of order, since moving the client would hide that mistake.
+If two machines of three are lost, the third closes its connections until it hears more. Front ends for orders must reach each other's client addresses. Protocol: the notice `ask_others`, a number in the answer to a scout, and an answer to each of its heartbeats. A desk now stops if it would send a session's requests out of order, since moving the client would hide that mistake.

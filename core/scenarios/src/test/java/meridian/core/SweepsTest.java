@@ -45,7 +45,9 @@ class SweepsTest {
             Trader sweeper = unlimitedSession();
             for (int sweep = 0; sweep < 50; sweep++) {
                 sweeper.buys(1_001).with(TimeInForce.FillOrKill).at(100);
-                walked += exchange.heard(Channel.RESPONSE, sweeper.session()).contains("rejected: WouldNotFill 0") ? 1 : 0;
+                walked += exchange.heard(Channel.RESPONSE, sweeper.session()).contains("rejected: WouldNotFill 0")
+                        ? 1
+                        : 0;
             }
         }
 

@@ -167,7 +167,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         if (!replicas.hasStarted() || !health.isInTrouble()) {
             cutOff = false;
         } else if (others.oneIsMuchQuickerThan(health.delayNanos(), !health.isDown())
-                || (health.hearsNobody() && others.allAreSilent())) {
+                || (health.hearsNobody() && others.allAreSilent())
+                || (others.severalAreAllSilent() && health.hearsOnlyItsOwnMachine())) {
             cutOff = true;
             outdoneNanos = nowNanos;
         } else {

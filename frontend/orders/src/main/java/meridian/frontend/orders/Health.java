@@ -3,7 +3,10 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.HashSet;
+import java.util.Set;
 import meridian.delivery.ReplicaPair;
+import meridian.platform.NodeConfig;
 
 /**
  * How well this desk gives outcomes. It cannot tell from that whether any trouble is its own or everybody's, and does not try:
@@ -17,6 +20,9 @@ final class Health {
     private static final long TROUBLE_NANOS = MILLISECONDS.toNanos(700);
 
     private static final long DOWN_NANOS = MILLISECONDS.toNanos(1_000);
+
+    /** Clients that can be told to ask the others have left by then, and the rest can still be answered within 2 s. */
+    private static final long MAROONED_NANOS = MILLISECONDS.toNanos(1_500);
 
     /** Desks do not all recover from an election in the same instant, and the first must not take the others' clients. */
     private static final long SETTLED_NANOS = MILLISECONDS.toNanos(400);
@@ -56,6 +62,7 @@ final class Health {
     private long flowedNanos;
     private long stuckNanos;
     private long slowNanos;
+    private long heardTwoReplicasNanos;
     private long linkSufficedNanos;
 
     Health(ReplicaPair replicas, Intake intake, long nowNanos) {
@@ -76,6 +83,7 @@ final class Health {
         boolean flowing = intake.flowing(nowNanos);
         works = stalledNanos < STALLED_NANOS && flowing;
         workedNanos = works ? nowNanos : workedNanos;
+        heardTwoReplicasNanos = works || hearsTwoReplicas() ? nowNanos : heardTwoReplicasNanos;
         flowedNanos = flowing ? nowNanos : flowedNanos;
         long stoppedNanos = Math.max(stalledNanos, flowing ? 0 : nowNanos - flowedNanos + UNHEARD_NANOS);
         stuckNanos = stoppedNanos > TROUBLE_NANOS ? nowNanos : stuckNanos;
@@ -126,7 +134,7 @@ final class Health {
     }
 
     private void startAfresh() {
-        wokeNanos = flowedNanos = stuckNanos = slowNanos = linkSufficedNanos = nowNanos;
+        wokeNanos = flowedNanos = stuckNanos = slowNanos = heardTwoReplicasNanos = linkSufficedNanos = nowNanos;
         longCycleNanos = 0;
     }
 
@@ -176,6 +184,17 @@ final class Health {
     /** Neither a sequencer nor a replica. */
     boolean hearsNobody() {
         return !intake.hearsLeader() && pingNanos > TROUBLE_NANOS;
+    }
+
+    /** It has been down for longer than any election, and hears no sequencer and at most one replica, which may be on its own machine. */
+    boolean hearsOnlyItsOwnMachine() {
+        return !intake.hearsLeader() && delayNanos > MAROONED_NANOS && nowNanos - heardTwoReplicasNanos > TROUBLE_NANOS;
+    }
+
+    private boolean hearsTwoReplicas() {
+        Set<NodeConfig> heard = new HashSet<>();
+        replicas.forEachPrompt(nowNanos, STALLED_NANOS, heard::add);
+        return heard.size() > 1;
     }
 
     boolean venueUnavailable() {

@@ -85,6 +85,11 @@ final class OtherFrontEnds {
         return !scouts.isEmpty() && scouts.stream().noneMatch(Scout::answers);
     }
 
+    /** One alone may simply have died, together with the leader. */
+    boolean severalAreAllSilent() {
+        return scouts.size() > 1 && allAreSilent();
+    }
+
     /** They have also had time to answer, since this sets every client scouting. */
     boolean allStaySilent() {
         return nowNanos - askingSinceNanos > STALE_NANOS && allAreSilent();

@@ -50,6 +50,31 @@ class MovingTest {
     }
 
     @Test
+    void evenIfItCannotAskTheOtherFrontEnds() {
+        BareClient stock = loggedIn(venue, 1, ALICE, 0);
+        venue.runMillis(1_000);
+        cutOffWithItsOwnReplica(venue.frontEnd(1));
+        venue.frontEnd(1).downlink.partedFromFrontEnds = true;
+        venue.runMillis(1_600);
+        assertThat(stock.closed).isTrue();
+
+        venue.runMillis(10_000);
+        assertThat(loggedIn(venue, 1, ALICE, 0).closed).isTrue();
+    }
+
+    @Test
+    void theLastFrontEndKeepsItsClientsThroughAnOutageWhileItHearsTwoReplicas() {
+        BareClient stock = loggedIn(venue, 1, ALICE, 0);
+        venue.frontEnd(2).kill();
+        venue.frontEnd(3).kill();
+        venue.frontEnd(1).cutFromSequencers = true;
+        venue.quorum = false;
+        venue.runMillis(15_000);
+
+        assertThat(stock.codes()).doesNotContain(Code.CUT_OFF);
+    }
+
+    @Test
     void itTakesClientsAgainWhenItIsTheBestThereIs() {
         venue.frontEnd(1).cutFromSequencers = true;
         venue.runMillis(1_500);
