@@ -21,12 +21,16 @@ Proposals go in the order in which the classes' turns made them. Urgent accounts
 every wanted book, and the book is tried meanwhile. One proposal now does both, and a ranking remembers what it has handed out, so that proposals in flight name different holders. Up to 32 messages
 for one account follow each other at once. The rate is 32,000 a second, and nothing is proposed that could close nothing. See [queries.md](../../docs/queries.md#liquidation).
 
+A review found that one account with many positions was still outrun in a fall of 1% a second with no bids. Its positions were proposed one at a time, each after the last one's result, and a ranking was
+begun only once it was urgent. With 400 positions on a venue that had 1.2 million, the fund lost $12,470; with 8 positions, each against 60,000 holders, it lost $17,576. Now all the positions that must go whole
+are proposed together, and a ranking is begun as soon as the book cannot help. A ranking still visits every position, so far beyond 4 million of them it will come too late.
+
 Nothing is liquidated on a halted or stale book. That stays, since there is no price to do it at, and the move across it is a gap.
 
 ## Test
 
 `KeepingUpTest` runs the real liquidators on a simulated clock, in falls of 1% a second with 60,000 accounts or 400 books, and insists that the fund pays nothing. Each of its six tests failed before, M7's in
-two timings of four. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
+two timings of four. The review's two, `norDoesOneAccountWithAPositionOnEach` and `norOneThatFacesEverybodyOnSeveralBooks`, failed before its changes. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
 
 Two tests changed. `RiskTest.aWaveIsPacedAndCompleted` pinned the old rate, and checks the new one in every 10 ms. In `LiquidatorTest.aHolderThatMovesItsPositionIsFoundAgain` the holder now dodges the first
 proposal, since that is the one that names it.
@@ -34,3 +38,4 @@ proposal, since that is the one that names it.
 ## Cost
 
 Speed: with tens of thousands of accounts in distress, each risk replica can add 32,000 records a second to the sequence, and its looks take more of its core's thread. With few, it sends fewer than before.
+Rankings are made for as long as any account is below maintenance on a book with no order near the mark.

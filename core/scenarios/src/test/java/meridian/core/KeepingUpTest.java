@@ -77,6 +77,43 @@ class KeepingUpTest {
         expectNoLoss();
     }
 
+    /** With 1.2 million other positions on the venue, a ranking takes a second. */
+    @Test
+    void norDoesOneAccountWithAPositionOnEach() {
+        list(400);
+        int dealer = open(WHALE_DOLLARS / 10 + 10);
+        IntStream.rangeClosed(1, 400)
+                .forEach(book -> venue.trade(dealer, hedge, book, quantity(WHALE_DOLLARS / 400), MARK));
+        for (int pair = 0; pair < 30_000; pair++) {
+            int buyer = open(1_000);
+            int seller = open(1_000);
+            for (int each = 0; each < 20; each++) {
+                venue.trade(buyer, seller, 1 + (20 * pair + each) % 400, 1, MARK);
+            }
+        }
+
+        fall(400, 14, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
+    @Test
+    void norOneThatFacesEverybodyOnSeveralBooks() {
+        int books = 8;
+        list(books);
+        int dealer = open(WHALE_DOLLARS / 10 + 10);
+        for (int holder = 0; holder < 60_000; holder++) {
+            int seller = open(100);
+            IntStream.rangeClosed(1, books)
+                    .forEach(book -> venue.trade(dealer, seller, book, quantity(WHALE_DOLLARS / 60_000 / books), MARK));
+        }
+        assertThat(venue.rejection()).isNull();
+
+        fall(books, 14, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
     @Test
     void anAccountWithAHighIdDoesNotSlowTheSearch() {
         list(1);

@@ -1,5 +1,6 @@
 package meridian.risk.liquidation;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +13,7 @@ import meridian.core.view.PositionView;
 /**
  * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest
  * first, so that none can shield another. Each goes to the book, and if the account is below half of that margin the same
- * proposal names counterparties. A round that closes nothing is followed by a longer and longer rest. With no position
+ * proposal names counterparties, and as many positions follow at once as must go whole. A round that closes nothing is followed by a longer and longer rest. With no position
  * to close, the proposal names instrument 0, and only cancels the account's orders.
  *
  * <p>From {@link #beginReview} to {@link #endReview} it belongs to the look, and otherwise to the role's thread.
@@ -36,7 +37,8 @@ final class DistressedAccount {
     private long dueAtNanos;
     private long restNanos = FIRST_REST_NANOS;
     private boolean underReview;
-    private Proposal last;
+    private int enoughMessages;
+    private List<Proposal> last = List.of();
     private long proposedAtNanos;
 
     DistressedAccount(DeleveragingQueues deleveraging, int id, long nowNanos) {
@@ -53,8 +55,9 @@ final class DistressedAccount {
         return !underReview && nowNanos - dueAtNanos >= 0;
     }
 
-    /** The account is not due again before {@link #endReview}. */
-    void beginReview(long nowNanos) {
+    /** The account is not due again before {@link #endReview}. No further position is added to so many messages. */
+    void beginReview(long nowNanos, int messages) {
+        enoughMessages = messages;
         underReview = true;
         dueAtNanos = nowNanos + CHECK_NANOS;
     }
@@ -64,17 +67,18 @@ final class DistressedAccount {
         underReview = false;
     }
 
-    /** For a look. Returns null if there is nothing to propose yet. */
-    Proposal review(Core core, Distress distress, long nowNanos) {
+    /** For a look. Returns what to propose now, in order, which may be nothing. */
+    List<Proposal> review(Core core, Distress distress, long nowNanos) {
         AccountView account = core.account(id);
-        if (last != null) {
-            if (account.liquidationCount() == last.liquidationCount()
+        if (!last.isEmpty()) {
+            if (account.liquidationCount() == last.get(0).liquidationCount()
                     && nowNanos - proposedAtNanos < IGNORED_AFTER_NANOS) {
-                return null;
+                return List.of();
             }
-            progressed |= Math.abs(core.positionSize(id, last.instrumentId())) < Math.abs(last.size());
-            tried.set(last.instrumentId());
-            last = null;
+            for (Proposal made : last) {
+                progressed |= Math.abs(core.positionSize(id, made.instrumentId())) < Math.abs(made.size());
+            }
+            last = List.of();
         }
         List<PositionView> positions = account.positions().stream()
                 .filter(position -> canClose(core, distress, position, nowNanos))
@@ -90,26 +94,49 @@ final class DistressedAccount {
         if (next != null || account.openOrders() > 0) {
             proposedAtNanos = nowNanos;
             last = next == null
-                    ? new Proposal(id, 0, 0, account.liquidationCount(), NOBODY)
-                    : new Proposal(
-                            id,
-                            next.instrumentId(),
-                            next.size(),
-                            account.liquidationCount(),
-                            counterparties(core, distress, next, nowNanos));
+                    ? List.of(new Proposal(id, 0, 0, account.liquidationCount(), NOBODY))
+                    : propose(core, distress, account.liquidationCount(), next, positions, nowNanos);
             return last;
         }
         startRound();
         dueAtNanos = nowNanos + (distress.urgent() ? URGENT_REST_NANOS : restNanos);
         restNanos = distress.urgent() ? FIRST_REST_NANOS : Math.min(2 * restNanos, LONGEST_REST_NANOS);
-        return null;
+        return List.of();
     }
 
-    /** Proposals that could close nothing would take others' turns. Asking for a ranking has one made. */
+    /** Waiting for each result in turn, it would take seconds to close a few hundred positions. */
+    private List<Proposal> propose(
+            Core core, Distress distress, long count, PositionView first, List<PositionView> positions, long nowNanos) {
+        List<Proposal> proposals = new ArrayList<>();
+        int messages = 0;
+        long value = 0;
+        for (PositionView next = first; next != null; ) {
+            Proposal proposal = new Proposal(
+                    id,
+                    next.instrumentId(),
+                    next.size(),
+                    count + messages,
+                    counterparties(core, distress, next, nowNanos));
+            proposals.add(proposal);
+            tried.set(next.instrumentId());
+            messages += proposal.messages();
+            value += value(next);
+            boolean tooLittle = distress.urgent()
+                    && distress.shareToClose(value, distress.margin().maintenance() / 2.0) == 1;
+            next = tooLittle && messages < enoughMessages ? nextPosition(positions) : null;
+        }
+        return proposals;
+    }
+
+    /** Proposals that could close nothing would take others' turns. Asking for a ranking has one made, which can take
+     * a second, so one is asked for as soon as the book cannot help. */
     private boolean canClose(Core core, Distress distress, PositionView position, long nowNanos) {
-        return core.allowsLiquidating(position.instrumentId(), position.size())
-                && (distress.urgent() && deleveraging.against(position, nowNanos) != null
-                        || core.hasOrdersForLiquidating(position.instrumentId(), position.size()));
+        if (!core.allowsLiquidating(position.instrumentId(), position.size())) {
+            return false;
+        }
+        boolean onBook = core.hasOrdersForLiquidating(position.instrumentId(), position.size());
+        boolean ranked = (distress.urgent() || !onBook) && deleveraging.against(position, nowNanos) != null;
+        return onBook || ranked && distress.urgent();
     }
 
     private int[] counterparties(Core core, Distress distress, PositionView position, long nowNanos) {

@@ -27,11 +27,15 @@ public final class Liquidator {
     private static final int MOST_UNDER_REVIEW = 1_024;
     /** 32,000 a second, which gives each of 60,000 accounts a turn before a fall of 1% a second has used up half of its margin. */
     private static final int MESSAGES_PER_STEP = 64;
+    /** About what can be sent before the first result is back. The accounts under review share it. */
+    private static final int MESSAGES_PER_ROUND_TRIP = 8 * MESSAGES_PER_STEP;
+    /** As many as one position may take anyway, so that decoys cannot slow an account that has many. */
+    private static final int LEAST_SHARE = 32;
 
     private static final long COUNT_BITS = 0xFFFF_FFFFL;
 
-    /** @param distress null if the account is healthy; the proposal is null if there is none */
-    private record Review(DistressedAccount account, Distress distress, Proposal proposal) {}
+    /** @param distress null if the account is healthy */
+    private record Review(DistressedAccount account, Distress distress, List<Proposal> proposals) {}
 
     private final Proposer proposer;
     private final Looks looks;
@@ -124,7 +128,8 @@ public final class Liquidator {
         accounts.addAll(others.nextDue(room - accounts.size(), nowNanos));
         if (!accounts.isEmpty()) {
             underReview += accounts.size();
-            accounts.forEach(account -> account.beginReview(nowNanos));
+            int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / underReview);
+            accounts.forEach(account -> account.beginReview(nowNanos, share));
             looks.ask(
                     core -> accounts.stream()
                             .map(account -> review(core, account, nowNanos))
@@ -135,7 +140,7 @@ public final class Liquidator {
 
     private static Review review(Core core, DistressedAccount account, long nowNanos) {
         Distress distress = Distress.of(core, account.id());
-        return new Review(account, distress, distress == null ? null : account.review(core, distress, nowNanos));
+        return new Review(account, distress, distress == null ? List.of() : account.review(core, distress, nowNanos));
     }
 
     private void onReview(Review review) {
@@ -146,7 +151,7 @@ public final class Liquidator {
         } else if (review.distress().urgent() ? others.remove(account) : urgent.remove(account)) {
             (review.distress().urgent() ? urgent : others).add(account, review.distress());
         }
-        if (review.proposal() == null) {
+        if (review.proposals().isEmpty()) {
             endReview(account);
         } else {
             unsent.add(review);
@@ -163,7 +168,7 @@ public final class Liquidator {
         while (messagesLeft > 0 && !unsent.isEmpty()) {
             Review next = unsent.remove();
             endReview(next.account());
-            send(next.proposal());
+            next.proposals().forEach(this::send);
         }
         return before - messagesLeft;
     }
