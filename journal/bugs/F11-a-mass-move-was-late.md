@@ -12,7 +12,7 @@ The library waited 1,250 ms before it moved, and gave up each new attempt after 
 
 ## Fix
 
-The library scouts after 700 ms. A front end sends heartbeats while a login waits, and an attempt is left only for a front end that has answered. `DropCopyClient` doubles its patience for Logons in a row. Clients' ports accept 256 sockets in a cycle (O3). The port for market data has room for 4,096 idle newcomers and for as many waiting logins as it takes clients, and addresses take turns at logging in.
+The library scouts after 700 ms. A front end sends heartbeats while a login waits, and an attempt is left only for a front end that has answered. `DropCopyClient` doubles its patience for Logons in a row. Clients' ports accept 256 sockets in a cycle (O3). The port for market data has room for 4,096 idle newcomers and for as many waiting logins as it takes clients, and addresses take turns at logging in. A review found that this room must come out of the places that are free ([F15](F15-strangers-could-take-every-file.md)).
 
 ## Test
 
@@ -20,4 +20,4 @@ The library scouts after 700 ms. A front end sends heartbeats while a login wait
 
 ## Cost
 
-One more round trip in a move.
+One more round trip in a move. Strangers can hold more sockets at a front end that is not full. What is still slow is in [K33](K33-audience-faults-failed.md).

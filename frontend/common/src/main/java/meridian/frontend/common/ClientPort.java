@@ -19,9 +19,9 @@ public final class ClientPort {
     final NodeRole role;
     final Wire wire;
     final DeliveryStatus delivery;
-    final int maxClients;
     final Guesses guesses = new Guesses();
 
+    private final int maxClients;
     private final int maxPerAccount;
     private final Int2IntCounterMap placesByOwner = new Int2IntCounterMap(0);
     private final List<FrontEnd> threads = new CopyOnWriteArrayList<>();
@@ -65,6 +65,10 @@ public final class ClientPort {
     synchronized void leavePlace(int sessionId, LoginVerdict session) {
         placesByOwner.decrementAndGet(owner(sessionId, session));
         clients.decrementAndGet();
+    }
+
+    int freePlacesPerThread() {
+        return (int) (maxClients - clients.get()) / threads.size();
     }
 
     void countSlowClient() {

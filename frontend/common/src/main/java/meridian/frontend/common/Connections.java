@@ -9,15 +9,19 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import meridian.platform.net.Groups;
 import meridian.protocol.soup.Notice;
 
 /** One thread's connections. Those with something to do are served in turn; the others are only visited for their timers. */
 final class Connections {
-    /** There must be room for the clients of a front end that has died, who come all at once. */
-    private static final int MOST_IDLE = 4_096;
-
+    /**
+     * The clients of a front end that has died come all at once, so strangers may have more than this. But only while as many
+     * places are free, since the process has no other files to spare.
+     */
     private static final int LEAST_ROOM = 1_024;
+
+    private static final int MOST_IDLE = 4_096;
 
     /** Only so many sockets are accepted between cycles, so long ones would keep out the clients of a front end that has died. */
     private static final int SERVED_PER_CYCLE = 48;
@@ -37,19 +41,17 @@ final class Connections {
     /** Strangers, oldest first. A round of visits to thousands would find their timeouts late. */
     private final Set<ClientConnection> byAge = new LinkedHashSet<>();
 
-    private final int maxIdle;
-    private final int maxClaiming;
+    private final IntSupplier freePlaces;
     private long roundStartedNanos;
     private int roundSize;
     private int unvisited;
 
-    Connections(int maxClients) {
-        maxClaiming = Math.max(LEAST_ROOM, maxClients);
-        maxIdle = Math.min(maxClaiming, MOST_IDLE);
+    Connections(IntSupplier freePlaces) {
+        this.freePlaces = freePlaces;
     }
 
     void add(ClientConnection connection) {
-        admit(idle, maxIdle, connection);
+        admit(idle, Math.min(MOST_IDLE, freePlaces.getAsInt() - claiming.size()), connection);
         byAge.add(connection);
         connection.index = all.size();
         all.add(connection);
@@ -57,7 +59,7 @@ final class Connections {
 
     void onClaim(ClientConnection connection) {
         if (idle.remove(connection.source, connection)) {
-            admit(claiming, maxClaiming, connection);
+            admit(claiming, freePlaces.getAsInt(), connection);
         }
     }
 
@@ -70,7 +72,7 @@ final class Connections {
 
     /** When there are too many strangers an old one makes way, from the address that has the most, so a flood displaces only itself. */
     private void admit(Groups<Object, ClientConnection> strangers, int most, ClientConnection connection) {
-        if (strangers.size() == most) {
+        while (strangers.size() >= Math.max(LEAST_ROOM, most)) {
             ClientConnection oldest = strangers.oldestOfLargest();
             removeStranger(oldest);
             oldest.drop(Notice.Code.TRY_AGAIN, "too many connections from this address have not logged in");

@@ -47,7 +47,7 @@ public abstract class FrontEnd implements Duty {
     @SuppressWarnings("this-escape")
     protected FrontEnd(ClientPort port, Network network, DirectBuffer heartbeat) {
         this.port = port;
-        connections = new Connections(port.maxClients);
+        connections = new Connections(port::freePlacesPerThread);
         long nowNanos = clock().nanoTime();
         replicas = new ReplicaPair(port.node, network, port.role.behind(), port.add(this), port.delivery, new Output());
         watch = new SupplyWatch(

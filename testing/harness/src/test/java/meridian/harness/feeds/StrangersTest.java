@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.marketdata.MarketData;
@@ -34,12 +36,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What somebody without a password, or with a single one, can take from the others. Callers have addresses of their own here. */
 class StrangersTest {
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.CLIENT_HEARTBEAT);
     private static final String HOME = "10.0.0.1";
     private static final String ELSEWHERE = "10.0.0.2";
+
+    /** Of the two seconds, once the library has found that its front end is silent. */
+    private static final long MILLIS_LEFT_AFTER_A_FREEZE = 1_300;
 
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private LinkHandler port;
@@ -88,12 +94,66 @@ class StrangersTest {
     void norDoAsManyAsAFrontEndTakesWhileTheirLoginsWait() {
         IntStream.range(100, 500).forEach(id -> venue.openTrader(id, 0, 1));
         venue.run(10);
-        List<Caller> crowd = IntStream.range(0, 10_000)
-                .mapToObj(number -> new Caller(HOME).logIn(100 + number % 400, PASSWORD))
-                .toList();
+        List<Caller> crowd = logInCrowd(10_000);
         venue.run(1_100);
 
         assertThat(crowd.stream().filter(Caller::isAccepted).count()).isEqualTo(10_000);
+    }
+
+    /** The process's open files are reckoned by the number of subscribers, and its traders need the rest. */
+    @Test
+    void strangersBorrowOnlyThePlacesThatAreFree() {
+        IntStream.range(100, 500).forEach(id -> venue.openTrader(id, 0, 1));
+        venue.run(10);
+        List<Caller> subscribers = logInCrowd(7_000);
+        venue.run(800);
+        List<Caller> idle =
+                Stream.generate(() -> new Caller(ELSEWHERE)).limit(5_000).toList();
+        assertThat(idle.stream().filter(Caller::isOpen).count()).isEqualTo(3_000);
+
+        List<Caller> guesses = Stream.generate(() -> new Caller(ELSEWHERE).logIn(10, "guess"))
+                .limit(5_000)
+                .toList();
+        assertThat(guesses.stream().filter(Caller::isOpen).count()).isEqualTo(3_000);
+        assertThat(idle.stream().filter(Caller::isOpen).count()).isBetween(1_000L, 1_024L);
+        assertThat(subscribers).allMatch(Caller::isAccepted);
+    }
+
+    @Test
+    void aCrowdHasItsBooksInTimeFromAThreadWithTimeToSpare() {
+        assertThat(millisToServeACrowd(1)).isLessThan(MILLIS_LEFT_AFTER_A_FREEZE);
+    }
+
+    /** Under this crowd a thread on a busy machine was traced at 49 to 90 cycles a second. */
+    @Test
+    @ExpectedToFail(value = "K33: a busy thread takes a crowd in too slowly", withExceptions = AssertionError.class)
+    void aCrowdHasItsBooksInTimeFromABusyThread() {
+        assertThat(millisToServeACrowd(11)).isLessThan(MILLIS_LEFT_AFTER_A_FREEZE);
+    }
+
+    private long millisToServeACrowd(int millisPerCycle) {
+        IntStream.range(100, 500).forEach(id -> venue.openTrader(id, 0, 1));
+        venue.run(10);
+        List<Caller> waiting = new ArrayList<>(logInCrowd(5_050));
+        Set<Caller> subscribed = new HashSet<>();
+        long millis = 0;
+        for (; !waiting.isEmpty() && millis < 2_000; millis++) {
+            venue.frontEnds.get(0).frozen = millis % millisPerCycle != 0;
+            venue.run(1);
+            for (Caller caller : waiting) {
+                if (caller.isAccepted() && subscribed.add(caller)) {
+                    caller.subscribe(1, BookView.Conflated, 0);
+                }
+            }
+            waiting.removeIf(caller -> caller.messages > 1);
+        }
+        return millis;
+    }
+
+    private List<Caller> logInCrowd(int size) {
+        return IntStream.range(0, size)
+                .mapToObj(number -> new Caller(HOME).logIn(100 + number % 400, PASSWORD))
+                .toList();
     }
 
     @Test
