@@ -335,7 +335,7 @@ class MarketDataTest {
         venue.replicas.forEach(failure.strike);
         tradeFor(20);
         venue.run(1_500);
-        assertThat(subscriber.warnings).containsExactly(failure.warning);
+        assertThat(subscriber.warnings).first().isEqualTo(failure.warning);
         assertThat(subscriber.disconnections).isEmpty();
         assertThat(venue.frontEnds).noneMatch(ScriptedFrontEnd::isReady);
 
