@@ -9,8 +9,8 @@ final class Scouts implements Wire.Owner {
     private final int session;
     private final List<Client.Address> frontEnds = Client.addresses(Kind.ORDERS);
     private final Wire[] wires = new Wire[frontEnds.size()];
-    /** For each front end: the silence from which it is the better place, and when it may be dialled again. */
-    private final long[] betterAfter = new long[wires.length], restUntil = new long[wires.length];
+    /** For each front end: how long its outcomes take, and when it may be dialled again. */
+    private final long[] delays = new long[wires.length], restUntil = new long[wires.length];
     private int sent;
     private long nextAt;
 
@@ -19,8 +19,8 @@ final class Scouts implements Wire.Owner {
         this.session = session;
     }
 
-    /** Returns the scout to log in on, if there is one. The others are then closed. */
-    Wire look(long now, int home, long silence) {
+    /** Returns the scout to log in on, if there is one. The others are then closed. The own front end's delay is 0 unless it has asked for scouts. */
+    Wire look(long now, int home, long silence, long ownDelay) {
         if (sent < wires.length - 1 && now >= nextAt) {
             sent++;
             nextAt = now + 500 * MS;
@@ -29,8 +29,8 @@ final class Scouts implements Wire.Owner {
             int index = (home + step) % wires.length;
             if (wires[index] == null && now >= restUntil[index]) {
                 wires[index] = new Wire(loop, this, frontEnds.get(index), session, false);
-                betterAfter[index] = NO_OUTCOMES;
-            } else if (wires[index] != null && betterAfter[index] < silence) {
+                delays[index] = NO_OUTCOMES;
+            } else if (wires[index] != null && isBetter(delays[index], silence, ownDelay)) {
                 Wire chosen = wires[index];
                 wires[index] = null;
                 close();
@@ -38,6 +38,15 @@ final class Scouts implements Wire.Owner {
             }
         }
         return null;
+    }
+
+    private static boolean isBetter(long delay, long silence, long ownDelay) {
+        return delay == AVAILABLE || delay != NO_OUTCOMES && (silence > delay + 350 * MS || ownDelay > 2 * delay);
+    }
+
+    static long delayIn(String notice) {
+        long millis = Long.parseLong(notice.split(" ")[1]);
+        return millis == 0 ? NO_OUTCOMES : millis * MS;
     }
 
     void close() {
@@ -56,11 +65,9 @@ final class Scouts implements Wire.Owner {
 
     @Override
     public void onPacket(Wire from, int type, byte[] payload) {
-        String[] notice = Bytes.text(payload).split(" ");
+        String notice = Bytes.text(payload);
         int index = frontEnds.indexOf(from.address);
-        if (type != '+') return;
-        if (notice[0].equals("available")) betterAfter[index] = AVAILABLE;
-        else betterAfter[index] = notice[0].equals("unavailable") && !notice[1].equals("0") ? (Long.parseLong(notice[1]) + 350) * MS : NO_OUTCOMES;
+        if (type == '+') delays[index] = notice.startsWith("available") ? AVAILABLE : notice.startsWith("unavailable") ? delayIn(notice) : NO_OUTCOMES;
     }
 
     @Override
