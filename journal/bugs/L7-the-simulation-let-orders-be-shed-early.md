@@ -25,3 +25,7 @@ quiet, or when it stalled. `PatienceTest` holds the desk to both, and `OverloadT
 ## Cost
 
 None.
+
+## Still open
+
+The simulation does not check that quiet sessions, or anybody just after a stall, wait a whole second before they are shed. `PatienceTest` does, for one desk. No bug of the venue is known to hide behind that, so there is no test to fail.
