@@ -1,6 +1,6 @@
 # K3: Nothing looked for damage in stored history, and a damaged chunk was never mended
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 By reading. Copies could rot one by one, and the first sign would be that the last was needed.
@@ -12,13 +12,10 @@ A stream file was fetched again only when a read of it failed. A damaged chunk o
 Every sequencer and relay reads its segments in the background (`SegmentScrub`) and hands what fails to the repair that was already there. Every snapshotter does the same with its chunks (`ArchiveUpkeep`). A chunk that is damaged,
 unreadable or missing counts as a gap, which `ArchiveRefill` fills from the other snapshotter, and its sound pages are served meanwhile. Both go at `scrub_mb_per_s`, so a pass over the default 64 GB takes under five hours.
 
-`stream-archive/` is checked as well (`ArchiveScrub`), but no node serves it, so its damage is reported for the operator to mend. Reads go through the page cache, so rot beneath a cached page is seen only once that page has left it.
+`stream-archive/` is checked as well (`ArchiveScrub`), and at first its damage was only reported. After a review it is mended too: `ArchiveRepair` fetches the file from the other nodes' archives or logs, and `ArchiveRebuild` takes the copy only if it ends in the digest that the next file starts from. So the newest file waits until it has a successor, and a hole of more than about three files, which is history that the node never had or that was taken away, is only reported. Reads go through the page cache, so rot beneath a cached page is seen only once that page has left it.
 
 ## Test
-`ScrubTest` and `ArchiveFaultTest.aChunkThatNobodyReadsIsMendedBeforeTheOtherCopyIsLost`, which all failed before. There is no reproduction.
+`ScrubTest` and `ArchiveFaultTest.aChunkThatNobodyReadsIsMendedBeforeTheOtherCopyIsLost`, which all failed before, and `ArchiveRebuildTest`. There is no reproduction.
 
 ## Cost
-Up to 4 MB/s of reads for each of a node's stores, by default.
-
-## Still open
-Damage in `stream-archive/` is found and reported, but an operator must mend it from another node's archive. `ScrubTest.damageInTheArchiveIsMendedFromTheOther`
+Up to 4 MB/s of reads for each of a node's stores, by default. Nodes have a new question for each other's stream ports. A mended file's old bytes are kept beside it.

@@ -114,6 +114,15 @@ final class StreamArchive {
         move(segment, target);
     }
 
+    static Path freeNameAside(Path segment) {
+        for (int aside = 1; ; aside++) {
+            Path name = segment.resolveSibling(segment.getFileName() + ASIDE + aside);
+            if (!Files.exists(name)) {
+                return name;
+            }
+        }
+    }
+
     private static void move(Path segment, Path target) throws IOException {
         try {
             Files.move(segment, target, ATOMIC_MOVE);

@@ -67,7 +67,7 @@ public final class StreamLog implements AutoCloseable {
         return BlockRing.bytesFor(segmentBytes(node));
     }
 
-    private static long segmentBytes(Node node) {
+    public static long segmentBytes(Node node) {
         return node.cluster().bytes(Setting.SEGMENT_MB);
     }
 

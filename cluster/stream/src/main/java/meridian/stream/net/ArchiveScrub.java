@@ -1,5 +1,6 @@
 package meridian.stream.net;
 
+import meridian.platform.net.Network;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
@@ -8,29 +9,34 @@ import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 
 /**
- * Reads the stream's archive over and over, slowly, and reports where it is damaged or has a hole. No node serves its archive, so
- * mending it is left to the operator. For the server's thread; files are read in the background.
+ * Reads the stream's archive over and over, slowly, and has whatever is damaged or missing fetched again. For the server's thread;
+ * files are read in the background.
  */
-final class ArchiveScrub {
+final class ArchiveScrub implements AutoCloseable {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long END = Long.MAX_VALUE;
 
     private final Node node;
     private final Path directory;
     private final ScrubBudget budget;
+    private final ArchiveRepair repair;
     private final Block block = new Block();
     private long startedNanos;
     private long next = END;
+    /** The start of the damaged file that ends at {@code next}, or 0. */
+    private long toMend;
+
     private long damagedInThisPass;
     private volatile long damaged;
 
     /** While set, the fields belong to the background. */
     private volatile boolean reading;
 
-    ArchiveScrub(Node node, Path directory) {
+    ArchiveScrub(Node node, Network network, Path directory) {
         this.node = node;
         this.directory = directory;
         budget = new ScrubBudget(node);
+        repair = new ArchiveRepair(node, network, directory);
         startedNanos = node.clock().nanoTime();
         node.admin()
                 .gauge(
@@ -40,7 +46,13 @@ final class ArchiveScrub {
     }
 
     void poll(long nowNanos) {
-        if (reading || nowNanos - startedNanos < INTERVAL_NANOS) {
+        repair.poll(nowNanos);
+        if (reading || nowNanos - startedNanos < INTERVAL_NANOS || repair.isBusy()) {
+            return;
+        }
+        if (toMend != 0) {
+            repair.mend(toMend, next);
+            toMend = 0;
             return;
         }
         startedNanos = nowNanos;
@@ -58,7 +70,7 @@ final class ArchiveScrub {
     private void read() {
         try (SegmentReader files = new SegmentReader(directory)) {
             next = next == 0 ? files.segmentAfter(0) : next;
-            while (next != END && budget.hasAny(node.clock().nanoTime())) {
+            while (next != END && toMend == 0 && budget.hasAny(node.clock().nanoTime())) {
                 next = check(files, next);
             }
         }
@@ -77,6 +89,7 @@ final class ArchiveScrub {
         }
         if (result == SegmentReader.Result.DAMAGED) {
             damagedInThisPass++;
+            toMend = following == END ? 0 : first; // Only a later file can vouch for a copy.
             node.admin()
                     .event(
                             "stream_archive_damaged",
@@ -84,5 +97,10 @@ final class ArchiveScrub {
                             directory + " cannot be read from here to its next file");
         }
         return following;
+    }
+
+    @Override
+    public void close() {
+        repair.close();
     }
 }

@@ -23,11 +23,13 @@ final class Frames {
     static final byte STATUS = 4;
     /** From the server: subscription (4), then consecutive blocks, or their headers alone. */
     static final byte DATA = 5;
+    /** To the server: a number (8), which may be in its archive. The answer is one {@link #DATA} frame, perhaps empty. */
+    static final byte FETCH = 6;
 
     static final int STATUS_HEADER_BYTES = 34;
     static final int DATA_HEADER_BYTES = 5;
 
-    private static final int[] LEAST_BYTES = {1, 14, 21, 9, STATUS_HEADER_BYTES, DATA_HEADER_BYTES};
+    private static final int[] LEAST_BYTES = {1, 14, 21, 9, STATUS_HEADER_BYTES, DATA_HEADER_BYTES, 9};
 
     private final MutableDirectBuffer out = new ExpandableArrayBuffer();
 
@@ -48,6 +50,11 @@ final class Frames {
     void damage(Link link, long sequence) {
         out.putLong(1, sequence, LITTLE_ENDIAN);
         send(link, DAMAGE);
+    }
+
+    void fetch(Link link, long sequence) {
+        out.putLong(1, sequence, LITTLE_ENDIAN);
+        send(link, FETCH);
     }
 
     void status(Link link, long oldest, long last, long retainFrom, Standing standing) {

@@ -1,5 +1,6 @@
 package meridian.stream.net;
 
+import java.nio.file.Path;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ public final class StreamServer implements Duty {
         this.repair = new SegmentRepair(node, network, log);
         this.scrub = new SegmentScrub(node, log, repair);
         this.archiveScrub = log.archiveDirectory()
-                .map(archive -> new ArchiveScrub(node, archive))
+                .map(archive -> new ArchiveScrub(node, network, archive))
                 .orElse(null);
         this.historyBytesPerSecond = node.cluster().get(Setting.HISTORY_MB_PER_S) << 20;
         this.listener = network.listen(node.config().peerAddress(), Wire.PEER, new Clients());
@@ -87,6 +88,7 @@ public final class StreamServer implements Duty {
         for (int i = 0; i < subscribers.size(); i++) {
             Subscriber subscriber = subscribers.get(i);
             work += subscriber.sendData(nowNanos, frame, block, pace);
+            subscriber.sendFetched();
             subscriber.sendStatus(nowNanos, frames, standing);
             pacing |= subscriber.inHistory();
         }
@@ -111,13 +113,14 @@ public final class StreamServer implements Duty {
             subscriber.close();
         }
         scrub.close();
+        CloseHelper.quietClose(archiveScrub);
         repair.close();
     }
 
     private final class Clients implements LinkHandler {
         @Override
         public void onOpen(Link link) {
-            var history = new HistoryRead(log.directory(), node.background(), network::wakeUp);
+            HistoryRead history = readOf(log.directory());
             var subscriber = new Subscriber(
                     link, log, history, repair::suspect, node.clock().nanoTime());
             link.attach(subscriber);
@@ -132,8 +135,14 @@ public final class StreamServer implements Duty {
                 case Frames.SUBSCRIBE -> onSubscribe(link, in, offset);
                 case Frames.ATTEST -> onAttestation(link, in, offset);
                 case Frames.DAMAGE -> repair.suspect(in.getLong(offset + 1, LITTLE_ENDIAN));
+                case Frames.FETCH ->
+                    ((Subscriber) link.attachment()).fetch(in.getLong(offset + 1, LITTLE_ENDIAN), this::readOf);
                 default -> {}
             }
+        }
+
+        private HistoryRead readOf(Path directory) {
+            return new HistoryRead(directory, node.background(), network::wakeUp);
         }
 
         private void onAttestation(Link link, DirectBuffer in, int offset) {
@@ -162,6 +171,7 @@ public final class StreamServer implements Duty {
             if (link.attachment() instanceof Subscriber subscriber) {
                 subscribers.remove(subscriber);
                 subscriber.leaveHistory();
+                subscriber.endFetching();
             }
         }
     }

@@ -1,5 +1,7 @@
 package meridian.stream.net;
 
+import java.util.function.Function;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import meridian.platform.net.Link;
@@ -16,6 +18,8 @@ final class Subscriber {
     private final StreamLog log;
     private final HistoryRead history;
     private final LongConsumer onUnreadable;
+    private HistoryRead fetching;
+    private Path fetchingFrom;
     private Feed feed;
     private int subscription;
     private long nextSequence;
@@ -38,6 +42,34 @@ final class Subscriber {
         nextSequence = fromSequence;
         feed = newFeed;
         leaveHistory();
+    }
+
+    /** Ignored while the last answer is still being made, or waits for the socket. */
+    void fetch(long sequence, Function<Path, HistoryRead> reads) {
+        if ((fetching != null && fetching.isStarted()) || link.queuedBytes() >= MAX_QUEUED_BYTES) {
+            return;
+        }
+        Path directory =
+                sequence < log.oldestSequence() ? log.archiveDirectory().orElse(log.directory()) : log.directory();
+        if (!directory.equals(fetchingFrom)) {
+            endFetching();
+            fetchingFrom = directory;
+            fetching = reads.apply(directory);
+        }
+        fetching.start(0, Feed.BLOCKS, sequence);
+    }
+
+    void sendFetched() {
+        DataFrame fetched = fetching == null ? null : fetching.take();
+        if (fetched != null) {
+            fetched.sendTo(link);
+        }
+    }
+
+    void endFetching() {
+        if (fetching != null) {
+            fetching.releaseFile();
+        }
     }
 
     boolean inHistory() {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two keepers of the stream, which nobody reads. */
 class ScrubTest {
@@ -112,9 +111,6 @@ class ScrubTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K3: no node serves stream-archive, so only an operator can mend it",
-            withExceptions = AssertionError.class)
     void damageInTheArchiveIsMendedFromTheOther() throws IOException {
         Path archive = nodes.get(0).config().directory().resolve("stream-archive");
         Disks.flipBit(Disks.segmentsIn(archive).get(0), 500_000);
@@ -123,6 +119,60 @@ class ScrubTest {
 
         assertThatCode(() -> SegmentReader.replay(archive, 1, RECORDS, new History.Checker(1)))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void eachArchiveMendsTheOthersHolesAndKeepsWhatItReplaces() throws IOException {
+        archiveMore();
+        Path damaged = Disks.segmentsIn(archive(1)).get(0);
+        Disks.cutTo(damaged, 7_000);
+        byte[] old = Files.readAllBytes(damaged);
+        List<Path> first = Disks.segmentsIn(archive(0));
+        Files.delete(first.get(1));
+        long last = SegmentReader.replay(archive(1), firstOf(first.get(2)), RECORDS, new History.Checker(firstOf(first.get(2))));
+
+        runMinutes(31);
+
+        for (int node = 0; node < 2; node++) {
+            assertThat(SegmentReader.replay(archive(node), 1, RECORDS, new History.Checker(1))).isEqualTo(last);
+            assertThat(nodes.get(node).admin().number("stream_archive_damage")).isZero();
+        }
+        assertThat(Path.of(damaged + ".aside-1")).hasBinaryContent(old);
+    }
+
+    @Test
+    void anArchivedFileThatNobodyCanMendStaysAsItIsAndHidesNoOther() throws IOException {
+        archiveMore();
+        for (int node = 0; node < 2; node++) {
+            Disks.flipBit(Disks.segmentsIn(archive(node)).get(0), 500_000);
+        }
+        List<Path> files = Disks.segmentsIn(archive(0));
+        byte[] hopeless = Files.readAllBytes(files.get(0));
+        byte[] sound = Files.readAllBytes(files.get(1));
+        Disks.flipBit(files.get(1), 500_000);
+
+        runMinutes(21);
+
+        assertThat(files.get(0)).hasBinaryContent(hopeless);
+        assertThat(files.get(1)).hasBinaryContent(sound);
+        assertThat(nodes.get(0).admin().number("stream_archive_damage")).isOne();
+        assertThat(archive(0)).isDirectoryNotContaining("glob:**.partial");
+    }
+
+    private void archiveMore() {
+        for (StreamLog log : logs) {
+            History.extend(log, RECORDS + History.BLOCK_RECORDS, 150_000);
+            log.force();
+        }
+        runMinutes(1);
+    }
+
+    private static long firstOf(Path segment) {
+        return Long.parseLong(segment.getFileName().toString().replace(".stream", ""));
+    }
+
+    private Path archive(int node) {
+        return logs.get(node).archiveDirectory().orElseThrow();
     }
 
     private void runMinutes(long minutes) {

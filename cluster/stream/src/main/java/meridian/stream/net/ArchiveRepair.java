@@ -1,0 +1,174 @@
+package meridian.stream.net;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Node;
+import meridian.platform.disk.ScrubBudget;
+import meridian.platform.net.Network;
+import meridian.stream.log.ArchiveRebuild;
+import meridian.stream.log.StreamLog;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+
+/**
+ * Fetches one damaged stretch of the archive at a time from the other keepers of the stream, a frame at a time, and asks the next
+ * of them wherever one fails. For the server's thread; files are touched in the background.
+ */
+final class ArchiveRepair implements AutoCloseable {
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int MOST_SEGMENTS = 4;
+
+    private final Node node;
+    private final Network network;
+    private final Path directory;
+    private final ScrubBudget budget;
+    private final List<InetSocketAddress> peers;
+    private final Frames frames = new Frames();
+    private Peer peer;
+    private int turn;
+    private int failedInARow;
+    private boolean peerFailed;
+    private long firstSequence;
+    private ArchiveRebuild rebuild;
+
+    /** While set, the fields but {@code peer} belong to the background. */
+    private volatile boolean diskBusy;
+
+    ArchiveRepair(Node node, Network network, Path directory) {
+        this.node = node;
+        this.network = network;
+        this.directory = directory;
+        budget = new ScrubBudget(node);
+        peers = StreamReader.sourcesFor(node);
+    }
+
+    boolean isBusy() {
+        return diskBusy || rebuild != null;
+    }
+
+    /** Not while it is busy. Each attempt starts at another peer, in case one's copy is of another history. */
+    void mend(long first, long successorsFirst) {
+        close();
+        firstSequence = first;
+        failedInARow = 0;
+        peerFailed = false;
+        turn++;
+        long mostBytes = MOST_SEGMENTS * StreamLog.segmentBytes(node);
+        onDisk(() -> rebuild = new ArchiveRebuild(directory, first, successorsFirst, mostBytes));
+    }
+
+    void poll(long nowNanos) {
+        if (diskBusy) {
+            return;
+        }
+        if (rebuild == null) {
+            close();
+        } else if (failedInARow >= peers.size()) {
+            onDisk(() -> abandon("no peer sent it"));
+        } else if (peerFailed) {
+            close();
+            peerFailed = false;
+            failedInARow++;
+        } else {
+            if (peer == null) {
+                peer = new Peer(peers.get(Math.floorMod(turn + failedInARow, peers.size())), nowNanos);
+            }
+            peer.poll(nowNanos);
+        }
+    }
+
+    private void add(byte[] blocks) throws IOException {
+        peerFailed = !rebuild.add(blocks);
+        if (!peerFailed) {
+            turn += failedInARow;
+            failedInARow = 0;
+        }
+        if (rebuild.isComplete()) {
+            rebuild.install();
+            node.admin().event("stream_archive_repaired", firstSequence, "up to " + (rebuild.nextSequence() - 1));
+            discardRebuild();
+        }
+    }
+
+    private void abandon(String reason) {
+        node.admin().event("stream_archive_unrepaired", firstSequence, reason);
+        discardRebuild();
+    }
+
+    private void discardRebuild() {
+        CloseHelper.quietClose(rebuild);
+        rebuild = null;
+    }
+
+    private void onDisk(DiskWork work) {
+        diskBusy = true;
+        node.background().execute(() -> {
+            try {
+                work.perform();
+            } catch (IOException e) {
+                abandon(e.toString());
+            }
+            diskBusy = false;
+        });
+    }
+
+    @Override
+    public void close() {
+        if (peer != null) {
+            peer.close();
+            peer = null;
+        }
+    }
+
+    private final class Peer extends Connection {
+        private long waitingSinceNanos;
+        private boolean asked;
+        private byte[] answer;
+
+        Peer(InetSocketAddress address, long nowNanos) {
+            super(node.clock(), network, address);
+            waitingSinceNanos = nowNanos;
+        }
+
+        void poll(long nowNanos) {
+            keepOpen(nowNanos);
+            if (answer != null) {
+                byte[] blocks = answer;
+                answer = null;
+                asked = false;
+                budget.spend(blocks.length);
+                onDisk(() -> add(blocks));
+            } else if (isOpen() && !asked) {
+                asked = budget.hasAny(nowNanos);
+                waitingSinceNanos = nowNanos;
+                if (asked) {
+                    frames.fetch(link(), rebuild.nextSequence());
+                }
+            } else {
+                peerFailed = nowNanos - waitingSinceNanos > PATIENCE_NANOS;
+            }
+        }
+
+        @Override
+        protected void opened(long nowNanos) {}
+
+        @Override
+        protected void received(DirectBuffer frame, int offset, int length, long nowNanos) {
+            if (asked && Frames.typeOf(frame, offset, length) == Frames.DATA) {
+                answer = new byte[length - Frames.DATA_HEADER_BYTES];
+                frame.getBytes(offset + Frames.DATA_HEADER_BYTES, answer);
+            }
+        }
+
+        /** What it was asked stays unanswered, so that a peer which keeps hanging up runs out of time. */
+        @Override
+        protected void lost() {}
+    }
+
+    private interface DiskWork {
+        void perform() throws IOException;
+    }
+}
