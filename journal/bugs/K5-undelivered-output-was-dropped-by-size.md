@@ -30,4 +30,4 @@ be about traders who simply left. There is a new question from front ends to rep
 
 ## Still open
 Clients acknowledge nothing, so responses and reports that a client has left unread in its socket for 40 s, while it goes on sending heartbeats, count as delivered and go when the archive is full.
-Output is also never archived if its history is dropped while no snapshotter has run for five minutes (K20). `DeliveryReportTest.norDoesWhatAClientThatStillSendsHeartbeatsHasNotRead`
+Output is also never archived if a nearly full disk makes the witnesses drop its history while no snapshotter runs (K20). `DeliveryReportTest.norDoesWhatAClientThatStillSendsHeartbeatsHasNotRead`

@@ -1,10 +1,10 @@
 package meridian.stream.net;
 
-import meridian.platform.net.Network;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.disk.ScrubBudget;
+import meridian.platform.net.Network;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 

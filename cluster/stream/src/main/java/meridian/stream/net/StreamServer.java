@@ -1,8 +1,8 @@
 package meridian.stream.net;
 
-import java.nio.file.Path;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package meridian.stream.net;
 
-import java.util.function.Function;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import meridian.platform.net.Link;
 import meridian.stream.block.Block;

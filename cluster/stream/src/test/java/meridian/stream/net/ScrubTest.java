@@ -129,12 +129,14 @@ class ScrubTest {
         byte[] old = Files.readAllBytes(damaged);
         List<Path> first = Disks.segmentsIn(archive(0));
         Files.delete(first.get(1));
-        long last = SegmentReader.replay(archive(1), firstOf(first.get(2)), RECORDS, new History.Checker(firstOf(first.get(2))));
+        long last = SegmentReader.replay(
+                archive(1), firstOf(first.get(2)), RECORDS, new History.Checker(firstOf(first.get(2))));
 
         runMinutes(31);
 
         for (int node = 0; node < 2; node++) {
-            assertThat(SegmentReader.replay(archive(node), 1, RECORDS, new History.Checker(1))).isEqualTo(last);
+            assertThat(SegmentReader.replay(archive(node), 1, RECORDS, new History.Checker(1)))
+                    .isEqualTo(last);
             assertThat(nodes.get(node).admin().number("stream_archive_damage")).isZero();
         }
         assertThat(Path.of(damaged + ".aside-1")).hasBinaryContent(old);

@@ -22,9 +22,8 @@ final class PriceLevels {
     /** A quantity of 0 removes the level. */
     void set(long price, long quantity) {
         int index = Arrays.binarySearch(keys, best, end, sign * price);
-        sum -= index >= 0 ? Sums.of(keys[index], quantities[index]) : 0;
-        sum += quantity > 0 ? Sums.of(sign * price, quantity) : 0;
         if (index >= 0 && quantity > 0) {
+            sum += Sums.of(sign * price, quantity) - Sums.of(keys[index], quantities[index]);
             quantities[index] = quantity;
         } else if (index >= 0) {
             remove(index);
@@ -52,6 +51,7 @@ final class PriceLevels {
     }
 
     private void remove(int index) {
+        sum -= Sums.of(keys[index], quantities[index]);
         if (index - best < end - index) {
             shift(best++, index, 1);
         } else {
@@ -71,6 +71,7 @@ final class PriceLevels {
         }
         keys[best + rank] = key;
         quantities[best + rank] = quantity;
+        sum += Sums.of(key, quantity);
     }
 
     private void shift(int from, int to, int by) {
