@@ -16,8 +16,8 @@ An old disk looks healthy from inside, so every start needed peers to vouch for 
 
 ## Test
 
-`SameBootTest`, whose first case is the bug; without the memory the same steps wait, as its second shows. `RandomFaultsTest` also runs on one boot. Both Spin models have the new restart. They hold, and fail if the disk is not compared, the term is not kept, or a new life is begun. The reproduction says that trading resumes.
+`SameBootTest`, whose first case is the bug; it fails if the memory is not used. A review added `TwinOnOneBootTest`, in which another process has stood in for the member meanwhile. `RandomFaultsTest` also runs on one boot. Both Spin models have the new restart. They hold, and fail if the disk is not compared, the term is not kept, or a new life is begun. The reproduction says that trading resumes.
 
 ## Cost
 
-One store to memory for each fsync, a page of `/dev/shm`, and a small file written at each start of any sequencer. A virtual machine that is rolled back together with its memory was not noticed before unless its process restarted, and now is not noticed then either.
+One store to memory for each fsync, a page of `/dev/shm`, and a small file written at each start of any sequencer. A virtual machine that is rolled back together with its memory was not noticed before unless its process restarted, and now is not noticed then either. The review found one more way round the seal, and no other: a backup of a running member that copies the log before it is cut back and `seal` after, and is restored on the same boot before the log has grown past that copy.

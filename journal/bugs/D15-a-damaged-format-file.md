@@ -16,7 +16,7 @@ A file that holds no number is damage. Nothing then says which release wrote the
 
 ## Test
 
-`DataFormatTest`, whose first call is the one that refused. The reproduction says that the node comes back by itself.
+`DataFormatTest`, whose first call is the one that refused, and which fails without the fix. The reproduction says that the node comes back by itself.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Only a majority that agrees moves venue time, and by at most 10 s at a step. A l
 
 ## Test
 
-Four cases in `VenueClockTest`, and `FailoverTest.aMisledMajorityMovesVenueTimeOnlyAtAnOperatorsWord`. That one and the case of no two clocks agreeing were seen to fail before; the others use what the fix added. Both reproductions say that the bugs are gone.
+Four cases in `VenueClockTest`, and `FailoverTest.aMisledMajorityMovesVenueTimeOnlyAtAnOperatorsWord`. That one and the case of no two clocks agreeing were seen to fail before. The others use what the fix added, and a review saw D5's fail when a restarted member keeps its own clock. Both reproductions say that the bugs are gone.
 
 ## Cost
 

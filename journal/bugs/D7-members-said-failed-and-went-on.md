@@ -14,6 +14,8 @@ The command made one request and took its timeout for a failure. Ratis refuses e
 
 The leader works in the background and answers within 20 s with what it waits for. The command asks again, at the next leader if need be, and fails only on a refusal, or says that the result is not known if nobody leads. When Ratis would refuse a handover, the leader asks its successor to stand directly.
 
+A review found that a busy leader waited for ever for a newcomer that had died, and refused any other change meanwhile, since Ratis looks at a silent newcomer only when it is idle. It is now made to look, and gives up after 10 s. `MemberChangeTest.aBusyLeaderGivesUpOnANewcomerThatDiesWhileCatchingUp` failed before.
+
 ## Test
 
 `MemberChangeTest.aSlowNewcomerIsReportedAsSuchAndDoesNotPinTheLead`, which failed before. The reproduction says that the bug is gone.

@@ -21,3 +21,7 @@ A restart of the process alone no longer waits (D14). After a reboot a fourth pa
 ## Cost
 
 None.
+
+## Still open
+
+With one sequencer of three dead, rebooting the machine of another stops trading until the dead one returns or an operator acts, because nobody else can show that the rebooted disk is not an old one. Nothing is lost, and five sequencers do not have the problem with one dead (`NoSpareTest.aMachineRebootsWhileAnotherIsDead`).

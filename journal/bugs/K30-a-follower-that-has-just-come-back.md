@@ -21,3 +21,7 @@ None. Letting it acknowledge new entries across a gap would leave the gap's orde
 ## Cost
 
 None.
+
+## Still open
+
+If the leader of three sequencers dies while a follower that was away is still catching up, orders wait until it has, about a second for each minute that it was away (`NoSpareTest.theLeaderDiesJustAsAFollowerComesBack`).

@@ -18,7 +18,7 @@ Before a review found the cause, the slow lane was made to end by itself if it s
 
 ## Test
 
-The sequencer's `SilentNameServerTest`, which without the fix hangs in that look-up. `SlowLaneTest` has the other two cases.
+The sequencer's `SilentNameServerTest`, which without the fix hangs in that look-up. `SlowLaneTest` has the other two cases, and each fails without its part.
 
 ## Cost
 

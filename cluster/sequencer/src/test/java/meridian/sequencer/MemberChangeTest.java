@@ -161,6 +161,29 @@ class MemberChangeTest {
         }
     }
 
+    @Test
+    void aBusyLeaderGivesUpOnANewcomerThatDiesWhileCatchingUp() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 4)) {
+            String newcomer = removeAndWipeAFollower(cluster);
+            List<String> all = cluster.names();
+            cluster.traders().forEach(Trader::keepSendingFew);
+            cluster.stall(newcomer, 180_000);
+            Future<Map<?, ?>> answer = cluster.askForMembers(cluster.leader(), all);
+            cluster.await("it to be fed", () -> answer.isDone() || cluster.gauge(newcomer, "raft_unsynced") > 0);
+
+            cluster.crash(newcomer);
+
+            assertThatThrownBy(() -> {
+                        for (int request = 0; request < 3; request++) {
+                            ask(cluster, all);
+                        }
+                    })
+                    .hasMessageContaining(newcomer);
+            cluster.changeMembers(cluster.names());
+            cluster.stopAndCheckStreams();
+        }
+    }
+
     private static void ask(Cluster cluster, List<String> members) throws Exception {
         cluster.post(cluster.leader(), "/admin/members", Map.of("set", String.join(",", members)));
     }

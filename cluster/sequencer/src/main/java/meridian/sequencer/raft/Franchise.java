@@ -30,11 +30,14 @@ final class Franchise {
         this.division = division;
     }
 
+    /** Under Ratis's lock, or its timer could run out before elections are paused, and shut the server down. */
     void onOpened() throws IOException {
-        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
-            RatisInternals.startAsFollower(division);
+        synchronized (division) {
+            if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+                RatisInternals.startAsFollower(division);
+            }
+            review();
         }
-        review();
     }
 
     /** After each append, which may have brought other members or taken them back. For one thread at a time. */
@@ -47,8 +50,20 @@ final class Franchise {
                             ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), group, 0)
                             : LeaderElectionManagementRequest.newResume(clientId, server.getId(), group, 0));
             stands = !stands;
+            if (stands) {
+                endIdleCandidacy();
+            }
         }
         reviewed = members;
+    }
+
+    /** While elections are paused Ratis still becomes a candidate, one that asks nobody and has no timer to try again. */
+    private void endIdleCandidacy() {
+        synchronized (division) {
+            if (division.getInfo().isCandidate()) {
+                RatisInternals.follow(division, division.getInfo().getCurrentTerm(), "admitted");
+            }
+        }
     }
 
     /**

@@ -114,9 +114,14 @@ final class RatisInternals {
     /** What Ratis does to grant a vote in a term later than its own. The caller holds the division's lock. */
     static void grantVote(RaftServer.Division division, RaftPeerId candidate, long term) {
         Object state = read(STATE, division);
-        call(FOLLOW, division, term, false, "candidate:" + candidate);
+        follow(division, term, "candidate:" + candidate);
         call(GRANT_VOTE, state, candidate);
         call(SAVE_VOTE, state);
+    }
+
+    /** The caller holds the division's lock. */
+    static void follow(RaftServer.Division division, long term, String reason) {
+        call(FOLLOW, division, term, false, reason);
     }
 
     private static void call(Method method, Object owner, Object... arguments) {

@@ -75,6 +75,7 @@ final class Replicator extends LogAppenderBase {
     private long answeredCall;
     private long staleUpToCall;
     private long heartbeatDueNanos;
+    private long reviewedNanos;
     private CompletableFuture<List<LogEntryProto>> fetch;
     private byte[] frameBytes = {};
 
@@ -90,6 +91,7 @@ final class Replicator extends LogAppenderBase {
         this.peers = peers;
         peer = peers.find(Protos.nodeId(follower.getId()));
         this.node = node;
+        reviewedNanos = node.clock().nanoTime();
         term = division.getInfo().getCurrentTerm();
         heartbeatNanos = node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000 / 8;
         // Ratis echoes its call ID, which so tells our answers from those to an earlier term on the same link.
@@ -114,6 +116,7 @@ final class Replicator extends LogAppenderBase {
 
     int doWork(long nowNanos) {
         dismissIfRemoved();
+        reviewSilentNewcomer(nowNanos);
         Link open = peer.map(Peer::link).orElse(null);
         if (open == null) {
             return 0;
@@ -149,6 +152,17 @@ final class Replicator extends LogAppenderBase {
                     getLeaderState().restart(this); // With no such member, Ratis only stops it.
                 }
             }
+        }
+    }
+
+    /** Ratis looks at a newcomer when it answers or the leader is idle, so a busy one would wait for a dead one for ever. */
+    private void reviewSilentNewcomer(long nowNanos) {
+        if (nowNanos - reviewedNanos < heartbeatNanos) {
+            return;
+        }
+        reviewedNanos = nowNanos;
+        if (isRunning() && isAway() && getLeaderState().isFollowerBootstrapping(getFollower())) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
 
@@ -335,7 +349,11 @@ final class Replicator extends LogAppenderBase {
 
     /** The log from here on is of use to the follower, as long as it answers. From any thread. */
     long oldestWantedIndex() {
-        return getFollower().getLastRpcResponseTime().elapsedTimeMs() < AWAY_MILLIS ? reachedIndex : Long.MAX_VALUE;
+        return isAway() ? Long.MAX_VALUE : reachedIndex;
+    }
+
+    private boolean isAway() {
+        return getFollower().getLastRpcResponseTime().elapsedTimeMs() >= AWAY_MILLIS;
     }
 
     boolean isStopped() {

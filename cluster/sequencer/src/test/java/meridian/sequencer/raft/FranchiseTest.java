@@ -1,0 +1,89 @@
+package meridian.sequencer.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Network;
+import meridian.platform.node.LiveNode;
+import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.Position;
+import meridian.sequencer.rejoin.RejoinGuard;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FranchiseTest {
+    private static final int SELF = 1;
+    private static final int LEADER = 2;
+
+    /** It is admitted as the only voter, so that to stand is to lead. */
+    @Test
+    void aNewcomerWhoseTimerRanOutJustAsItWasAdmittedStillStands(@TempDir Path directory) throws Exception {
+        ClusterConfig cluster =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
+        RaftGroupId group = RaftGroupId.randomId();
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
+                Network network = node.newNetwork();
+                RaftServer server = outsider(node, network, group)) {
+            server.start();
+            RaftServer.Division division = server.getDivision(group);
+            Franchise franchise = new Franchise(server, division);
+            franchise.onOpened();
+            server.appendEntries(admission(group));
+            await("its timer runs out", () -> division.getInfo().isCandidate());
+
+            franchise.review();
+
+            await("it leads", () -> division.getInfo().isLeader());
+        }
+    }
+
+    private static RaftServer outsider(LiveNode node, Network network, RaftGroupId group) throws Exception {
+        Transport transport = new Transport(
+                node, new Peers(node, network), new RejoinGuard(false), new DiskWatch(), new Replication());
+        return RaftServer.newBuilder()
+                .setServerId(Protos.peerId(SELF))
+                .setGroup(RaftGroup.valueOf(group))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.of(node, node.config().directory().resolve("raft")))
+                .setParameters(RatisPlugin.parametersFor(transport))
+                .setStateMachine(new Hooks(Position.NONE, () -> {}, () -> {}, failure -> {}))
+                .build();
+    }
+
+    private static AppendEntriesRequestProto admission(RaftGroupId group) {
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(
+                        Protos.envelope(RaftGroupMemberId.valueOf(Protos.peerId(LEADER), group), Protos.peerId(SELF)))
+                .setLeaderTerm(1)
+                .setLeaderCommit(-1)
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(1)
+                        .setIndex(0)
+                        .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                                .addPeers(Protos.peers(List.of(SELF)).get(0).getRaftPeerProto())))
+                .build();
+    }
+
+    private static void await(String what, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - startNanos).as(what).isLessThan(TimeUnit.SECONDS.toNanos(60));
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+}
