@@ -1,6 +1,6 @@
 # S5, K14: any node's key was good for every port and every ID, and could not be revoked
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -24,18 +24,35 @@ and a request needed only the session's epoch, which every desk hears.
 Sending senseless questions with a front end's key showed three more ways to end or fence a replica: a replay of a wild key, a replay from a risk replica, and a book read from a wild price. A query for a
 session that does not exist, and a body that is too short, would have been two more. All are now refused.
 
+A review found four more ways to misuse a key, which are now shut.
+
+- A ticket that was held back stayed good across a change of password, and with it a thief acted as an operator after the runbook had been followed. A ticket now also covers a mark of the credential.
+  The login carries that mark (`ProvenLogin`), and if it is no longer the session's, the core locks the session and logs it out at once.
+- A login with a good ticket and a payload that the core could not read raised the session's epoch in numbering alone. Nobody could ever log that session in again, whatever was then revoked or changed.
+  The leader now takes only a whole `ProvenLogin` that names the front end which wrote it.
+- A login that `put-back` returned to the sequence belonged to no front end, so any could use it. It now stays with the one that it names.
+- A node could tell the sequencers that it was present in any role, which is how they decide who should lead. Only its own roles now count.
+
 ## What a front end's key still allows
 
-It can act for whoever logs in through it, and a ticket that it holds back stays good until that session's next login, even across a change of password. It can guess passwords at the replicas, faster than a client may.
-A `clearing` front end is sent every firm's reports, and can use up any firm's FIX numbers. It can cost the venue time: nothing limits its links, batches or open questions. A replica's, relay's or sequencer's key is trusted further, as docs/deploying.md lists.
+It can act for whoever logs in through it. It is sent that session's responses until the next login elsewhere, even after a change of password. It can guess passwords at the replicas, faster than a client may.
+A limit there would let any stranger keep a session's owner out, since honest front ends pass strangers' guesses on (see F12).
+A `clearing` front end is sent every firm's reports, can use up any firm's FIX numbers, and can tell the archives that a firm has had its reports, so that they go first when space is short.
+Every replica must send a front end the same messages, so a cure needs each firm's logon in the sequence. That has not been built.
+Any front end can cost the venue time: nothing limits its links, batches or open questions, and with many links it can have the lead moved. A replica's, relay's or sequencer's key is trusted further, as docs/deploying.md lists.
 
 ## Test
 
-`StolenKeyTest`, and `KeyChangeTest` for revocation. `S5-front-end-key-rules-the-venue` says gone.
+`StolenKeyTest`, `StolenTicketTest`, `InputRightsTest`, `NumberingTest.aLoginThatIsPutBackStaysWithItsFrontEnd`, and `KeyChangeTest` for revocation. `S5-front-end-key-rules-the-venue` says gone.
 
 `TlsTest.eachPortCanHaveItsOwnAddressWhichTheNodesKeyThenNames` called with the key of a node that its cluster file lacked. That node is now in the file.
 
 ## Cost
 
-Raft entries have format 3, and a login's verdict is 8 bytes longer. With keys the leader copies and walks each batch once more, and each login costs two HMACs; neither was measured.
+Raft entries have format 3, and a login's verdict is 16 bytes longer. With keys a login's record is 8 bytes longer. With keys the leader copies and walks each batch once more, and each login costs two HMACs; neither was measured.
 Sequencers and gateway replicas need a file `NAME.tickets`. A node that is new to the cluster file is refused until the others have been restarted or readdressed. `replay` needs a replica's key.
+
+## Still open
+
+A stolen `clearing` front end's key reads every firm's reports without a password, and any front end's key can guess passwords at the replicas with no limit:
+`StolenTicketTest.aClearingFrontEndReadsOnlyTheFirmsThatLoggedOnThroughIt` and `StolenTicketTest.aReplicaDoesNotAnswerGuessesWithoutEnd`.

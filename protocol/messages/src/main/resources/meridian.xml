@@ -327,6 +327,13 @@
     <field name="requestedBy" id="2" type="OperatorName"/>
     <field name="action" id="3" type="ActionText"/>
   </sbe:message>
+  <!-- The login of a cluster with keys. It begins as a Login does. -->
+  <sbe:message name="ProvenLogin" id="68">
+    <field name="gatewayId" id="1" type="int16"/>
+    <field name="gatewayIncarnation" id="2" type="int32"/>
+    <field name="token" id="3" type="int64"/>
+    <field name="passwordMark" id="4" type="int64"/>
+  </sbe:message>
 
   <!-- Responses. The client order ID is set on the one response that is a request's outcome, and is 0 on all others. -->
   <sbe:message name="LoggedIn" id="100">

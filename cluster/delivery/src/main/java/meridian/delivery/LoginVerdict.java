@@ -12,6 +12,7 @@ import org.agrona.MutableDirectBuffer;
  * @param current whether the replica was close behind the sequence; if not, a refusal may be out of date
  * @param holder the {@code gatewayId} of the session's order-entry login, or 0 if it is logged out
  * @param ticket lets the front end that asked replace this epoch, if the claim is admitted
+ * @param passwordMark of the credential that admitted it, or 0
  */
 public record LoginVerdict(
         Access access,
@@ -22,8 +23,9 @@ public record LoginVerdict(
         int holder,
         long lastResponse,
         long ticket,
+        long passwordMark,
         int ordersPerSecond) {
-    public static final int BYTES = 36;
+    public static final int BYTES = 44;
 
     private static final int CURRENT = 1;
     private static final int KIND = 2;
@@ -33,6 +35,7 @@ public record LoginVerdict(
     private static final int LAST_RESPONSE = 16;
     private static final int TICKET = 24;
     private static final int ORDERS_PER_SECOND = 32;
+    private static final int PASSWORD_MARK = 36;
 
     public enum Access {
         ADMITTED,
@@ -41,7 +44,7 @@ public record LoginVerdict(
     }
 
     public static LoginVerdict refusal(Access access, boolean current) {
-        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE, 0);
+        return new LoginVerdict(access, current, SessionKind.NULL_VAL, 0, 0, 0, 0, LoginTickets.NONE, 0, 0);
     }
 
     public boolean admits() {
@@ -58,6 +61,7 @@ public record LoginVerdict(
                 bytes.getInt(offset + HOLDER),
                 bytes.getLong(offset + LAST_RESPONSE),
                 bytes.getLong(offset + TICKET),
+                bytes.getLong(offset + PASSWORD_MARK),
                 bytes.getInt(offset + ORDERS_PER_SECOND));
     }
 
@@ -70,6 +74,7 @@ public record LoginVerdict(
         bytes.putInt(offset + HOLDER, holder);
         bytes.putLong(offset + LAST_RESPONSE, lastResponse);
         bytes.putLong(offset + TICKET, ticket);
+        bytes.putLong(offset + PASSWORD_MARK, passwordMark);
         bytes.putInt(offset + ORDERS_PER_SECOND, ordersPerSecond);
     }
 }

@@ -12,7 +12,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * A gateway replica's word to the leading sequencer that a front end has shown it a session's password. Both hold a secret
- * that front ends lack. A ticket names the epoch that its login replaces, so it is good once. Any thread may use this.
+ * that front ends lack. A ticket names the epoch that its login replaces, so it is good once, and the
+ * mark of the password, so that the core can tell if that has been changed since. Any thread may use this.
  */
 public final class LoginTickets {
     /** No ticket is ever this. */
@@ -46,20 +47,23 @@ public final class LoginTickets {
         return new LoginTickets(lines.stream().map(LoginTickets::keyedWith).toList());
     }
 
-    public long issue(int frontEndId, int sessionId, int replacedEpoch) {
-        return secrets.isEmpty() ? 1 : ticket(secrets.get(0), frontEndId, sessionId, replacedEpoch);
+    public long issue(int frontEndId, int sessionId, int replacedEpoch, long passwordMark) {
+        return secrets.isEmpty() ? 1 : ticket(secrets.get(0), frontEndId, sessionId, replacedEpoch, passwordMark);
     }
 
-    public boolean honours(long ticket, int frontEndId, int sessionId, int replacedEpoch) {
+    public boolean honours(long ticket, int frontEndId, int sessionId, int replacedEpoch, long passwordMark) {
         return secrets.isEmpty()
-                || secrets.stream().anyMatch(secret -> ticket(secret, frontEndId, sessionId, replacedEpoch) == ticket);
+                || secrets.stream()
+                        .anyMatch(
+                                secret -> ticket(secret, frontEndId, sessionId, replacedEpoch, passwordMark) == ticket);
     }
 
-    private static long ticket(Mac secret, int frontEndId, int sessionId, int replacedEpoch) {
-        byte[] claim = ByteBuffer.allocate(3 * Integer.BYTES)
+    private static long ticket(Mac secret, int frontEndId, int sessionId, int replacedEpoch, long passwordMark) {
+        byte[] claim = ByteBuffer.allocate(3 * Integer.BYTES + Long.BYTES)
                 .putInt(frontEndId)
                 .putInt(sessionId)
                 .putInt(replacedEpoch)
+                .putLong(passwordMark)
                 .array();
         synchronized (secret) {
             return ByteBuffer.wrap(secret.doFinal(claim)).getLong() | 1;

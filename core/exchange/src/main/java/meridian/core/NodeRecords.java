@@ -11,6 +11,7 @@ import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.SnapshotMarkerDecoder;
 
@@ -22,6 +23,7 @@ final class NodeRecords {
     private final Liquidations liquidations;
     private final ClearingReports clearing;
     private final LoginDecoder login;
+    private final ProvenLoginDecoder proven;
     private final GenesisDecoder genesis;
     private final NodeAliveDecoder alive;
     private final FenceDecoder fence;
@@ -36,6 +38,7 @@ final class NodeRecords {
         this.liquidations = liquidations;
         this.clearing = clearing;
         login = input.bind(new LoginDecoder()::wrap);
+        proven = input.bind(new ProvenLoginDecoder()::wrap);
         genesis = input.bind(new GenesisDecoder()::wrap);
         alive = input.bind(new NodeAliveDecoder()::wrap);
         fence = input.bind(new FenceDecoder()::wrap);
@@ -46,7 +49,9 @@ final class NodeRecords {
 
     void onLogin(int session) {
         if (input.isWhole(LoginDecoder.TEMPLATE_ID, LoginDecoder.BLOCK_LENGTH)) {
-            admin.members().onLogin(session, login);
+            admin.members().onLogin(session, login, true);
+        } else if (input.isWhole(ProvenLoginDecoder.TEMPLATE_ID, ProvenLoginDecoder.BLOCK_LENGTH)) {
+            admin.members().onLogin(session, login, admin.members().hasPassword(session, proven.passwordMark()));
         }
     }
 

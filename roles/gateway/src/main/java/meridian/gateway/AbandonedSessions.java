@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
-import meridian.delivery.orders.DeskAddress;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.protocol.DeskAddress;
 import meridian.replica.ReplicaContext;
 
 /**

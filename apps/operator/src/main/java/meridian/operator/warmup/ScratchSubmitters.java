@@ -6,9 +6,11 @@ import meridian.platform.Duty;
 import meridian.platform.LoginTickets;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
+import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.stream.ingress.SequencerClient;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -27,6 +29,8 @@ final class ScratchSubmitters implements Duty {
     private final long periodNanos;
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[64]);
 
+    private final UnsafeBuffer login =
+            new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH]);
     private long requests;
     private long submittedNanos;
 
@@ -37,6 +41,9 @@ final class ScratchSubmitters implements Duty {
         Envelope.begin(new NodeAliveEncoder(), new MessageHeaderEncoder(), payload, 0)
                 .oldestRules((short) 1)
                 .newestRules((short) 255);
+        Envelope.begin(new ProvenLoginEncoder(), new MessageHeaderEncoder(), login, 0)
+                .gatewayId((short) nodeId)
+                .token(DeskAddress.token(0, nodeId, 0));
         periodNanos = period.toNanos();
         submittedNanos = node.clock().nanoTime();
         submitters = Stream.generate(() -> new SequencerClient(node, network))
@@ -73,7 +80,8 @@ final class ScratchSubmitters implements Duty {
         int length = payload.capacity() - session % (payload.capacity() / 2);
         if (earlier % REQUESTS_PER_LOGIN == 0) {
             submitter.logout(session, epoch - 1);
-            submitter.login(session, epoch - 1, tickets.issue(nodeId, session, epoch - 1), payload, 0, length);
+            submitter.login(
+                    session, epoch - 1, tickets.issue(nodeId, session, epoch - 1, 0), login, 0, login.capacity());
         }
         submitter.request(session, epoch, earlier + 1, payload, 0, length);
         if (requests % REQUESTS_PER_RESEND == 0) {

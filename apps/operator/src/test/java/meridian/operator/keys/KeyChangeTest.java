@@ -11,9 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.OperatorClient;
 import meridian.client.Order;
+import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
@@ -66,6 +70,39 @@ class KeyChangeTest {
                 trade(venue);
                 assertThatThrownBy(() -> oldOperator.action(venue.config("frontend-1"), "drain", Map.of()))
                         .isInstanceOf(IOException.class);
+            }
+            venue.assertNobodyHaltedOrWasFenced();
+        }
+    }
+
+    /** The nodes take each step at different times, as when keys are copied by hand. */
+    @Test
+    void aSessionsRequestsAreCarriedOutOnceAndInOrderWhileTheAuthoritiesAreReplaced() throws Exception {
+        try (KeyedVenue venue = new KeyedVenue(directory)) {
+            step(venue, () -> KeyMaker.addAuthorities(venue.config));
+            List<CompletableFuture<Response.Done>> requests = new ArrayList<>();
+            try (OperatorClient operator = venue.as(1).operator();
+                    Thief ofTheOldAuthority = new Thief(
+                            venue.config, STOLEN, venue.config("sequencer-1").serviceAddress())) {
+                Runnable request = () -> requests.add(operator.blockAccount(ALICE, false));
+                for (Runnable change : List.<Runnable>of(
+                        () -> KeyMaker.makeMissing(venue.config, List.of()),
+                        () -> KeyMaker.retireOldAuthorities(venue.config))) {
+                    change.run();
+                    for (LiveNode node : venue.nodes()) {
+                        request.run();
+                        node.readKeysAgain();
+                        request.run();
+                    }
+                }
+                assertThat(ofTheOldAuthority.isHungUpOnDuring(request)).isTrue();
+                request.run();
+
+                assertThat(requests.stream()
+                                .map(each -> Venue.outcome(each).sequence())
+                                .toList())
+                        .isSorted()
+                        .doesNotHaveDuplicates();
             }
             venue.assertNobodyHaltedOrWasFenced();
         }

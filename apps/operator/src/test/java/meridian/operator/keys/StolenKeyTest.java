@@ -4,75 +4,31 @@ import static meridian.operator.keys.KeyedVenue.STOLEN;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import meridian.client.OperatorClient;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
 import meridian.delivery.topics.BookRange;
-import meridian.operator.cluster.Cluster;
-import meridian.operator.history.Past;
-import meridian.operator.venue.Passwords;
 import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
-import meridian.protocol.sbe.LoginEncoder;
-import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeActionEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.stream.ingress.Batch;
-import meridian.stream.ingress.IngressFrames;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What somebody can do who has taken over a front end, and has been shown no password, or one trader's. */
-@Timeout(120)
-class StolenKeyTest {
-    private static final int OPERATOR = Passwords.FIRST_OPERATOR;
-    private static final int FRAME_BODY = 32;
-    private static final int HELLO = 0;
-    private static final int QUESTION = 2;
-    private static final int ANSWER = 6;
-
-    private static KeyedVenue venue;
-    private static long batches;
-
-    @BeforeAll
-    static void open(@TempDir Path directory) throws IOException {
-        venue = new KeyedVenue(directory);
-    }
-
-    @AfterEach
-    void theVenueIsUnharmed() {
-        venue.as(OPERATOR).request(operator -> operator.blockAccount(ALICE, false));
-        venue.assertNobodyHaltedOrWasFenced();
-    }
-
-    @AfterAll
-    static void close() {
-        venue.close();
-    }
-
+class StolenKeyTest extends Burglary {
     @Test
     void aFrontEndReachesNeitherTheStreamNorSnapshotsNorTheArchiveNorRaft() {
         for (InetSocketAddress port : List.of(
@@ -126,7 +82,7 @@ class StolenKeyTest {
         assertThat(submit(STOLEN, own, batch -> batch.releaseHistoryBefore(2))).isFalse();
         assertThat(submit(STOLEN, own, batch -> batch.add(RecordKind.LOGOUT, ALICE, 1, 0, note, 0, 0)))
                 .isFalse();
-        assertThat(submit("relay-1", venue.config("relay-1").id(), batch -> login(batch, OPERATOR, 0, 0)))
+        assertThat(submit("relay-1", venue.config("relay-1").id(), batch -> login(batch, OPERATOR, 0, 0, 0)))
                 .isFalse();
     }
 
@@ -138,10 +94,10 @@ class StolenKeyTest {
 
         List<String> sequenced = sessionsRecordsAfter(batch -> {
             for (long ticket : new long[] {0, 1, wrong.ticket(), anothers.ticket(), alices.ticket()}) {
-                login(batch, OPERATOR, anothers.epoch(), ticket);
+                login(batch, OPERATOR, anothers.epoch(), ticket, anothers.passwordMark());
             }
-            login(batch, ALICE, alices.epoch(), alices.ticket());
-            login(batch, ALICE, alices.epoch() + 1, alices.ticket());
+            login(batch, ALICE, alices.epoch(), alices.ticket(), alices.passwordMark());
+            login(batch, ALICE, alices.epoch() + 1, alices.ticket(), alices.passwordMark());
         });
 
         assertThat(sequenced).containsExactly("LOGIN " + ALICE);
@@ -239,116 +195,5 @@ class StolenKeyTest {
                 ask(replica.serviceAddress(NodeRole.MARKETDATA), Question.REPLAY, replay);
             }
         }
-    }
-
-    private static void ask(InetSocketAddress port, int topic, DirectBuffer body) {
-        try (Thief thief = greet(STOLEN, port)) {
-            send(thief, QUESTION, 1, topic, body);
-            awaitAnswer(thief, 1);
-        }
-    }
-
-    private static void assertIsShut(String keyOf, InetSocketAddress port) {
-        try (Thief thief = new Thief(venue.config, keyOf, port)) {
-            assertThat(thief.isHungUpOn()).as(keyOf + " at " + port).isTrue();
-            assertThat(thief.nextFrame()).isNull();
-        }
-    }
-
-    /** What a batch from the stolen front end adds to the sequence, up to a note that it ends with. */
-    private static List<String> sessionsRecordsAfter(Consumer<Batch> inputs) {
-        int own = venue.config(STOLEN).id();
-        DirectBuffer note = message(new NodeActionEncoder(), any -> {});
-        List<String> records = new ArrayList<>();
-        try (Past past = new Past(new Cluster(venue.config))) {
-            long from = (Long) venue.node("sequencer-1").admin().status().get("sequence") + 1;
-            assertThat(submit(STOLEN, own, batch -> {
-                        service(batch, own, note);
-                        inputs.accept(batch);
-                        service(batch, own, note);
-                    }))
-                    .isTrue();
-            int[] notes = {0};
-            past.readWhile(
-                    from,
-                    Long.MAX_VALUE,
-                    () -> notes[0] < 2,
-                    (sequence, time, kind, writer, payload, offset, length) -> {
-                        if (kind == RecordKind.SERVICE && writer == own) {
-                            notes[0]++;
-                        } else if (notes[0] == 1) {
-                            records.add(kind + " " + writer);
-                        }
-                    });
-        }
-        return records;
-    }
-
-    /** Returns whether the leader committed the batch, or else hung up. */
-    private static boolean submit(String keyOf, long claimedNodeId, Consumer<Batch> inputs) {
-        Batch batch = new Batch();
-        batch.begin(claimedNodeId << 54 | ++batches, 1);
-        inputs.accept(batch);
-        try (Thief thief =
-                new Thief(venue.config, keyOf, venue.config("sequencer-1").serviceAddress())) {
-            thief.send(thief.nextFrame(), Long.BYTES);
-            thief.send(batch.bytes(), batch.length());
-            for (DirectBuffer status; (status = thief.nextFrame()) != null; ) {
-                if (IngressFrames.committedBatch(status, 0) == 1) {
-                    return true;
-                }
-            }
-            return false;
-        }
-    }
-
-    private static void service(Batch batch, int writerId, DirectBuffer message) {
-        batch.add(RecordKind.SERVICE, writerId, 0, 0, message, 0, message.capacity());
-    }
-
-    private static void login(Batch batch, int sessionId, int replacedEpoch, long ticket) {
-        DirectBuffer login = message(new LoginEncoder(), any -> {});
-        batch.add(RecordKind.LOGIN, sessionId, replacedEpoch, ticket, login, 0, login.capacity());
-    }
-
-    private static <E extends MessageEncoderFlyweight> DirectBuffer message(E encoder, Consumer<E> fields) {
-        UnsafeBuffer bytes = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + encoder.sbeBlockLength()]);
-        fields.accept(Envelope.begin(encoder, new MessageHeaderEncoder(), bytes, 0));
-        return bytes;
-    }
-
-    private static LoginVerdict verdict(String keyOf, int sessionId, String password) {
-        try (Thief thief = greet(keyOf, venue.config("matching-1").serviceAddress(NodeRole.GATEWAY))) {
-            send(thief, QUESTION, 1, Question.LOGIN, new LoginClaim(sessionId, password).encode());
-            return LoginVerdict.decode(awaitAnswer(thief, 1), FRAME_BODY);
-        }
-    }
-
-    private static Thief greet(String keyOf, InetSocketAddress port) {
-        Thief thief = new Thief(venue.config, keyOf, port);
-        send(thief, HELLO, venue.config(keyOf).id(), 0, new UnsafeBuffer(new byte[0]));
-        return thief;
-    }
-
-    /** Null if the replica hangs up first. */
-    private static DirectBuffer awaitAnswer(Thief thief, long id) {
-        DirectBuffer frame;
-        do {
-            frame = thief.nextFrame();
-        } while (frame != null && (frame.getInt(4) != ANSWER || frame.getLong(8) != id));
-        return frame;
-    }
-
-    /** As {@code meridian.delivery.Frame} lays it out. */
-    private static void send(Thief thief, int kind, long first, int topic, DirectBuffer body) {
-        UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME_BODY + body.capacity()]);
-        frame.putInt(4, kind);
-        frame.putLong(8, first);
-        frame.putLong(24, topic);
-        frame.putBytes(FRAME_BODY, body, 0, body.capacity());
-        CRC32C crc = new CRC32C();
-        crc.update(frame.byteArray(), 4, frame.capacity() - 4);
-        frame.putInt(0, (int) crc.getValue());
-        thief.send(frame, frame.capacity());
     }
 }

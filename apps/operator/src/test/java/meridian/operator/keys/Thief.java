@@ -3,6 +3,7 @@ package meridian.operator.keys;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import meridian.platform.ClusterConfig;
 import meridian.platform.net.ClusterTls;
@@ -42,6 +43,14 @@ final class Thief implements LinkHandler, AutoCloseable {
 
     boolean isHungUpOn() {
         return pollUntil(() -> closed);
+    }
+
+    boolean isHungUpOnDuring(Runnable everyFewMillis) {
+        return pollUntil(() -> {
+            everyFewMillis.run();
+            LockSupport.parkNanos(20_000_000);
+            return closed;
+        });
     }
 
     private boolean pollUntil(BooleanSupplier condition) {

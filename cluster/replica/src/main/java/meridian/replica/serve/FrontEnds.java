@@ -14,6 +14,7 @@ import meridian.delivery.Replay;
 import meridian.platform.LoginTickets;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
+import meridian.protocol.PasswordMark;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.serve.PasswordChecks.Result;
@@ -90,6 +91,7 @@ public final class FrontEnds {
             return LoginVerdict.refusal(Access.WRONG_PASSWORD, replica.current());
         }
         Access access = !authentic ? Access.WRONG_PASSWORD : session.disabled() ? Access.DISABLED : Access.ADMITTED;
+        long mark = access == Access.ADMITTED ? PasswordMark.of(session.credential()) : 0;
         return new LoginVerdict(
                 access,
                 replica.current(),
@@ -99,8 +101,9 @@ public final class FrontEnds {
                 session.loggedIn() ? session.gatewayId() : 0,
                 found.lastResponse(),
                 access == Access.ADMITTED
-                        ? replica.node().tickets().issue(frontEndId, session.id(), session.epoch())
+                        ? replica.node().tickets().issue(frontEndId, session.id(), session.epoch(), mark)
                         : LoginTickets.NONE,
+                mark,
                 session.ordersPerSecond());
     }
 

@@ -6,14 +6,18 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
+import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.stream.ingress.Batch;
+import meridian.stream.ingress.IngressFrames;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -30,6 +34,8 @@ public final class InputRights implements LinkHandler {
     private final LinkHandler intake;
     private final UnsafeBuffer copy = new UnsafeBuffer(new byte[Batch.MAX_BYTES]);
     private final NodeAliveDecoder alive = new NodeAliveDecoder();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ProvenLoginDecoder proven = new ProvenLoginDecoder();
     private long nextReportNanos;
 
     public InputRights(Node node, LinkHandler intake) {
@@ -45,6 +51,13 @@ public final class InputRights implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        if (link.peerId() != Link.UNPROVEN && IngressFrames.isPresent(length)) {
+            // Who reaches a sequencer decides where the lead goes.
+            int roles = node.member(link.peerId()).map(IngressFrames::rolesOf).orElse(0);
+            copy.putInt(0, IngressFrames.roles(frame, offset) & roles);
+            intake.onFrame(link, copy, 0, length);
+            return;
+        }
         if (link.peerId() == Link.UNPROVEN || !Batch.isWellFormed(frame, offset, length)) {
             intake.onFrame(link, frame, offset, length);
             return;
@@ -72,7 +85,8 @@ public final class InputRights implements LinkHandler {
         for (int input = Batch.HEADER_BYTES; input < length; input = Batch.nextInput(copy, input)) {
             RecordKind kind = Batch.kind(copy, input);
             boolean permitted = switch (kind) {
-                case REQUEST, LOGIN -> takesOrders;
+                case REQUEST -> takesOrders;
+                case LOGIN -> takesOrders && isOwnLogin(writer, input);
                 case LOGOUT ->
                     writer.has(NodeRole.GATEWAY)
                             || (takesOrders && Batch.clientOrderId(copy, input) == Batch.ONLY_IF_HELD);
@@ -87,6 +101,28 @@ public final class InputRights implements LinkHandler {
             }
         }
         return true;
+    }
+
+    /**
+     * Numbering counts every login, and the core only those that it can read. One that it cannot would put their epochs out of
+     * step, and nobody could log that session in again.
+     */
+    private boolean isOwnLogin(NodeConfig writer, int input) {
+        if (Batch.payloadBytes(copy, input) != Envelope.HEADER_BYTES + ProvenLoginDecoder.BLOCK_LENGTH) {
+            return false;
+        }
+        header.wrap(copy, input + Batch.INPUT_HEADER_BYTES);
+        ProvenLoginDecoder login = loginAt(input);
+        return header.schemaId() == ProvenLoginDecoder.SCHEMA_ID
+                && header.templateId() == ProvenLoginDecoder.TEMPLATE_ID
+                && header.blockLength() == ProvenLoginDecoder.BLOCK_LENGTH
+                && DeskAddress.nodeId(login.gatewayId()) == writer.id()
+                && DeskAddress.inToken(login.token()) == login.gatewayId();
+    }
+
+    private ProvenLoginDecoder loginAt(int input) {
+        int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
+        return proven.wrap(copy, block, ProvenLoginDecoder.BLOCK_LENGTH, ProvenLoginDecoder.SCHEMA_VERSION);
     }
 
     private boolean maySay(NodeConfig writer, int input) {
@@ -118,7 +154,12 @@ public final class InputRights implements LinkHandler {
     private void checkTicket(NodeConfig writer, int login) {
         int sessionId = Batch.writerId(copy, login);
         if (!node.tickets()
-                .honours(Batch.clientOrderId(copy, login), writer.id(), sessionId, Batch.epoch(copy, login))) {
+                .honours(
+                        Batch.clientOrderId(copy, login),
+                        writer.id(),
+                        sessionId,
+                        Batch.epoch(copy, login),
+                        loginAt(login).passwordMark())) {
             Batch.voidLogin(copy, login);
             report(writer.name() + " logged session " + sessionId + " in without a good ticket");
         }

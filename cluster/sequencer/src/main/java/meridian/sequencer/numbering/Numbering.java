@@ -1,7 +1,11 @@
 package meridian.sequencer.numbering;
 
 import meridian.platform.LoginTickets;
+import meridian.protocol.DeskAddress;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.stream.block.Block;
 import meridian.stream.block.BlockBuilder;
 import meridian.stream.block.RecordCursor;
@@ -82,7 +86,8 @@ public final class Numbering {
         new RecordCursor()
                 .open(next, next.firstSequence())
                 .deliver(
-                        (number, time, kind, writerId, payload, offset, length) -> redo(kind, writerId),
+                        (number, time, kind, writerId, payload, offset, length) ->
+                                redo(kind, writerId, holderOf(payload, offset, length)),
                         Long.MAX_VALUE);
         sequence = next.lastSequence();
         digest = next.digest();
@@ -92,7 +97,18 @@ public final class Numbering {
         return true;
     }
 
-    private void redo(RecordKind kind, int sessionId) {
+    /** The leader has checked that a proven login names the node that wrote it. */
+    private static int holderOf(DirectBuffer login, int offset, int length) {
+        if (length != Envelope.HEADER_BYTES + ProvenLoginDecoder.BLOCK_LENGTH
+                || Envelope.templateId(login, offset) != ProvenLoginDecoder.TEMPLATE_ID) {
+            return ANY_NODE;
+        }
+        return DeskAddress.nodeId(new ProvenLoginDecoder()
+                .wrapAndApplyHeader(login, offset, new MessageHeaderDecoder())
+                .gatewayId());
+    }
+
+    private void redo(RecordKind kind, int sessionId, long holder) {
         if (kind == RecordKind.TICK || kind == RecordKind.SERVICE) {
             return;
         }
@@ -100,7 +116,8 @@ public final class Numbering {
         long epoch = (int) (sessions.first(row) >> 1);
         switch (kind) {
             case REQUEST -> sessions.set(row, sessions.first(row), sessions.second(row) + 1);
-            case LOGIN -> sessions.set(row, (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
+            case LOGIN ->
+                sessions.set(row, holder << HOLDER_SHIFT | (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
             default -> sessions.set(row, epoch << 1, sessions.second(row));
         }
     }

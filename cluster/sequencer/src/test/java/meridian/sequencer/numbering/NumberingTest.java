@@ -9,7 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.protocol.DeskAddress;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
 import meridian.stream.ingress.Batch;
@@ -120,6 +124,23 @@ class NumberingTest {
         apply(login(0));
         numbering.corrupt();
         assertThat(numbering.state().isIntact()).isFalse();
+    }
+
+    @Test
+    void aLoginThatIsPutBackStaysWithItsFrontEnd() {
+        UnsafeBuffer login = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH]);
+        new ProvenLoginEncoder()
+                .wrapAndApplyHeader(login, 0, new MessageHeaderEncoder())
+                .gatewayId((short) DeskAddress.of(5, 1));
+        Batch withTicket = batch(5L << 54, 1);
+        withTicket.add(LOGIN, ALICE, 0, 1, login, 0, login.capacity());
+        apply(false, 0, withTicket);
+        numbering = new Numbering(NumberingState.EMPTY);
+
+        assertThat(numbering.adopt(block)).isTrue();
+
+        assertThat(apply(false, 0, batch(6L << 54, 1, request(1, 1)))).isEmpty();
+        assertThat(apply(false, 0, batch(5L << 54, 2, request(1, 1)))).containsExactly("2 REQUEST 7 #1");
     }
 
     private static Input login(int replacedEpoch) {

@@ -1,5 +1,6 @@
 package meridian.stream.ingress;
 
+import meridian.platform.NodeConfig;
 import meridian.platform.net.Link;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -45,6 +46,10 @@ public final class IngressFrames {
     public void sendPresent(Link link, int roles) {
         frame.putInt(0, roles);
         link.send(frame, 0, PRESENT_BYTES);
+    }
+
+    public static int rolesOf(NodeConfig node) {
+        return node.roles().stream().mapToInt(role -> 1 << role.ordinal()).sum();
     }
 
     public static boolean isPresent(int length) {

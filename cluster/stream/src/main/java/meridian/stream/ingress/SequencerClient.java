@@ -66,9 +66,7 @@ public final class SequencerClient implements Ingress {
         clock = node.clock();
         nodeId = node.config().id();
         frontEnd = node.config().isFrontEnd();
-        roles = node.config().roles().stream()
-                .mapToInt(role -> 1 << role.ordinal())
-                .sum();
+        roles = IngressFrames.rolesOf(node.config());
         outbox = new Outbox((long) nodeId << Batch.SUBMITTER_NODE_SHIFT | submitterInNode);
         long nowNanos = clock.nanoTime();
         leaderHeardNanos = complainedNanos = nowNanos - PATIENCE_NANOS;

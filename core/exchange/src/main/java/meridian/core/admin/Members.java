@@ -13,6 +13,7 @@ import meridian.core.trading.MassCancels;
 import meridian.core.wire.Input;
 import meridian.core.wire.Responses;
 import meridian.protocol.Credential;
+import meridian.protocol.PasswordMark;
 import meridian.protocol.sbe.BlockAccountDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
@@ -166,14 +167,18 @@ public final class Members {
         return null;
     }
 
-    public void onLogin(int sessionId, LoginDecoder login) {
+    public boolean hasPassword(int sessionId, long mark) {
+        return session.find(sessionId) && PasswordMark.of(logins.credential(sessionId)) == mark;
+    }
+
+    public void onLogin(int sessionId, LoginDecoder login, boolean passwordStands) {
         if (session.find(sessionId)) {
             onLogout(sessionId);
             logins.logIn(sessionId, login.gatewayId(), login.gatewayIncarnation());
             responses.loggedIn(session, logins.epoch(sessionId), login.token());
-            session.setLocked(session.isDisabled());
+            session.setLocked(session.isDisabled() || !passwordStands);
             // The login has been numbered, so its epoch counts even if it raced with the operator.
-            if (session.isDisabled()) {
+            if (session.isLocked()) {
                 onLogout(sessionId);
             }
         }

@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.SplittableRandom;
+import meridian.delivery.LoginVerdict;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
+import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.protocol.soup.OrderEntry;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
@@ -44,6 +46,7 @@ final class Intake {
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final LoginEncoder login = new LoginEncoder();
+    private final ProvenLoginEncoder provenLogin = new ProvenLoginEncoder();
 
     private long nowNanos;
     private long venueOffsetNanos;
@@ -140,12 +143,18 @@ final class Intake {
         inFlight--;
     }
 
-    void login(int sessionId, int replacedEpoch, long ticket, int deskAddress, long token) {
+    void login(int sessionId, LoginVerdict verdict, int deskAddress, long token) {
         login.wrapAndApplyHeader(scratch, 0, header)
                 .gatewayId((short) deskAddress)
                 .gatewayIncarnation(node.incarnation())
                 .token(token);
-        ingress.login(sessionId, replacedEpoch, ticket, scratch, 0, Envelope.HEADER_BYTES + login.encodedLength());
+        int length = Envelope.HEADER_BYTES + LoginEncoder.BLOCK_LENGTH;
+        if (node.cluster().keys().isPresent()) {
+            // The fields above have the same places in this message.
+            provenLogin.wrapAndApplyHeader(scratch, 0, header).passwordMark(verdict.passwordMark());
+            length = Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH;
+        }
+        ingress.login(sessionId, verdict.epoch(), verdict.ticket(), scratch, 0, length);
         unsent = true;
     }
 

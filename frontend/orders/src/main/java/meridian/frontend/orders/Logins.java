@@ -183,7 +183,7 @@ final class Logins {
             attempt.tryAgain("this front end is full");
             return;
         }
-        if (!sequenced.offer(attempt, verdict.epoch(), verdict.ticket())) {
+        if (!sequenced.offer(attempt, verdict)) {
             retry(attempt, "another login to this session came first");
         }
     }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import meridian.delivery.DeliveryStatus;
-import meridian.delivery.orders.DeskAddress;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -17,6 +16,7 @@ import meridian.platform.Setting;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.DeskAddress;
 import meridian.stream.ingress.Ingress;
 
 /**

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.ReplicaPair;
-import meridian.delivery.orders.DeskAddress;
+import meridian.protocol.DeskAddress;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -37,13 +37,14 @@ final class SequencedLogins {
     }
 
     /** Returns false, and offers nothing, if the session has had a login since the verdict. */
-    boolean offer(LoginAttempt attempt, int replacedEpoch, long ticket) {
+    boolean offer(LoginAttempt attempt, LoginVerdict verdict) {
         int sessionId = attempt.sessionId();
+        int replacedEpoch = verdict.epoch();
         if (sessionId < newestEpochs.length && newestEpochs[sessionId] > replacedEpoch) {
             return false;
         }
         long token = DeskAddress.token(incarnation, deskAddress, ++count);
-        intake.login(sessionId, replacedEpoch, ticket, deskAddress, token);
+        intake.login(sessionId, verdict, deskAddress, token);
         offered.computeIfAbsent(sessionId, id -> new ArrayList<>(1)).add(new Offered(attempt, replacedEpoch, token));
         return true;
     }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoginTest {
     private final SteppedVenue venue = new SteppedVenue();
@@ -134,6 +135,20 @@ class LoginTest {
         assertThat(guesses).allMatch(guess -> guess.rejection == 'A');
         assertThat(luckyGuess.accepted).isTrue();
         assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F12: the port for orders delays guesses, but answers them all",
+            withExceptions = AssertionError.class)
+    void guessesMadeAtOnceAreAnsweredOneASecond() {
+        List<BareClient> guesses = IntStream.range(0, 100)
+                .mapToObj(guess -> new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, "guess" + guess, 0))
+                .toList();
+        venue.runMillis(900);
+
+        assertThat(guesses.stream().filter(guess -> guess.rejection == 'A').count())
+                .isLessThanOrEqualTo(1);
     }
 
     @Test

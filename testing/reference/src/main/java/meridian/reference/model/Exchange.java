@@ -27,6 +27,7 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.ProvenLoginDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
@@ -154,7 +155,10 @@ public final class Exchange implements RecordHandler {
         } else if (kind == RecordKind.LOGOUT) {
             membership.logOut(session);
         } else if (payload.template() == LoginDecoder.TEMPLATE_ID) {
-            membership.logIn(session, payload.read(new LoginDecoder()));
+            membership.logIn(session, payload.read(new LoginDecoder()).token(), true);
+        } else if (payload.template() == ProvenLoginDecoder.TEMPLATE_ID) {
+            ProvenLoginDecoder login = payload.read(new ProvenLoginDecoder());
+            membership.logIn(session, login.token(), login.passwordMark() == session.passwordMark);
         }
     }
 

@@ -46,6 +46,7 @@ final class Governance {
         }
         venue.rules = known(genesis.rules());
         venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1, 0));
+        venue.sessions.get(1).setCredential(genesis::credential);
         for (int place = 0; place < GenesisDecoder.witnessesLength(); place++) {
             if (between(genesis.witnesses(place), 1, Numbers.MAX_SMALL_ID)) {
                 venue.witnesses.add((int) genesis.witnesses(place));

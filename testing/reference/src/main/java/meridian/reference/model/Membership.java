@@ -9,7 +9,6 @@ import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.Flag;
-import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.OpenAccountDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -27,13 +26,16 @@ final class Membership {
         this.cancelling = cancelling;
     }
 
-    void logIn(Session session, LoginDecoder login) {
+    void logIn(Session session, long token, boolean passwordStands) {
         logOut(session);
         session.epoch++;
         session.loggedIn = true;
-        outputs.loggedIn(session, login.token());
+        outputs.loggedIn(session, token);
         if (session.disabled) {
             venue.count(Case.LOGIN_WHILE_DISABLED);
+            logOut(session);
+        } else if (!passwordStands) {
+            session.locked = true;
             logOut(session);
         } else {
             session.locked = false;
@@ -88,15 +90,16 @@ final class Membership {
                 request.ordersPerSecond(),
                 request.burst(),
                 request.firmBps());
+        session.setCredential(request::credential);
         venue.sessions.put(id, session);
         if (account != null) {
             account.sessions.add(session);
         }
     }
 
-    /** No output depends on a credential, so the model keeps none. */
     void changeCredential(Session sender, ChangeCredentialDecoder request) {
         Session session = venue.session(request.sessionId());
+        session.setCredential(request::credential);
         outputs.done(sender);
         logOut(session);
         session.locked = true;

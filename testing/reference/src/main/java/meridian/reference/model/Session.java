@@ -1,5 +1,6 @@
 package meridian.reference.model;
 
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -14,6 +15,7 @@ final class Session {
     final long burst;
     final long firmBps;
     final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();
+    long passwordMark;
     int epoch;
     boolean loggedIn;
     boolean disabled;
@@ -42,6 +44,13 @@ final class Session {
         this.burst = burst;
         this.firmBps = firmBps;
         intervalNanos = ordersPerSecond == 0 ? 0 : Numbers.SECOND / ordersPerSecond;
+    }
+
+    void setCredential(IntUnaryOperator byteAt) {
+        passwordMark = 0;
+        for (int place = 0; place < 8; place++) {
+            passwordMark |= ((byteAt.applyAsInt(8 + place) ^ byteAt.applyAsInt(40 + place)) & 0xFFL) << 8 * place;
+        }
     }
 
     boolean isRateLimited() {

@@ -1,4 +1,4 @@
-package meridian.delivery.orders;
+package meridian.protocol;
 
 /**
  * Names one thread of one front end. A login carries it, so the sequence itself says where a session's responses go, and every

@@ -1,0 +1,191 @@
+package meridian.operator.keys;
+
+import static meridian.operator.keys.KeyedVenue.STOLEN;
+import static meridian.operator.venue.ExampleVenue.ALICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.history.Past;
+import meridian.operator.venue.Passwords;
+import meridian.platform.NodeRole;
+import meridian.protocol.DeskAddress;
+import meridian.protocol.Envelope;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NodeActionEncoder;
+import meridian.protocol.sbe.ProvenLoginEncoder;
+import meridian.stream.ingress.Batch;
+import meridian.stream.ingress.IngressFrames;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A venue with keys, and what a thief can send to it with one of them. */
+@Timeout(120)
+abstract class Burglary {
+    static final int OPERATOR = Passwords.FIRST_OPERATOR;
+    static final int FRAME_BODY = 32;
+    static final int HELLO = 0;
+    static final int QUESTION = 2;
+    static final int ANSWER = 6;
+
+    static KeyedVenue venue;
+    static long batches;
+
+    @BeforeAll
+    static void open(@TempDir Path directory) throws IOException {
+        venue = new KeyedVenue(directory);
+    }
+
+    @AfterEach
+    void theVenueIsUnharmed() {
+        venue.as(OPERATOR).request(operator -> operator.blockAccount(ALICE, false));
+        venue.assertNobodyHaltedOrWasFenced();
+    }
+
+    @AfterAll
+    static void close() {
+        venue.close();
+    }
+
+    static void ask(InetSocketAddress port, int topic, DirectBuffer body) {
+        try (Thief thief = greet(STOLEN, port)) {
+            send(thief, QUESTION, 1, topic, body);
+            awaitAnswer(thief, 1);
+        }
+    }
+
+    static void assertIsShut(String keyOf, InetSocketAddress port) {
+        try (Thief thief = new Thief(venue.config, keyOf, port)) {
+            assertThat(thief.isHungUpOn()).as(keyOf + " at " + port).isTrue();
+            assertThat(thief.nextFrame()).isNull();
+        }
+    }
+
+    /** What a batch from the stolen front end adds to the sequence, up to a note that it ends with. */
+    static List<String> sessionsRecordsAfter(Consumer<Batch> inputs) {
+        int own = venue.config(STOLEN).id();
+        DirectBuffer note = message(new NodeActionEncoder(), any -> {});
+        List<String> records = new ArrayList<>();
+        try (Past past = new Past(new Cluster(venue.config))) {
+            long from = (Long) venue.node("sequencer-1").admin().status().get("sequence") + 1;
+            assertThat(submit(STOLEN, own, batch -> {
+                        service(batch, own, note);
+                        inputs.accept(batch);
+                        service(batch, own, note);
+                    }))
+                    .isTrue();
+            int[] notes = {0};
+            past.readWhile(
+                    from,
+                    Long.MAX_VALUE,
+                    () -> notes[0] < 2,
+                    (sequence, time, kind, writer, payload, offset, length) -> {
+                        if (kind == RecordKind.SERVICE && writer == own) {
+                            notes[0]++;
+                        } else if (notes[0] == 1) {
+                            records.add(kind + " " + writer);
+                        }
+                    });
+        }
+        return records;
+    }
+
+    /** Returns whether the leader committed the batch, or else hung up. */
+    static boolean submit(String keyOf, long claimedNodeId, Consumer<Batch> inputs) {
+        Batch batch = new Batch();
+        batch.begin(claimedNodeId << 54 | ++batches, 1);
+        inputs.accept(batch);
+        try (Thief thief =
+                new Thief(venue.config, keyOf, venue.config("sequencer-1").serviceAddress())) {
+            thief.send(thief.nextFrame(), Long.BYTES);
+            thief.send(batch.bytes(), batch.length());
+            for (DirectBuffer status; (status = thief.nextFrame()) != null; ) {
+                if (IngressFrames.committedBatch(status, 0) == 1) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    static void service(Batch batch, int writerId, DirectBuffer message) {
+        batch.add(RecordKind.SERVICE, writerId, 0, 0, message, 0, message.capacity());
+    }
+
+    static void login(Batch batch, int sessionId, int replacedEpoch, long ticket, long mark) {
+        int own = venue.config(STOLEN).id();
+        DirectBuffer login = loginAt(own, own, mark);
+        batch.add(RecordKind.LOGIN, sessionId, replacedEpoch, ticket, login, 0, login.capacity());
+    }
+
+    static DirectBuffer loginAt(int desk, int deskInToken, long mark) {
+        return message(
+                new ProvenLoginEncoder(),
+                login -> login.gatewayId((short) desk)
+                        .token(DeskAddress.token(0, deskInToken, 1))
+                        .passwordMark(mark));
+    }
+
+    static <E extends MessageEncoderFlyweight> DirectBuffer message(E encoder, Consumer<E> fields) {
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + encoder.sbeBlockLength()]);
+        fields.accept(Envelope.begin(encoder, new MessageHeaderEncoder(), bytes, 0));
+        return bytes;
+    }
+
+    static LoginVerdict verdict(String keyOf, int sessionId, String password) {
+        long sequenced = (Long) venue.node("sequencer-1").admin().status().get("sequence");
+        try (Thief thief = greet(keyOf, venue.config("matching-1").serviceAddress(NodeRole.GATEWAY))) {
+            send(thief, QUESTION, 1, sequenced, Question.LOGIN, new LoginClaim(sessionId, password).encode());
+            return LoginVerdict.decode(awaitAnswer(thief, 1), FRAME_BODY);
+        }
+    }
+
+    static Thief greet(String keyOf, InetSocketAddress port) {
+        Thief thief = new Thief(venue.config, keyOf, port);
+        send(thief, HELLO, venue.config(keyOf).id(), 0, new UnsafeBuffer(new byte[0]));
+        return thief;
+    }
+
+    /** Null if the replica hangs up first. */
+    static DirectBuffer awaitAnswer(Thief thief, long id) {
+        DirectBuffer frame;
+        do {
+            frame = thief.nextFrame();
+        } while (frame != null && (frame.getInt(4) != ANSWER || frame.getLong(8) != id));
+        return frame;
+    }
+
+    /** As {@code meridian.delivery.Frame} lays it out. */
+    static void send(Thief thief, int kind, long first, int topic, DirectBuffer body) {
+        send(thief, kind, first, 0, topic, body);
+    }
+
+    static void send(Thief thief, int kind, long first, long leastSequence, int topic, DirectBuffer body) {
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME_BODY + body.capacity()]);
+        frame.putInt(4, kind);
+        frame.putLong(8, first);
+        frame.putLong(16, leastSequence);
+        frame.putLong(24, topic);
+        frame.putBytes(FRAME_BODY, body, 0, body.capacity());
+        CRC32C crc = new CRC32C();
+        crc.update(frame.byteArray(), 4, frame.capacity() - 4);
+        frame.putInt(0, (int) crc.getValue());
+        thief.send(frame, frame.capacity());
+    }
+}

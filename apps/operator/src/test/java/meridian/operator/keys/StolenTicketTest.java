@@ -1,0 +1,167 @@
+package meridian.operator.keys;
+
+import static meridian.operator.keys.KeyedVenue.STOLEN;
+import static meridian.operator.venue.ExampleVenue.ALICE;
+import static meridian.operator.venue.ExampleVenue.BOB;
+import static meridian.operator.venue.ExampleVenue.CLEARING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.protocol.Credential;
+import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.LoginEncoder;
+import meridian.protocol.sbe.OpenAccountEncoder;
+import meridian.protocol.sbe.ReserveClearingNumberEncoder;
+import meridian.protocol.sbe.SessionKind;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a front end that has been taken over can make of a password that it was shown, and how it can get one. */
+class StolenTicketTest extends Burglary {
+    @Test
+    void aTicketThatIsHeldBackIsWorthNothingOnceThePasswordIsChanged() {
+        int session = 500;
+        int account = 501;
+        LoginVerdict held = openOperator(session);
+        venue.as(OPERATOR).request(operator -> operator.changeCredential(session, Credential.of("new")));
+        long newMark = verdict(STOLEN, session, "new").passwordMark();
+        DirectBuffer open = message(
+                new OpenAccountEncoder(),
+                request -> request.clientOrderId(1).accountId(account).maxOpenOrders(1));
+
+        List<String> sequenced =
+                sessionsRecordsAfter(batch -> login(batch, session, held.epoch(), held.ticket(), newMark));
+        assertThat(sequenced).isEmpty();
+        sequenced = sessionsRecordsAfter(batch -> {
+            login(batch, session, held.epoch(), held.ticket(), held.passwordMark());
+            batch.add(RecordKind.REQUEST, session, held.epoch() + 1, 1, open, 0, open.capacity());
+        });
+
+        assertThat(sequenced).containsExactly("LOGIN " + session, "REQUEST " + session);
+        // This is rejected if the thief has opened the account.
+        venue.passwords.put(session, "new");
+        venue.as(session).request(operator -> operator.openAccount(account, CLEARING, 1, 0));
+    }
+
+    @Test
+    void aLoginThatTheCoreCannotReadDoesNotLockTheOwnerOut() {
+        int session = 510;
+        int own = venue.config(STOLEN).id();
+        LoginVerdict shown = openOperator(session);
+
+        for (int headerField = 0; headerField < 3; headerField++) {
+            UnsafeBuffer login = new UnsafeBuffer(loginAt(own, own, shown.passwordMark()));
+            login.putShort(headerField * Short.BYTES, (short) 9);
+            submitLogin(session, shown, login);
+        }
+        submitLogin(session, shown, new UnsafeBuffer(new byte[0]));
+
+        venue.as(session).request(operator -> operator.blockAccount(BOB, false));
+    }
+
+    @Test
+    void aLoginNamesTheFrontEndThatWroteIt() {
+        int session = 520;
+        int own = venue.config(STOLEN).id();
+        int other = venue.config("frontend-1").id();
+        LoginVerdict shown = openOperator(session);
+
+        assertThat(submitLogin(session, shown, loginAt(other, other, shown.passwordMark())))
+                .isFalse();
+        assertThat(submitLogin(session, shown, loginAt(own, other, shown.passwordMark())))
+                .isFalse();
+        assertThat(submitLogin(session, shown, message(new LoginEncoder(), any -> {})))
+                .isFalse();
+        assertThat(submitLogin(session, shown, loginAt(own, own, shown.passwordMark())))
+                .isTrue();
+    }
+
+    @Test
+    void wildDeliveryReportsAndArchiveReadsEndNoReplica() {
+        long[] wild = {Long.MIN_VALUE, -1, 0, 1, 1L << 42, Long.MAX_VALUE};
+        int[] keys = {Integer.MIN_VALUE, -1, 0, 1, CLEARING, 999_999, Integer.MAX_VALUE};
+        for (NodeConfig replica : venue.config.replicas()) {
+            for (NodeRole role : replica.servedRoles()) {
+                try (Thief thief = greet(STOLEN, replica.serviceAddress(role))) {
+                    long id = 0;
+                    for (int key : keys) {
+                        for (long from : wild) {
+                            for (long through : wild) {
+                                UnsafeBuffer report = new UnsafeBuffer(new byte[20]);
+                                report.putInt(0, key);
+                                report.putLong(4, from);
+                                report.putLong(12, through);
+                                send(thief, QUESTION, ++id, Question.DELIVERED, report);
+                            }
+                            send(thief, QUESTION, ++id, Question.REPLAY, replay(key, from));
+                        }
+                    }
+                    send(thief, QUESTION, ++id, Question.LOGIN, new LoginClaim(ALICE, "guess").encode());
+                    assertThat(awaitAnswer(thief, id)).isNotNull();
+                }
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S5: a clearing front end needs no password for a firm's reports",
+            withExceptions = AssertionError.class)
+    void aClearingFrontEndReadsOnlyTheFirmsThatLoggedOnThroughIt() {
+        int own = venue.config(STOLEN).id();
+        DirectBuffer reserve = message(
+                new ReserveClearingNumberEncoder(),
+                number -> number.sessionId(CLEARING).token(1));
+        submit(STOLEN, own, batch -> service(batch, own, reserve));
+        long after = venue.as(OPERATOR).request(operator -> operator.blockAccount(BOB, false));
+
+        try (Thief thief = greet(STOLEN, venue.config("matching-1").serviceAddress(NodeRole.DROPCOPY))) {
+            send(thief, QUESTION, 1, after, Question.REPLAY, replay(CLEARING, 1));
+            assertThat(awaitAnswer(thief, 1).capacity()).isEqualTo(FRAME_BODY + Long.BYTES);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "S5: a replica answers every guess of a front end", withExceptions = AssertionError.class)
+    void aReplicaDoesNotAnswerGuessesWithoutEnd() {
+        int guesses = 2_000;
+        try (Thief thief = greet(STOLEN, venue.config("matching-1").serviceAddress(NodeRole.GATEWAY))) {
+            for (int id = 1; id <= guesses; id++) {
+                send(thief, QUESTION, id, Question.LOGIN, new LoginClaim(BOB, "guess" + id).encode());
+            }
+            assertThat(awaitAnswer(thief, guesses)).isNull();
+        }
+    }
+
+    /** Returns what the stolen front end is told when the new operator's password is shown to it. */
+    private static LoginVerdict openOperator(int session) {
+        venue.passwords.put(session, "old");
+        venue.as(OPERATOR)
+                .request(operator ->
+                        operator.openSession(session, SessionKind.Operator, 0, false, 0, 1, Credential.of("old")));
+        return verdict(STOLEN, session, "old");
+    }
+
+    private static boolean submitLogin(int session, LoginVerdict shown, DirectBuffer login) {
+        return submit(
+                STOLEN,
+                venue.config(STOLEN).id(),
+                batch -> batch.add(
+                        RecordKind.LOGIN, session, shown.epoch(), shown.ticket(), login, 0, login.capacity()));
+    }
+
+    private static DirectBuffer replay(int key, long from) {
+        UnsafeBuffer replay = new UnsafeBuffer(new byte[16]);
+        replay.putInt(0, key);
+        replay.putInt(4, 10);
+        replay.putLong(8, from);
+        return replay;
+    }
+}
