@@ -20,7 +20,7 @@ Those of these five. The load keeps to the windows, and counts a refusal as shed
 
 ## Cost
 
-That of O7.
+That of O7, and perhaps more. On a host that withheld much processor time, three runs of `peak.toml` shed 0.5 to 2.2 million orders, a third to a half of them refused by the library, where the code before shed 60,000 to 184,000. More time was withheld in the newer runs, but at equal amounts they still shed four to six times as much. We do not know why. In simulated time, with a capacity that jumps about, the venue executes as many orders as before or more. There, shed and refused orders together rise by up to a third, because a refused order brings no cancel and the trader offers another order instead.
 
 ## Still open
 

@@ -16,7 +16,7 @@ Meetings cost any session at least 10 µs each, by eights, and one without a lim
 
 ## Test
 
-`LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. In the reproduction the quiet trader now waits 0.8 s on busy processors. It still reports the bug, because it counts the rejected sweeps ahead of that trader as if they had executed.
+`LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. In the reproduction the quiet trader now waits 0.8 s on busy processors. It still reports the bug, because it counts the rejected sweeps ahead of that trader as if they had executed. A copy that leaves those out finds 51 ahead, and says that the bug is gone.
 
 A review found that the first test was less strict than the reproduction. `SweepsTest` now sends the reproduction's 1,000 sweeps at one instant: 51 execute, where the reproduction allows 500. It also shows that twenty sessions of one client get all 1,000 through. A limit for the whole venue would let one client deny everybody else their large orders, so that needs a share for each firm, which the core does not have.
 

@@ -20,7 +20,7 @@ Cancels are never refused, and are bounded only by the orders that are open.
 
 ## Test
 
-`BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, and waits still grow for such a client. With traders that count a refusal as an outcome they say that the bugs are gone: 0.9 s at 1.5 times capacity, and 0.14 s after any outage. The reproduction of P5 has not been run since, and the workloads at full size have [a file of their own](C1-the-workloads-at-full-size-were-late.md).
+`BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, and waits still grow for such a client. With traders that count a refusal as an outcome they say that the bugs are gone: 0.9 s at 1.5 times capacity, and 0.14 s after any outage. After a power cut of 18 s on full processors, the outsider's clients were answered in time if they kept windows, and up to about 4 s after the venue was ready if they did not (P5). The workloads at full size have [a file of their own](C1-the-workloads-at-full-size-were-late.md).
 
 A review found that the window is too long when an overload and a failover begin together, since no desk has said `overloaded` by then. At twice capacity the worst wait is 2.1 s after an election of 0.4 s, 2.7 s after one of 0.9 s, and 2.3 s if a front end freezes. A shorter window would refuse orders in every ordinary failover, so a bound needs windows that follow the venue's measured capacity.
 
@@ -34,4 +34,4 @@ In an overload the venue executes as many orders with windows as without, to wit
 
 ## Still open
 
-If twice the venue's capacity begins together with a failover, outcomes take up to 2.7 s. Cancels have no window, so a lasting overload of cancels alone is bounded only by the orders that are open. The first is shown by `BoundedWaitTest.whenTwiceCapacityBeginsWithAnElection`.
+If twice the venue's capacity begins together with a failover, outcomes take up to 2.7 s (`BoundedWaitTest.whenTwiceCapacityBeginsWithAnElection`). Nothing but the open orders bounds a backlog of cancels, and nothing bounds that of clients who keep no window, so after a long outage they wait over 2 s: `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`.

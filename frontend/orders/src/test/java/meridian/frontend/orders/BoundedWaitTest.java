@@ -127,7 +127,18 @@ class BoundedWaitTest {
     @ParameterizedTest
     @ValueSource(ints = {4_000, 30_000})
     void theBacklogOfAnOutageOfAnyLengthIsAnsweredInTime(int outageMillis) {
+        expectBacklogAnsweredInTime(outageMillis, true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "P5: only a client's window bounds its backlog", withExceptions = AssertionError.class)
+    void evenThatOfClientsWhoKeepNoWindow() {
+        expectBacklogAnsweredInTime(4_000, false);
+    }
+
+    private void expectBacklogAnsweredInTime(int outageMillis, boolean keepsWindows) {
         Crowd crowd = new Crowd(venue, 600);
+        crowd.keepsWindows = keepsWindows;
         venue.sequence.recordsPerMilli = 20;
         crowd.trade(18, 500);
         venue.quorum = false;
