@@ -15,6 +15,9 @@ The documents left the list of revoked keys out of what to copy, and a missing l
 `meridian keys` always writes the list, and a node does not start without it. A running node that loses it obeys no operator, and never forgets a number that it has read.
 An old copy of the list cannot be recognised on its own machine, so `status` and the alert `RevocationMissing` name the nodes that know of fewer revocations than others.
 
+A review found that `meridian keys` wrote an empty list if the operators' own was lost, and `--revoke` a list of one. Copied to the machines, either let the revoked back in at each restart.
+Both now refuse until the list has been copied back (`KeyChangeTest.aLostListOfRevokedKeysIsNotReplacedByAnEmptyOne`).
+
 ## Test
 
 `KeyChangeTest.withoutTheListOfRevokedKeysANodeNeitherObeysNorStarts`. `S8-revoked-operator-returns` says gone.

@@ -41,6 +41,7 @@ public final class KeyMaker {
         Keys keys = keysOf(cluster);
         int made = 0;
         try {
+            refuseIfRevocationsAreLost(cluster, keys);
             if (Files.notExists(keys.revocations())) {
                 KeyFiles.write(keys.revocations(), "# Serial numbers of revoked keys\n", KeyFiles.PUBLIC);
             }
@@ -134,6 +135,7 @@ public final class KeyMaker {
         }
         Identity files = holders.get(0);
         try {
+            refuseIfRevocationsAreLost(cluster, keys);
             KeyFiles.noteReplaced(files);
             List<String> lines = new ArrayList<>(
                     Files.exists(keys.revocations()) ? Files.readAllLines(keys.revocations()) : List.of());
@@ -146,6 +148,13 @@ public final class KeyMaker {
             throw new OperatorException("cannot revoke " + files.certificate() + ": " + e, e);
         }
         return keys.revocations();
+    }
+
+    /** The list is made before the first secret, so keys that have a secret have had a list. */
+    private static void refuseIfRevocationsAreLost(ClusterConfig cluster, Keys keys) throws IOException {
+        if (Files.notExists(keys.revocations()) && new TicketSecrets(cluster, keys).exist()) {
+            throw new OperatorException(keys.revocations() + " is lost; copy it back from a node's machine");
+        }
     }
 
     private static Set<String> operatorsOf(Keys keys) throws IOException {

@@ -30,6 +30,10 @@ final class TicketSecrets {
         }
     }
 
+    boolean exist() {
+        return !secrets.isEmpty();
+    }
+
     /** Nodes will honour a new secret, and go on making tickets with the old one. */
     void add() throws IOException {
         byte[] secret = new byte[LoginTickets.SECRET_BYTES];

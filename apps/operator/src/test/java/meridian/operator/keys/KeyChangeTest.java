@@ -192,6 +192,18 @@ class KeyChangeTest {
                 .hasMessageContaining("revoked");
     }
 
+    /** An empty one would be copied to every machine with the next keys, and let the revoked back in at each restart. */
+    @Test
+    void aLostListOfRevokedKeysIsNotReplacedByAnEmptyOne() throws IOException {
+        ClusterConfig cluster = twoRelays(Instant.now());
+        Path list = KeyMaker.revoke(cluster, ME);
+        Files.delete(list);
+
+        assertThatThrownBy(() -> KeyMaker.makeMissing(cluster, List.of())).hasMessageContaining("copy it back");
+        assertThatThrownBy(() -> KeyMaker.revoke(cluster, "relay-1")).hasMessageContaining("copy it back");
+        assertThat(list).doesNotExist();
+    }
+
     private static List<String> warnings(ClusterConfig config) {
         return KeyWarnings.of(config, new Cluster(config).statuses(config.nodes()));
     }
