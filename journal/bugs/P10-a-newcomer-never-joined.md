@@ -18,7 +18,7 @@ Before a review found the cause, the slow lane was made to end by itself if it s
 
 ## Test
 
-The sequencer's `SilentNameServerTest`, which without the fix hangs in that look-up. `SlowLaneTest` has the other two cases, and each fails without its part.
+The sequencer's `SilentNameServerTest`, which without the fix hangs in that look-up. In the outsider, with `members-changed sequencers=5 settings=segment_mb=1`, two wiped newcomers each fetched one checkpoint and joined in 3 s. `SlowLaneTest` has the other two cases, and each fails without its part.
 
 ## Cost
 
