@@ -1,6 +1,6 @@
 # K10: A front end that ran twice raised no event, and its twin's start cancelled its sessions' orders
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -16,8 +16,12 @@ That question is gone, and each life is judged by its own silence. A gateway rep
 
 ## Test
 
-`FrontEndFaultTest.theStartOfATwinCancelsNobodysOrders`, and `TwinReplicaTest`, which no longer allows any logout and asks for the event. Both were seen to fail first. The test that a restart ends old sessions at once pinned the cause, and now holds a restart to the three seconds that are promised for a death.
+`FrontEndFaultTest.theStartOfATwinCancelsNobodysOrders`, and `TwinReplicaTest`, which no longer allows any logout and asks for the event. Both were seen to fail first. The test that a restart ends old sessions at once pinned the cause, and now allows a restart 3.03 s, where the test of a death allows 3.1 s. A review found that neither is quite the three seconds of promise 42.
 
 ## Cost
 
 After a front end crashes and restarts, sessions that log in nowhere have their orders cancelled after `gateway_timeout_ms`, as if it had stayed down. It used to be as soon as it was back, after about a second.
+
+## Still open
+
+When a front end dies or restarts just after it has announced itself, cancel-on-disconnect comes up to about a tenth of a second later than the promised 3 s, since the sweep begins only once `gateway_timeout_ms` of silence are over. `FrontEndFaultTest.aRestartedFrontEndsOrdersAreCancelledWithinThreeSeconds`

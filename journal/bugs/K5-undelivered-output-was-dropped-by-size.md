@@ -13,7 +13,7 @@ The orders and clearing front ends report what has reached each owner (`Delivery
 `undelivered_keep_s`, a day, while the disk has `output_reserve_mb` of room. `UndeliveredOutput` raises `undelivered_at_risk` before any goes, and under pressure gives up all else first. Thinned chunks are copied and mended like whole ones.
 [stream.md](../../docs/stream.md#what-is-dropped-first) has the rules.
 
-The reports are not in the sequence, and a snapshotter forgets them when it stops. Each such loss only makes it keep more. Putting them in the sequence would have cost 3,000 records a second and a change to the core.
+A front end is believed only about sessions that it may read, which for a clearing front end is every firm's. The reports are not in the sequence, and a snapshotter forgets them when it stops. Each such loss only makes it keep more. Putting them in the sequence would have cost 3,000 records a second and a change to the core.
 
 A review found two more ways to lose such output.
 - Uncertified chunks were still dropped whole, with no alert, once they outgrew the archive. That takes four minutes at peak without a majority of witnesses, or a replay of as much, and none of it can have been delivered.

@@ -26,6 +26,7 @@ import meridian.protocol.soup.Notice.Code;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrontEndFaultTest {
     private final SteppedVenue venue = new SteppedVenue();
@@ -203,6 +204,20 @@ class FrontEndFaultTest {
 
         assertThat(openOrders()).isZero();
         assertThat(bob.accepted && !bob.closed).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K10: the sweep begins only once the three seconds of silence are over",
+            withExceptions = AssertionError.class)
+    void aRestartedFrontEndsOrdersAreCancelledWithinThreeSeconds() {
+        withARestingOrder();
+        venue.restart(1);
+        venue.runMillis(20);
+        loggedIn(venue, 1, BOB, 0); // In 10 ms.
+        venue.runMillis(2_970);
+
+        assertThat(openOrders()).isZero();
     }
 
     @Test
