@@ -18,7 +18,7 @@ One guess is left. A desk that hears no sequencer, no replica and no other front
 
 ## Test
 
-`MovingTest`, and the cases that are back in `FrontEndFaultTest` and `SlowVenueTest`. Those for each ID failed before. One of them has [a longer limit than it had](L1-a-move-takes-five-round-trips.md). The reproductions of O2, K23, O12 and O13 say that the bugs are gone; in O2 the trader waited 0.9 s. The outsider, with a machine cut off for 8 s as in P1, found a worst wait of 1.85 s on full processors.
+`MovingTest`, and the cases that are back in `FrontEndFaultTest` and `SlowVenueTest`. Those for each ID failed before. One of them has [a longer limit than it had](L1-a-move-takes-five-round-trips.md). The reproductions of O2, K23, O12 and O13 say that the bugs are gone; in O2 the trader waited 0.9 s. The outsider, with a machine cut off for 8 s as in P1, found worst waits of 1.42 and 1.85 s. A third run, on six shared processors that were 99% busy, broke the limit with 3.0 s. There the leader was on the lost machine, and its desks closed their last connections only after 2.05 s, so a stock client can still be a little late.
 
 ## Cost
 

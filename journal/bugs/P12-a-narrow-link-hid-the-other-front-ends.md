@@ -16,7 +16,7 @@ A desk whose outcomes or link are slow, and that has heard no other front end fo
 
 ## Test
 
-`SlowVenueTest.aFrontEndWithANarrowLinkIsLeftInTime`, whose two new cases failed before, and `nobodyMovesBetweenSlowFrontEndsThatCannotHearEachOther`.
+`SlowVenueTest.aFrontEndWithANarrowLinkIsLeftInTime`, whose two new cases failed before, and `nobodyMovesBetweenSlowFrontEndsThatCannotHearEachOther`. The outsider's act then held three times, with worst waits of 1.68 to 1.93 s, so the margin is thin.
 
 ## Cost
 
