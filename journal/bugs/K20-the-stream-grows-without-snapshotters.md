@@ -28,6 +28,6 @@ A disk on a machine with no matching replica is not watched. It fills, and its n
 
 A review found that the first fix lost data. It kept the stream to `retain_mb` however much room there was, and with that history went the only source of responses and reports that clients had not been sent (K5).
 It also found that snapshotters that came back empty started from the witnesses' newest snapshot, and never archived what the stream still held before it. They now start from the oldest, unless another snapshotter has one to offer.
-The tests of both failed in all eight cases. By reading, a snapshotter that was still replaying could release history beyond its own place, on the strength of others' snapshots. It no longer can.
+The tests of both failed in all eight cases. The witnesses also let go of their oldest snapshot as soon as a snapshotter answered, before it had loaded that one, which failed three cases of eight. They now keep it until a snapshotter has one to start from. By reading, a snapshotter that was still replaying could release history beyond its own place, on the strength of others' snapshots. It no longer can.
 
 The new tests also showed that `/status` gave a chain value of 0 beside `certified` during a replay of over 3.6 million records. It now keeps the last true pair.

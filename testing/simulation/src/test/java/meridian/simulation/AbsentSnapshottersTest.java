@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,8 +67,35 @@ class AbsentSnapshottersTest {
 
         assertThat(oldestRecord()).isGreaterThan(killedAt);
         assertThat(venue.trace.events()).contains("unarchived_history_dropped");
+        stopClients();
         snapshotters.forEach(Machine::start);
         simulation.awaitEveryNode();
+    }
+
+    /** They answer at once and load only later, and the witnesses must not let go of their oldest snapshot in between. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void snapshottersThatTheStreamHasLeftBehindArchiveWhatRemains(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout);
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
+        runFor(40);
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> Long.MAX_VALUE));
+        runFor(10);
+        long earliestStart = machines(NodeRole.MATCHING).stream()
+                .map(witness -> new SnapshotStore(witness.config().directory().resolve("snapshots")))
+                .flatMapToLong(store -> LongStream.of(store.list()))
+                .filter(snapshot -> snapshot + 1 >= oldestRecord())
+                .min()
+                .orElseThrow();
+
+        stopClients();
+        snapshotters.forEach(machine -> venue.delay(machine.host(), SECONDS.toNanos(1))); // As if the state were large.
+        snapshotters.forEach(Machine::start);
+        runFor(10);
+        snapshotters.forEach(machine -> venue.delay(machine.host(), 0));
+        simulation.awaitEveryNode();
+
+        assertArchivesReachBackTo(earliestStart);
     }
 
     /** The others must hold the second copies for it. */
@@ -94,6 +122,11 @@ class AbsentSnapshottersTest {
         snapshotters = machines(NodeRole.SNAPSHOTTER);
         snapshotters.forEach(machine -> machine.process().kill());
         killedAt = venue.oracle.sequence();
+    }
+
+    /** One that still waits for output of the dropped history would rightly be told that it is gone. */
+    private void stopClients() {
+        venue.clients.process().kill();
     }
 
     private void assertArchivesReachBackTo(long sequence) {

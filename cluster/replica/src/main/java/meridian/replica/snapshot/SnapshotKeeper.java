@@ -244,6 +244,14 @@ public final class SnapshotKeeper {
         if (has(NodeRole.MATCHING) || !relieved) {
             wanted.add(newestHeld);
         }
+        // A snapshotter that the stream has left behind will need the oldest, to archive all that can still be made.
+        if (copies.stream()
+                .noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() + 1 >= oldestRecord)) {
+            own(copies).stream()
+                    .filter(sequence -> sequence + 1 >= oldestRecord)
+                    .min(Comparator.naturalOrder())
+                    .ifPresent(wanted::add);
+        }
         // The reserve is renewed only when the stream is about to leave it behind, which is rare.
         long streamStart = Math.max(retention.base(), oldestRecord - 1);
         boolean renews = has(NodeRole.MATCHING) && streamStart > 0 && newestHeld <= streamStart && startOnOffer;

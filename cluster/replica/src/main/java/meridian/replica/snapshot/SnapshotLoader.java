@@ -36,7 +36,7 @@ public final class SnapshotLoader {
         boolean wantsNewest = latestStart == Long.MAX_VALUE;
         return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held)
                 .thenCompose(copies -> archivesAlone(copies, oldestRecord, latestStart)
-                        ? earliest(outputs, oldestRecord)
+                        ? earliest(outputs, oldestRecord).exceptionally(rulesSinceRolledBack -> Optional.empty())
                         : firstUsable(copies, outputs, oldestRecord, latestStart))
                 .exceptionallyCompose(unknownRules -> loadAfter(latestStart, outputs)
                         .thenCompose(later -> later.isPresent()
