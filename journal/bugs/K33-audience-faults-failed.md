@@ -18,7 +18,7 @@ Larger turns would trade one delay for the other, and have not been tried, since
 ## Test
 
 The tests of F11 and F14 show each cause in stepped time. The workload itself has not yet been seen to pass. It was run twice, on six processors of a machine with a load average of 140 to 160, and failed both times: the worst lag
-was 2.3 s before the last fix and 2.9 s after it. It has to be run on a machine with nothing else to do.
+was 2.3 s before the last fix and 2.9 s after it. A review ran it once more, on six processors at a load average of 100 to 130. The pause passed, and after the kill the worst lag was 2.1 s. It has to be run on a machine with nothing else to do.
 
 In stepped time 5,050 subscribers have their books in time from a thread that makes 1,000 cycles a second (`StrangersTest.aCrowdHasItsBooksInTimeFromAThreadWithTimeToSpare`), and not from one that makes 90, as was traced on a busy machine.
 
