@@ -4,7 +4,8 @@ Status: fixed.
 
 ## How it showed
 
-An order waited over 20 s behind 5,000 withdrawals. The first withdrawal after a restart or a long move also visited every idle position, which took 160 ms. K37's other pauses are not this file's.
+An order waited over 20 s behind 5,000 withdrawals. The first withdrawal after a restart or a long move also visited every idle position, which took 160 ms. Of K37's other parts, replicas' collections are in P13's file.
+Nothing was done about a disk that is mounted with `discard`, or about sessions staying away from a front end that has restarted.
 
 ## Cause
 
