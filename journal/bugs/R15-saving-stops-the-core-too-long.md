@@ -26,4 +26,4 @@ While it saves, a replica takes about three quarters of its state's size outside
 ## Review
 
 A review compared the copy with the core's own encoding on a state of many slabs, with gaps in its IDs and rows that had been used again, and found no difference (`aCopyOfALargeStateGivesTheSameSnapshot`).
-No test pins how long the stop is. By reading, a want of memory for the copy was taken for damage, and fenced a sound replica. It now only fails that snapshot, which has no test.
+The tests fail if the copy shares the core's slabs. No test pins how long the stop is. By reading, a want of memory for the copy was taken for damage, and fenced a sound replica. It now only fails that snapshot, which has no test.
