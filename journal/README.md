@@ -205,3 +205,149 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## The repository
 
 - [151](151-the-tree.md) A tree that reads like the picture, and clients without the server
+
+## Bugs
+
+One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
+
+### Open
+
+- [C2](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidate nothing
+- [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
+- [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
+- [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session is shed first, however steady it is
+- [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
+
+### Partly fixed
+
+- [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
+- [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
+- [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
+- [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
+- [K5](bugs/K5-undelivered-output-was-dropped-by-size.md) Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
+- [K10](bugs/K10-a-front-ends-twin-cancelled-orders.md) A front end that ran twice raised no event, and its twin's start cancelled its sessions' orders
+- [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
+- [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
+- [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
+- [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
+- [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
+- [K38](bugs/K38-four-small-ones.md) An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
+- [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
+- [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
+- [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
+- [M1](bugs/M1-an-old-price-counted-as-fresh.md) A price from before an outage counted as fresh after it
+- [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
+- [O10](bugs/O10-sweeps-cost-nothing.md) One client could put seconds of matching in front of everybody
+- [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
+- [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
+- [S5, K14](bugs/S5-a-front-ends-key-ruled-the-venue.md) any node's key was good for every port and every ID, and could not be revoked
+- [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
+
+### Fixed
+
+- [C6](bugs/C6-a-late-load-passed.md) A run could pass with waits of over 2 s, if the load had sent those requests late
+- [D1, D11, S12](bugs/D1-an-election-during-a-change-of-members.md) An election during a change of members replaced an acknowledged order, and a set that could not work was accepted
+- [D2](bugs/D2-a-failed-fsync-was-believed.md) After a failed fsync, a restarted sequencer acknowledged what was not on its disk
+- [D3, D12](bugs/D3-the-archive-was-overwritten.md) Archiving a segment could overwrite the archive's first file, and halted the node if the archive had been moved
+- [D4, D5](bugs/D4-wrong-clocks-threw-venue-time.md) Wrong clocks threw venue time a month ahead, where it stood still
+- [D6, S21](bugs/D6-the-runbook-listed-surviving-records-as-lost.md) The runbook for lost disks had the operator settle by hand records that survived
+- [D7](bugs/D7-members-said-failed-and-went-on.md) `members --set` said that it had failed and went on, and no handover was possible meanwhile
+- [D8, D9](bugs/D8-a-stuck-log-counted.md) A member whose log was stuck counted as ready, and could win an election and never leave
+- [D10, K24](bugs/D10-the-leader-dies-during-a-change-of-members.md) When the leader died during a change of members, a living majority elected nobody
+- [D14](bugs/D14-a-restart-needed-both-others.md) With one sequencer of three dead, restarting the process of another stopped trading until an operator acted
+- [D15](bugs/D15-a-damaged-format-file.md) A node whose `format` file was damaged stopped for good, and said to start a new cluster
+- [D16, K1, K2](bugs/D16-a-relay-held-more-than-the-sequencers.md) Sequencers went on, unasked, from a shorter history than a relay held, and its records could not be put back
+- [D17, K7](bugs/D17-a-forgotten-submitter.md) A node that slept while others started 4,096 submitters could have a message numbered twice
+- [D18](bugs/D18-new-cluster-on-a-wiped-member.md) A wiped member that was started with `--new-cluster` counted as intact
+- [D19](bugs/D19-ready-before-it-had-caught-up.md) A sequencer that had been away said that it was ready while its stream still lacked what it had missed
+- [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
+- [F2](bugs/F2-fix-numbers-passed-2-to-the-31.md) A firm's FIX numbers passed 2^31, and a stock engine got no report ever again
+- [F4](bugs/F4-refused-logons-skipped-reports.md) Each refused Logon made QuickFIX for C++ skip one report
+- [F6](bugs/F6-the-client-climbed-past-new-reports.md) When the venue's numbers went back, `DropCopyClient` climbed past the new reports and reported no failure
+- [F7](bugs/F7-a-query-returned-another-account.md) After one exception, `QueryClient` returned the answer to the query before
+- [F8](bugs/F8-next-expected-number-was-ignored.md) A Logon with NextExpectedMsgSeqNum was accepted, and then no report reached the firm
+- [F9](bugs/F9-held-snapshots-ended-the-front-end.md) Each slow reader of a snapshot pinned its own copy, until the front end ran out of memory
+- [F10, K34](bugs/F10-subscribers-were-sent-away-with-nowhere-to-go.md) Without a quorum every subscriber was sent away, and dialled without pause
+- [F11](bugs/F11-a-mass-move-was-late.md) The subscribers of a lost front end were more than 2 s behind
+- [F13, K18](bugs/F13-hang-ups-queued-snapshots.md) One account delayed everybody's subscriptions by asking for snapshots
+- [F14](bugs/F14-a-move-waited-for-history.md) Subscribers to many books were 18 s behind after a move
+- [F15](bugs/F15-strangers-could-take-every-file.md) Strangers at the port for market data could hold more sockets than the process has files
+- [K3](bugs/K3-nothing-looked-for-damage.md) Nothing looked for damage in stored history, and a damaged chunk was never mended
+- [K6](bugs/K6-compact-headers-zeroed-passwords.md) With compact object headers, the benchmark sequenced wrong credentials, and the cause had only been guessed
+- [K8](bugs/K8-references-were-forgotten.md) A transfer's reference was forgotten after ten million others, and then moved money again
+- [K15](bugs/K15-admin-ports-told-strangers-too-much.md) admin ports showed the timeline and the venue's figures to anybody
+- [K16](bugs/K16-scratch-nodes-had-no-keys.md) the scratch nodes of a warm-up listened without TLS, even in a cluster with keys
+- [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
+- [K25](bugs/K25-restarting-for-ever.md) A node restarted for ever on a nearly full disk, or with a wrong JVM option
+- [K35](bugs/K35-a-client-that-was-not-heard-stayed.md) A client that heard its front end, but was not heard, stayed for 15 s
+- [K36](bugs/K36-a-long-level-had-no-snapshot.md) A snapshot of orders was refused for a book with nearly 600,000 orders at one price
+- [K38](bugs/K38-a-roll-back-under-newer-rules.md) Going back to an older binary while the newer rules were in use was not refused beforehand
+- [K40, L13](bugs/K40-a-shed-order-failed-three-tests.md) `AgreementTest` failed when one order was shed, and its workload had been made easier
+- [K41, L17](bugs/K41-the-build-depended-on-wall-time.md) `BenchTest` held every build to two seconds of wall time, and skipped tests went unnoticed
+- [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
+- [K43](bugs/K43-a-starved-leader-blamed-its-link.md) A leader that was short of processor time handed over because "its link is slow"
+- [L6](bugs/L6-a-seed-keeps-its-schedule.md) Chaos changed every seed's schedule after two seeds had failed
+- [L8](bugs/L8-the-simulations-two-seconds.md) The simulation's two seconds excused rejections, floods and a replica's return
+- [L9](bugs/L9-planted-bugs-accepted-any-alarm.md) Eight planted bugs counted as caught by any alarm, even one that they had not caused
+- [L10](bugs/L10-one-stalled-risk-replica-went-unnoticed.md) In a roll, or with faults from outside, one stalled risk replica went unnoticed
+- [L11](bugs/L11-a-recovery-had-no-time-limit.md) An outage was excused for however long its nodes took to be ready
+- [L12, P14](bugs/L12-the-audits-fifty-milliseconds.md) The audit's 50 ms for a replica's fault were measured from its worst calm, and left requests out
+- [L14](bugs/L14-no-damaged-response-while-both-replicas-serve.md) No test on real processes had a damaged response while both replicas served
+- [L15](bugs/L15-nothing-timed-an-upgrade.md) Nothing had checked the two seconds in an upgrade of this design
+- [M2](bugs/M2-collateral-left-on-a-distrusted-price.md) Collateral could leave at a mark that the venue itself distrusted
+- [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
+- [M4, K21](bugs/M4-accepted-input-exhausted-the-heaps.md) Scattered account IDs, a large capacity or many positions took every replica out of memory
+- [M8, K13](bugs/M8-one-order-leaned-the-mark.md) A small order that never traded moved other people's money
+- [M9, K37](bugs/M9-each-withdrawal-visited-every-account.md) Each withdrawal visited every account, so a batch of them stopped trading
+- [M10](bugs/M10-mass-cancels-book-by-book.md) Mass cancels book by book got round the limit on their work
+- [M11, K18](bugs/M11-requests-walked-every-position.md) Fills of an overdrawn account, and orders that just missed the margin, walked all of its books
+- [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance
+- [O2, P1, K23, O12, O13, P7, L2](bugs/O2-front-ends-guessed-whose-the-trouble-was.md) Front ends guessed whether their trouble was their own
+- [O3, O4, O5](bugs/O3-clients-gave-up-their-scouts.md) Clients gave up scouts that were getting somewhere
+- [O6](bugs/O6-behind-once-behind-for-ever.md) A busy session that fell behind its responses once never caught up
+- [O8](bugs/O8-late-requests-waited-for-timely-ones.md) Busy desks spent credits on orders while late requests waited
+- [O9, L5](bugs/O9-one-firms-cancels-delayed-others.md) One firm's cancels of nothing made other sessions wait
+- [O11](bugs/O11-a-failover-waited-for-replays.md) With cancel-on-disconnect, a failover waited for its cancellations to be replayed
+- [O15](bugs/O15-first-orders-after-a-restart-expired.md) The first orders after a client's restart expired at once
+- [O16](bugs/O16-three-small-faults-around-the-trader-client.md) `awaitOutcomes` believed the caller's future, permitted copies were waste, and a runbook promised too much of a drain
+- [O17](bugs/O17-a-stalled-client-refused-its-own-orders.md) A client whose own thread had stalled refused orders to an idle venue
+- [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
+- [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
+- [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
+- [P8](bugs/P8-a-warm-up-that-fails.md) A replica's warm-up could fail, so that it served cold
+- [P9](bugs/P9-idle-damage-to-an-index.md) Idle damage to an index was not found within 5 s
+- [P10](bugs/P10-a-newcomer-never-joined.md) A newcomer waited for the name server whenever it reopened its log, and so never joined
+- [P12](bugs/P12-a-narrow-link-hid-the-other-front-ends.md) A front end with a narrow link kept its traders, because it could not hear the others either
+- [P13](bugs/P13-both-risk-replicas-collected-at-once.md) Both risk replicas stopped to collect their heaps at the same moment, and queries waited 2.8 s
+- [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
+- [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
+- [R4, K9](bugs/R4-ready-while-far-behind.md) A witness that was seconds behind said "ready", and `ready-to-stop` let another be stopped
+- [R5, F5, K4](bugs/R5-gone-although-it-is-kept.md) Clients were told that output was gone while it was on a snapshotter that was away
+- [R6](bugs/R6-a-silent-name-server-stops-trading.md) With host names in the cluster file, a silent name server stopped trading
+- [R7](bugs/R7-a-long-archive-is-never-answered.md) With many chunks in the archive, a trader that had been away could never resume
+- [R8, S15](bugs/R8-a-snapshotter-that-missed-a-rollback.md) A snapshotter on the older binary could never get past a rollback that it had missed
+- [R9](bugs/R9-a-witness-with-a-full-disk.md) A witness whose disk was full did not come back from a fence
+- [R10](bugs/R10-a-dead-link-is-kept-for-ever.md) A front end kept a dead link for ever, and never found the replica that had come back
+- [R11](bugs/R11-a-wrong-head-is-kept-for-ever.md) One wrong reading of the head disabled a replica until its process was restarted
+- [R12](bugs/R12-a-pause-makes-a-sound-witness-rebuild.md) After one witness had been fenced and stopped, a pause in another made the third throw its core away
+- [R13](bugs/R13-waiting-for-a-snapshot-that-needs-the-waiter.md) A witness that the venue was waiting for waited 4 s for a snapshot that could not be certified without it
+- [R14](bugs/R14-the-working-link-is-given-up.md) When a machine stopped, a front end could close its only working link and miss output
+- [R15, K32](bugs/R15-saving-stops-the-core-too-long.md) Saving a snapshot stopped a risk replica for 2.7 s at five million orders
+- [R16](bugs/R16-no-attestations-for-a-replay.md) A replica that was behind had no attestations for what it replayed, and overfilled its rings
+- [R17](bugs/R17-a-relays-shared-memory-was-deleted.md) Once a relay's file in /dev/shm was deleted, no replica of that machine could start, and the relay said "ready"
+- [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
+- [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
+- [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
+- [S4](bugs/S4-a-reference-depended-on-the-locale.md) A transfer's reference depended on the locale, so a repeat moved the money twice
+- [S7](bugs/S7-a-trader-forged-lines-in-replay.md) Any trader could forge lines in `replay`
+- [S8](bugs/S8-a-revoked-operator-returned.md) a machine set up as the runbook said obeyed operators whose keys were revoked
+- [S9, K19](bugs/S9-keys-expired-unannounced.md) all keys and authorities expired on one day, with no warning and no way to renew them
+- [S10](bugs/S10-a-new-authority-made-no-keys.md) after a new authority was made, `keys` left every key as it was, and the change could not be rolled
+- [S11](bugs/S11-password-hashes-were-readable.md) fast hashes of every password were readable by every local user, printed in dumps, and needed by front ends
+- [S13](bugs/S13-drain-into-a-full-front-end.md) `drain` said that a front end could stop when the others were full
+- [S16](bugs/S16-traders-locked-the-operator-out.md) traders within their limits took every place for queries, and the operator's commands failed
+- [S17](bugs/S17-a-changed-password-was-reported-wrong.md) if its answer was lost, `change-password` said that the password was wrong, although the change was made
+- [S18](bugs/S18-a-symbol-of-digits-named-another-listing.md) A symbol of up to four digits named another listing
+- [S19](bugs/S19-an-order-was-said-to-rest.md) `order` said that an order rested, and then cancelled it by logging out
+- [S20](bugs/S20-tools-passed-without-hearing-the-nodes.md) `readdress` and `hashes` passed the runbooks' tests without having heard the nodes
+- [S22](bugs/S22-a-venue-with-no-front-end-was-ready.md) An upgrade from a build without front ends left a venue that was ready and served nobody

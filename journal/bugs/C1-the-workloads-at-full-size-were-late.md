@@ -16,7 +16,7 @@ Those of these five. The load keeps to the windows, and counts a refusal as shed
 
 ## Test
 
-`BoundedWaitTest` has the same overloads and failovers in simulated time. One of its cases is expected to fail. No test shows K26, since it has not been seen again.
+`BoundedWaitTest` has the same overloads and failovers in simulated time. One of its cases is expected to fail. `crash.toml` has since passed one run of three, the only one on a calm host: see [the figures](../../docs/performance.md#what-the-fixes-cost). No test shows K26, since it has not been seen again.
 
 ## Cost
 

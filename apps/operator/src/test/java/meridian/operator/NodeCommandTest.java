@@ -73,8 +73,10 @@ class NodeCommandTest {
                     .contains(node.directory() + " holds '" + written + "'", "release 0.1.0");
             assertThat(node.directory().toFile().list()).containsExactly(written);
 
-            Files.writeString(node.directory().resolve("format"), "3\n");
-            assertThat(refusal(file, node.name())).contains("data format '3'");
+            for (String earlierOrLater : new String[] {"2", "4"}) {
+                Files.writeString(node.directory().resolve("format"), earlierOrLater + "\n");
+                assertThat(refusal(file, node.name())).contains("data format '" + earlierOrLater + "'");
+            }
         }
     }
 
