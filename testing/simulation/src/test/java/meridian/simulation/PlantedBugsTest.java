@@ -91,11 +91,7 @@ class PlantedBugsTest {
                 "intake.turns().credits(Lane.ORDINARY).areLeft()",
                 "sent after"),
         CONFLATION_KEEPS_EMPTY_LEVELS(
-                "frontend/feeds",
-                "frontend/feeds/ConflatedBook",
-                "if (change != null)",
-                "if (change != null && change.levelQuantity() > 0)",
-                "Conflated view"),
+                "frontend/feeds", "frontend/feeds/PriceLevels", "remove(index);", "", "Conflated view"),
         SNAPSHOT_MISSES_WHAT_CAME_MEANWHILE(
                 "frontend/feeds",
                 "frontend/feeds/snapshot/BookCopies",
