@@ -16,7 +16,7 @@ That question is gone, and each life is judged by its own silence. A gateway rep
 
 ## Test
 
-`FrontEndFaultTest.theStartOfATwinCancelsNobodysOrders`, and `TwinReplicaTest`, which no longer allows any logout and asks for the event. Both were seen to fail first. The test that a restart ends old sessions at once pinned the cause, and now allows a restart 3.03 s, where the test of a death allows 3.1 s. A review found that neither is quite the three seconds of promise 42.
+`FrontEndFaultTest.theStartOfATwinCancelsNobodysOrders`, and `TwinReplicaTest`, which no longer allows any logout and asks for the event. Both were seen to fail first. The test that a restart ends old sessions at once pinned the cause, and now allows a restart 3.03 s, where the test of a death allows 3.1 s. A review found that neither is quite the three seconds of promise 42. A default `gateway_timeout_ms` of 2.5 s was tried and taken back: three existing tests, in which a front end is silent or lags for less than 3 s, then failed.
 
 ## Cost
 
