@@ -30,7 +30,15 @@ final class Scouts implements Wire.Owner {
             if (wires[index] == null && now >= restUntil[index]) {
                 wires[index] = new Wire(loop, this, frontEnds.get(index), session, false);
                 delays[index] = NO_OUTCOMES;
-            } else if (wires[index] != null && isBetter(delays[index], silence, ownDelay)) {
+            }
+        }
+        return best(silence, ownDelay);
+    }
+
+    /** As look, but it sends no more scouts. */
+    Wire best(long silence, long ownDelay) {
+        for (int index = 0; index < wires.length; index++) {
+            if (wires[index] != null && isBetter(delays[index], silence, ownDelay)) {
                 Wire chosen = wires[index];
                 wires[index] = null;
                 close();
