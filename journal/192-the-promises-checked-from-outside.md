@@ -66,6 +66,7 @@ so an early run says little of the last commit.
 | 45 | 17:00 | 6b23732 | `self-test` | 69 to 88 | 17 | Held. On the last code. All 34 planted faults were caught |
 | 46 | 17:02 | 6b23732 | `wild seed=103 disks=ext4 tls=1 acts=3 rate=3000 passwords=1` | 95 to 99 | 30 | Held. On the last code |
 | 47 | 17:04 | 6b23732 | `leader` | 73 to 89 | 23 | Held |
+| 48 | 17:06 | 6b23732 | `wilder seed=1` | 63 to 97 | 21 | Held. After the fix of P10 |
 
 The two chaos workloads ran with the settings that their files name.
 
