@@ -45,7 +45,7 @@ so an early run says little of the last commit.
 | 24 | 16:05 | 323f7a5 | `wild seed=102 disks=ext4 tls=1 acts=4 rate=3000` | 90 to 98 | 198 | Held |
 | 25 | 16:08 | 765e16d | `damage` | 56 to 97 | 100 | Held |
 | 26 | 16:10 | 765e16d | `python3 testing/audit` |  | 28 | **Failed**: `delayed`. An error of the check, which had just been changed ([L12](bugs/L12-the-audits-fifty-milliseconds.md)). The same record passes the mended check, and passed the old one. All 23 forgeries were caught |
-| 27 | 16:13 | 765e16d | `overload` | 73 to 93 | 24 | **Broken**: `query-late`. P13: 2.8 s, with all replicas on one processor. Orders waited up to 1.75 s |
+| 27 | 16:13 | 765e16d | `overload-with-windows` | 73 to 93 | 24 | **Broken**: `query-late`. P13: 2.8 s, with all replicas on one processor. Orders waited up to 1.75 s |
 | 28 | 16:15 | 765e16d | `sequencer-pairs` | 77 to 83 | 42 | Held |
 | 29 | 16:17 | 4c98c8a | `wilder seed=1` | 78 to 99 | 37 | Held. P10 had not been fixed yet, and did not show |
 | 30 | 16:20 | 4c98c8a | `replicas` | 79 to 90 | 50 | Held |

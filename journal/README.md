@@ -179,6 +179,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [149](149-checking-0-2-0-under-faults.md) The promises under faults, after the new rules and formats
 - [190](190-checking-the-second-design.md) The promises under faults, with front ends and shared replicas
 - [191](191-the-evidence-for-the-first-design.md) The evidence for the first design: its runs, its review and its changed tests
+- [192](192-the-promises-checked-from-outside.md) The promises, checked from outside while the bugs were fixed
 
 ## Relays, retention and diagnosis
 
@@ -213,8 +214,10 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 ### Open
 
 - [C2](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidate nothing
+- [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
+- [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
 - [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session is shed first, however steady it is
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
 
@@ -231,6 +234,7 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
+- [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
 - [K38](bugs/K38-four-small-ones.md) An action could be sequenced twice or lost, a replica skipped a check of the digest, a relay believed removed members, and a deleted file could come back cut short
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
@@ -298,7 +302,7 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
 - [M4, K21](bugs/M4-accepted-input-exhausted-the-heaps.md) Scattered account IDs, a large capacity or many positions took every replica out of memory
 - [M8, K13](bugs/M8-one-order-leaned-the-mark.md) A small order that never traded moved other people's money
-- [M9, K37](bugs/M9-each-withdrawal-visited-every-account.md) Each withdrawal visited every account, so a batch of them stopped trading
+- [M9](bugs/M9-each-withdrawal-visited-every-account.md) Each withdrawal visited every account, so a batch of them stopped trading
 - [M10](bugs/M10-mass-cancels-book-by-book.md) Mass cancels book by book got round the limit on their work
 - [M11, K18](bugs/M11-requests-walked-every-position.md) Fills of an overdrawn account, and orders that just missed the margin, walked all of its books
 - [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance

@@ -1,4 +1,4 @@
-# M9, K37: Each withdrawal visited every account, so a batch of them stopped trading
+# M9: Each withdrawal visited every account, so a batch of them stopped trading
 
 Status: fixed.
 

@@ -24,4 +24,4 @@ That of O3.
 
 ## Still open
 
-Under TLS, the sessions of a lost front end wait over 2 s if they are more than the others can greet in about a second, which is some thousands: `MovingTest.everybodyMovesInTimeHoweverLongTheQueueForHandshakes`.
+Under TLS, the sessions of a lost front end wait over 2 s if they are more than the others can greet in about a second, which is some thousands. On full processors the handshakes feed on themselves, and waits have reached 48 s: `MovingTest.everybodyMovesInTimeHoweverLongTheQueueForHandshakes`.
