@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import meridian.client.OperatorClient;
 import meridian.client.Order;
+import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
 import meridian.client.TraderClient;
@@ -34,6 +36,7 @@ import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.BookView;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.AfterAll;
@@ -105,7 +108,16 @@ class FeedsClusterTest {
             // An outcome follows every earlier response of its session.
             buyer.massCancel(1).join();
             seller.massCancel(1).join();
-            buyer.massCancel(1).join();
+            try {
+                buyer.massCancel(1).join();
+            } catch (CompletionException e) {
+                // A quick machine rests more orders than one record cancels. This rejection is an outcome too.
+                assertThat(e.getCause())
+                        .isInstanceOfSatisfying(
+                                RejectedException.class,
+                                rejected -> assertThat(rejected.rejection().reason())
+                                        .isEqualTo(RejectReason.CancelUnfinished));
+            }
             await("every report", () -> firm.execIds.size() >= filled.size());
 
             assertThat(firm.execIds.stream().sorted().toList())

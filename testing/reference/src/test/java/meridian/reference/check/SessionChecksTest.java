@@ -117,6 +117,10 @@ class SessionChecksTest extends PlantedBugs {
     @Test
     void anAcknowledgedOrderThatTheSequenceLost() throws IOException {
         Seen accepted = run.last(event -> event.template() == OrderAcceptedDecoder.TEMPLATE_ID);
+        // The run ends with that order, or requests after it could crowd it out of the few examples that a verdict
+        // gives.
+        run.events.removeIf(event -> event.sequence > accepted.sequence);
+        run.drainedThrough = accepted.sequence;
         run.sequence.subList((int) accepted.sequence - 1, run.sequence.size()).clear();
         expect(Kind.REQUEST_LOST, "NewOrder");
         expect(Kind.SEQUENCE, "short of");
