@@ -29,8 +29,10 @@ final class GatewayConnection implements LinkHandler {
     private final Clock clock;
     private final InetSocketAddress gateway;
     private final Link link;
+    private final boolean encrypted;
 
     private LoginRequest login; // None while scouting.
+    private boolean open;
     private boolean loginUnanswered;
     private boolean accepted;
     private boolean ended;
@@ -50,6 +52,7 @@ final class GatewayConnection implements LinkHandler {
         this.session = session;
         this.clock = clock;
         this.gateway = gateway;
+        encrypted = network.isEncrypted();
         heardNanos = reassuredNanos = clock.nanoTime();
         link = network.connect(gateway, Wire.SOUP, this);
     }
@@ -67,7 +70,7 @@ final class GatewayConnection implements LinkHandler {
         login = request;
         lastNotice = null;
         heardNanos = reassuredNanos = clock.nanoTime();
-        if (link.isOpen()) {
+        if (open && link.isOpen()) {
             onOpen(link);
         }
     }
@@ -75,6 +78,15 @@ final class GatewayConnection implements LinkHandler {
     /** Whether the gateway has a Login Request that it may yet act on, whatever becomes of this connection. */
     boolean leftLoginUnanswered() {
         return loginUnanswered;
+    }
+
+    /** For a standby, whose gateway may have frozen since it last answered. */
+    void askAgain() {
+        lastNotice = null;
+        if (open) {
+            send(HEARTBEAT);
+            link.flush();
+        }
     }
 
     /** For a scout. */
@@ -146,8 +158,14 @@ final class GatewayConnection implements LinkHandler {
         return Math.max(0, Math.min(untilOwnNanos, heardNanos + IDLE_PATIENCE_NANOS - nowNanos));
     }
 
+    /** Under TLS, heartbeats also keep a scout, or a login that has to wait, and so save a handshake. */
     void keepAlive(long nowNanos) {
-        if (accepted && nowNanos - sentNanos > Soup.HEARTBEAT_NANOS) {
+        long intervalNanos = login == null ? OrderEntry.STANDBY_HEARTBEAT_NANOS : Soup.HEARTBEAT_NANOS;
+        if ((accepted || (encrypted && open)) && nowNanos - sentNanos > intervalNanos) {
+            if (login == null && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
+                end("it no longer answers");
+                return;
+            }
             send(HEARTBEAT);
         }
         link.flush();
@@ -177,6 +195,7 @@ final class GatewayConnection implements LinkHandler {
 
     @Override
     public void onOpen(Link opened) {
+        open = true;
         heardNanos = reassuredNanos = clock.nanoTime(); // However long the handshake took, it has got somewhere.
         loginUnanswered = login != null;
         send(login == null ? HEARTBEAT : login.encode());

@@ -22,6 +22,9 @@ final class Scouts {
     /** In a long outage there can be more scouts than places, and each that comes back displaces another. */
     private static final long CROWDED_REST_NANOS = MILLISECONDS.toNanos(10_000);
 
+    /** Under TLS. An answer that is no better suggests that the trouble is everybody's, and everybody's handshakes would add to it. */
+    private static final long SPREAD_NANOS = MILLISECONDS.toNanos(10_000);
+
     /** What a scout has found out about its gateway, from the worst to the best. */
     enum Report {
         NOTHING,
@@ -45,6 +48,9 @@ final class Scouts {
     private final Function<InetSocketAddress, GatewayConnection> dial;
     private final SplittableRandom jitter;
     private final long startNanos;
+    private final boolean encrypted;
+    /** Where in the spread this session comes, from 0 to 1. */
+    private final double turn;
 
     private long openedNanos;
 
@@ -53,15 +59,42 @@ final class Scouts {
             List<InetSocketAddress> gateways,
             Function<InetSocketAddress, GatewayConnection> dial,
             int sessionId,
+            boolean encrypted,
             long nowNanos) {
+        this.encrypted = encrypted;
         this.dial = dial;
         startNanos = nowNanos;
         gateways.forEach(gateway -> posts.add(new Post(gateway, nowNanos)));
         jitter = new SplittableRandom(nowNanos + sessionId);
+        turn = encrypted ? jitter.nextDouble() : 0;
+    }
+
+    /** @param standby may be null */
+    void beginWith(GatewayConnection standby) {
+        for (Post post : posts) {
+            if (standby != null && post.gateway.equals(standby.gateway())) {
+                openedNanos = startNanos;
+                post.scout = standby;
+                standby.askAgain();
+                return;
+            }
+        }
     }
 
     void poll(long nowNanos) {
-        if (nowNanos - openedNanos < HEAD_START_NANOS && awaitsAnAnswer()) {
+        int unanswered = 0;
+        int answered = 0;
+        for (Post post : posts) {
+            if (post.scout != null) {
+                unanswered += post.scout.report() == Report.NOTHING ? 1 : 0;
+                answered += post.scout.report() == Report.NOTHING ? 0 : 1;
+                post.scout.keepAlive(nowNanos);
+            }
+        }
+        long pauseNanos = encrypted
+                ? HEAD_START_NANOS * unanswered + (long) (turn * SPREAD_NANOS * answered * answered)
+                : HEAD_START_NANOS * Math.min(unanswered, 1);
+        if (pauseNanos > 0 && nowNanos - openedNanos < pauseNanos) {
             return;
         }
         for (Post post : posts) {
@@ -84,8 +117,11 @@ final class Scouts {
         return best;
     }
 
-    private boolean awaitsAnAnswer() {
-        return posts.stream().anyMatch(post -> post.scout != null && post.scout.report() == Report.NOTHING);
+    /** The same, which is then no longer one of these. */
+    GatewayConnection takeBest() {
+        GatewayConnection best = best();
+        posts.removeIf(post -> post.scout == best);
+        return best;
     }
 
     void onEnded(GatewayConnection ended, long nowNanos) {
@@ -98,10 +134,9 @@ final class Scouts {
         }
     }
 
-    /** @param kept may be null */
-    void dismissAllBut(GatewayConnection kept) {
+    void dismissAll() {
         for (Post post : posts) {
-            if (post.scout != null && post.scout != kept) {
+            if (post.scout != null) {
                 post.scout.logOut();
             }
         }

@@ -2,6 +2,7 @@ package meridian.client.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.net.InetSocketAddress;
 import meridian.client.SessionConfig;
 import meridian.client.connection.ServerRota;
 import meridian.client.session.Scouts.Report;
@@ -41,6 +42,7 @@ public final class Session implements Duty {
     private final VenueTime venueTime = new VenueTime();
     private final Rivalry rivalry = new Rivalry();
     private final ServerRota rota;
+    private final Standby standby;
     private final OrderWindow window;
 
     private GatewayConnection connection;
@@ -73,6 +75,7 @@ public final class Session implements Duty {
         this.config = config;
         this.listener = listener;
         rota = new ServerRota(config.gateways(), config.sessionId());
+        standby = new Standby(rota, this::dial, config.sessionId());
         nextResponse = config.firstResponse();
         connectNanos = cycleNanos = clock.nanoTime();
         window = new OrderWindow(cycleNanos);
@@ -191,12 +194,20 @@ public final class Session implements Duty {
         if (connection != null || closed || nowNanos - connectNanos < 0) {
             return 0;
         }
-        logIn(new GatewayConnection(this, network, clock, rota.next()));
+        logIn(dial(rota.next()));
         return 1;
     }
 
     private boolean isOwedAnAnswer() {
         return !ready || unanswered.size() > 0;
+    }
+
+    private GatewayConnection dial(InetSocketAddress gateway) {
+        return new GatewayConnection(this, network, clock, gateway);
+    }
+
+    private boolean keepsAStandby() {
+        return network.isEncrypted() && config.gateways().size() > 1;
     }
 
     private void logIn(GatewayConnection next) {
@@ -210,15 +221,20 @@ public final class Session implements Duty {
      */
     private void reviewGateway(long nowNanos) {
         if (connection.overdueNanos(nowNanos) <= 0 && !connection.saysToAskOthers()) {
-            dismissScoutsBut(null);
+            dismissScouts();
+            if (ready && keepsAStandby()) {
+                standby.poll(connection.gateway(), nowNanos);
+            }
             return;
         }
         if (scouts == null) {
             scouts = new Scouts(
                     rota.othersThan(connection.gateway()),
-                    gateway -> new GatewayConnection(this, network, clock, gateway),
+                    this::dial,
                     config.sessionId(),
+                    network.isEncrypted(),
                     nowNanos);
+            scouts.beginWith(standby.take());
         }
         if (!moveIfBetter(nowNanos)) {
             scouts.poll(nowNanos);
@@ -246,9 +262,12 @@ public final class Session implements Duty {
         return true;
     }
 
-    private void dismissScoutsBut(GatewayConnection kept) {
+    private void dismissScouts() {
         if (scouts != null) {
-            scouts.dismissAllBut(kept);
+            if (keepsAStandby()) {
+                standby.keep(scouts.takeBest());
+            }
+            scouts.dismissAll();
             scouts = null;
         }
     }
@@ -264,7 +283,11 @@ public final class Session implements Duty {
     public void close() {
         closed = true;
         ready = false;
-        dismissScoutsBut(null);
+        dismissScouts();
+        GatewayConnection spare = standby.take();
+        if (spare != null) {
+            spare.logOut();
+        }
         if (connection != null) {
             connection.logOut();
             connection = null;
@@ -360,12 +383,16 @@ public final class Session implements Duty {
 
     void onDisconnected(GatewayConnection ended, String reason) {
         if (ended != connection) {
-            scouts.onEnded(ended, clock.nanoTime());
+            if (scouts == null) {
+                standby.onEnded();
+            } else {
+                scouts.onEnded(ended, clock.nanoTime());
+            }
             return;
         }
         connectNanos = cycleNanos + rota.failed();
-        GatewayConnection successor = scouts == null ? null : scouts.best();
-        dismissScoutsBut(successor);
+        GatewayConnection successor = scouts == null ? standby.take() : scouts.takeBest();
+        dismissScouts();
         connection = null;
         ready = false;
         if (ended.leftLoginUnanswered()) {

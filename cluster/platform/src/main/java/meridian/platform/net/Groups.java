@@ -1,44 +1,62 @@
 package meridian.platform.net;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
-/** Things that wait for something scarce, grouped by who sent them, so that one sender cannot crowd out another. */
+/**
+ * Things that wait for something scarce, grouped by who sent them, so that one sender cannot crowd out another. Nothing here searches,
+ * since all of a dead front end's clients may be waiting, from one address or from as many.
+ */
 public final class Groups<K, T> {
-    private final Map<K, Deque<T>> groups = new LinkedHashMap<>();
-    private int size;
+    /** In the order of their turns, each with its members by their arrival. */
+    private final Map<K, TreeMap<Long, T>> groups = new LinkedHashMap<>();
+
+    private final Map<T, Long> arrivals = new HashMap<>();
+    private final TreeMap<Integer, Set<K>> keysBySize = new TreeMap<>();
+    private long lastArrival;
 
     public int size() {
-        return size;
+        return arrivals.size();
     }
 
+    /** It must not be waiting already. */
     public void add(K key, T member) {
-        groups.computeIfAbsent(key, absent -> new ArrayDeque<>(1)).addLast(member);
-        size++;
+        TreeMap<Long, T> group = groups.computeIfAbsent(key, absent -> new TreeMap<>());
+        arrivals.put(member, ++lastArrival);
+        group.put(lastArrival, member);
+        onResized(key, group.size() - 1, group.size());
     }
 
     /** Returns whether it was there. */
     public boolean remove(K key, T member) {
-        Deque<T> group = groups.get(key);
-        if (group == null || !group.remove(member)) {
+        TreeMap<Long, T> group = groups.get(key);
+        Long arrival = arrivals.get(member);
+        if (group == null || arrival == null || group.remove(arrival) == null) {
             return false;
         }
+        arrivals.remove(member);
+        onResized(key, group.size() + 1, group.size());
         if (group.isEmpty()) {
             groups.remove(key);
         }
-        size--;
         return true;
+    }
+
+    private void onResized(K key, int oldSize, int newSize) {
+        keysBySize.computeIfPresent(oldSize, (size, keys) -> keys.remove(key) && keys.isEmpty() ? null : keys);
+        if (newSize > 0) {
+            keysBySize.computeIfAbsent(newSize, size -> new LinkedHashSet<>()).add(key);
+        }
     }
 
     /** The one to drop when there is no room. There must be one. */
     public T oldestOfLargest() {
-        Deque<T> largest = null;
-        for (Deque<T> group : groups.values()) {
-            largest = largest == null || group.size() > largest.size() ? group : largest;
-        }
-        return largest.getFirst();
+        K largest = keysBySize.lastEntry().getValue().iterator().next();
+        return groups.get(largest).firstEntry().getValue();
     }
 
     /**
@@ -46,16 +64,13 @@ public final class Groups<K, T> {
      * oldest is about to be dropped, and work on it would be wasted.
      */
     T takeInTurn() {
-        if (size == 0) {
+        if (groups.isEmpty()) {
             return null;
         }
         K key = groups.keySet().iterator().next();
-        Deque<T> group = groups.remove(key);
-        T newest = group.removeLast();
-        if (!group.isEmpty()) {
-            groups.put(key, group);
-        }
-        size--;
+        groups.put(key, groups.remove(key));
+        T newest = groups.get(key).lastEntry().getValue();
+        remove(key, newest);
         return newest;
     }
 }

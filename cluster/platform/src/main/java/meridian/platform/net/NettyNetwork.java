@@ -70,7 +70,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
             throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         listeners.add(listener);
-        PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop(), inCluster) : PortLimits.forClients(loop());
+        PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop(), inCluster) : PortLimits.forClients(loop(), handler::freePlaces);
         int acceptsPerPoll = wire == Wire.PEER ? PortLimits.ACCEPTS_PER_POLL : PortLimits.CLIENT_ACCEPTS_PER_POLL;
         Acceptor.install(
                 listener, acceptsPerPoll, (accepted, from) -> accept(accepted, address, from, limits, wire, handler));
@@ -79,6 +79,9 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
         return () -> {
             if (listeners.remove(listener)) {
                 listener.close();
+                if (wire != Wire.PEER) {
+                    limits.onListenerClosed();
+                }
             }
         };
     }

@@ -6,6 +6,7 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * A port's connections that have yet to show who they are. Each has a place and a deadline from the moment that it is
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * (journal/130). Only the port's own thread may use this.
  */
 public final class Newcomers {
-    private static final long DEADLINE_SECONDS = 5;
+    private static final long DEADLINE_MILLIS = 5_000;
 
     /** How far a connection has come. */
     public enum Stage {
@@ -30,12 +31,19 @@ public final class Newcomers {
     private record Group(Object source, Stage stage) {}
 
     private final EventExecutor loop;
-    private final int maxPlaces;
+    private final IntSupplier maxPlaces;
+    private final boolean waitsForHandshakes;
     private final HandshakeThreads handshakes;
     private final Groups<Group, Place> places = new Groups<>();
 
     Newcomers(EventExecutor loop, int maxPlaces, HandshakeThreads handshakes) {
+        this(loop, () -> maxPlaces, handshakes, false);
+    }
+
+    /** @param waitsForHandshakes whether a connection that has begun its handshake gets a new and longer deadline */
+    Newcomers(EventExecutor loop, IntSupplier maxPlaces, HandshakeThreads handshakes, boolean waitsForHandshakes) {
         this.loop = loop;
+        this.waitsForHandshakes = waitsForHandshakes;
         this.maxPlaces = maxPlaces;
         this.handshakes = handshakes;
     }
@@ -43,6 +51,12 @@ public final class Newcomers {
     /** @param close ends the connection if it loses its place or runs out of time */
     Place add(InetAddress from, Runnable close) {
         return new Place(source(from), close);
+    }
+
+    void expelAll() {
+        while (places.size() > 0) {
+            places.oldestOfLargest().expel();
+        }
     }
 
     /** Whoever has one IPv6 address usually has all those with the same first half. */
@@ -63,20 +77,24 @@ public final class Newcomers {
         }
 
         private void enter() {
-            if (places.size() == maxPlaces) {
+            if (places.size() >= maxPlaces.getAsInt()) {
                 places.oldestOfLargest().expel();
             }
             places.add(group, this);
-            deadline = loop.schedule(this::expel, DEADLINE_SECONDS, TimeUnit.SECONDS);
+            deadline = loop.schedule(this::expel, DEADLINE_MILLIS, TimeUnit.MILLISECONDS);
         }
 
-        /** Stages only go forward, and the deadline stays. */
+        /** Stages only go forward. */
         public void reach(Stage stage) {
             if (stage.compareTo(group.stage()) > 0) {
                 boolean present = places.remove(group, this);
                 group = new Group(group.source(), stage);
                 if (present) {
                     places.add(group, this);
+                }
+                if (present && stage == Stage.WAITING && waitsForHandshakes) {
+                    deadline.cancel(false);
+                    deadline = loop.schedule(this::expel, Tls.CLIENT_HANDSHAKE_MILLIS, TimeUnit.MILLISECONDS);
                 }
             }
         }

@@ -2,6 +2,7 @@ package meridian.platform.net;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetAddress;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /** The places and threads that one listening port has for its connections. docs/deploying.md lists them for operators. */
@@ -44,14 +45,23 @@ final class PortLimits {
                 MAX_PEER_LINKS);
     }
 
-    /** Once a client's link is open, it is for the role to count it and to give it a deadline for logging in. */
-    static PortLimits forClients(EventExecutor loop) {
-        Newcomers all = new Newcomers(loop, CLIENT_NEWCOMERS, CLIENT_THREADS);
+    /**
+     * Once a client's link is open, it is for the role to count it and to give it a deadline for logging in. Until then it may have one
+     * of the role's free places: a crowd that the role has room for must not displace itself, and come back, and do so again.
+     */
+    static PortLimits forClients(EventExecutor loop, IntSupplier freePlaces) {
+        Newcomers all =
+                new Newcomers(loop, () -> CLIENT_NEWCOMERS + Math.max(0, freePlaces.getAsInt()), CLIENT_THREADS, true);
         return new PortLimits(any -> false, all, all, Integer.MAX_VALUE);
     }
 
     Newcomers.Place arrive(InetAddress from, Runnable close) {
         return (inCluster.test(from) ? fromCluster : fromElsewhere).add(from, close);
+    }
+
+    /** The next listener lends the same places again. */
+    void onListenerClosed() {
+        fromElsewhere.expelAll();
     }
 
     /** Counts a link that has finished its handshake, unless the port has too many. */

@@ -28,6 +28,7 @@ final class RationedTls extends SslHandler {
 
     RationedTls(SSLEngine engine, Executor handshakeThreads) {
         super(engine, handshakeThreads);
+        setHandshakeTimeoutMillis(0); // Its place has the deadline.
     }
 
     @Override

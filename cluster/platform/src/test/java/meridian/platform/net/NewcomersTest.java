@@ -7,12 +7,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -49,6 +51,40 @@ class NewcomersTest {
         }
 
         assertThat(heard).containsOnly("flood");
+    }
+
+    @Test
+    void aCrowdThatTheRoleHasRoomForDoesNotDisplaceItself() {
+        PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 16_000);
+        for (int count = 0; count < 16_000 + 1_024; count++) {
+            port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("displaced")).reach(Stage.WAITING);
+        }
+        assertThat(heard).isEmpty();
+
+        port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("displaced"));
+        assertThat(heard).hasSize(1);
+        port.onListenerClosed();
+        assertThat(heard).hasSize(16_000 + 1_024 + 1);
+    }
+
+    @Test
+    void aClientsHandshakeIsNotGivenUpForHavingWaitedItsTurn() {
+        channel.freezeTime();
+        PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 0);
+        port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("silent"));
+        port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("begun")).reach(Stage.WAITING);
+
+        letSecondsPass(5);
+        assertThat(heard).containsExactly("silent");
+        letSecondsPass(24);
+        assertThat(heard).containsExactly("silent");
+        letSecondsPass(1);
+        assertThat(heard).containsExactly("silent", "begun");
+    }
+
+    private void letSecondsPass(int seconds) {
+        channel.advanceTimeBy(seconds, TimeUnit.SECONDS);
+        channel.runScheduledPendingTasks();
     }
 
     @Test

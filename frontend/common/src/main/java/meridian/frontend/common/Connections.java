@@ -96,6 +96,10 @@ final class Connections {
         }
     }
 
+    int strangers() {
+        return idle.size() + claiming.size();
+    }
+
     boolean anyDue() {
         return !due.isEmpty();
     }

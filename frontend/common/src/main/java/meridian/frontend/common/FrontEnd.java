@@ -191,6 +191,11 @@ public abstract class FrontEnd implements Duty {
         }
 
         @Override
+        public int freePlaces() {
+            return port.freePlacesPerThread() - connections.strangers();
+        }
+
+        @Override
         public void onClose(Link link, String reason) {
             if (link.attachment() instanceof ClientConnection connection) {
                 connections.remove(connection);

@@ -72,7 +72,7 @@ final class ClientPackets implements LinkHandler {
         } else if (!connection.toleratesChatter(units)) {
             throw new MalformedPacketException("too much came before Login Accepted");
         } else if (!connection.loginRequested()) {
-            connection.answerScout();
+            connection.onScoutAsks();
         }
     }
 
@@ -81,7 +81,16 @@ final class ClientPackets implements LinkHandler {
             throw new MalformedPacketException("a connection logs in once");
         }
         connection.onLoginRequested();
-        sessions.logins().begin(new LoginAttempt(connection, request, connections.nowNanos()));
+        if (connections.areCatchingUp()) {
+            connection.close(Code.TRY_AGAIN, 0, "this front end was held up");
+        } else {
+            sessions.logins().begin(new LoginAttempt(connection, request, connections.nowNanos()));
+        }
+    }
+
+    @Override
+    public int freePlaces() {
+        return connections.freePlaces();
     }
 
     @Override

@@ -19,6 +19,11 @@ final class Connection {
     /** In units of 64 bytes. A client that waits for its login sends one heartbeat a second. */
     private static final int MOST_EARLY_CHATTER = 64;
 
+    /** Under TLS a client may wait for long, so that is its allowance for each such period. */
+    private static final long CHATTER_PERIOD_NANOS = SECONDS.toNanos(5);
+
+    private static final int MOST_CHATTER_OF_A_STANDBY = 4;
+
     private static final long LOGIN_LIMIT_NANOS = SECONDS.toNanos(5);
     private static final long FULL_LIMIT_NANOS = SECONDS.toNanos(3);
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
@@ -46,6 +51,7 @@ final class Connection {
     private Notice toldScout;
 
     private int earlyChatter;
+    private long chatterSinceNanos;
     private LiveSession session;
     private long heardNanos;
     private long sentNanos;
@@ -59,7 +65,7 @@ final class Connection {
         this.connections = connections;
         source = Newcomers.source(link.remoteAddress().getAddress());
         openedNanos = connections.nowNanos();
-        heardNanos = sentNanos = reassuredNanos = roomNanos = openedNanos;
+        heardNanos = sentNanos = reassuredNanos = roomNanos = chatterSinceNanos = openedNanos;
     }
 
     Link link() {
@@ -92,14 +98,37 @@ final class Connection {
         heardNanos = connections.nowNanos();
     }
 
+    /** Whether a client that waits for its login has lately shown that it still does. Only under TLS is that worth knowing. */
+    boolean isStillWaiting(long withinNanos, long nowNanos) {
+        return connections.areEncrypted() && nowNanos - heardNanos <= withinNanos;
+    }
+
     /** Counts a heartbeat or debug packet from a client that has not been accepted. */
     boolean toleratesChatter(int units) {
+        if (connections.areEncrypted() && heardNanos - chatterSinceNanos >= CHATTER_PERIOD_NANOS) {
+            chatterSinceNanos = heardNanos;
+            earlyChatter = 0;
+        }
         earlyChatter += units;
         return earlyChatter <= MOST_EARLY_CHATTER;
     }
 
     /** A heartbeat before any Login Request asks whether this front end would be a good one to move to. */
-    void answerScout() {
+    void onScoutAsks() {
+        if (!isKeptScout() || !unflushed) {
+            answerScout();
+        }
+        if (isKeptScout()) {
+            connections.onScoutKept(this, earlyChatter <= MOST_CHATTER_OF_A_STANDBY);
+        }
+    }
+
+    /** It need not log in, and stays for as long as it sends heartbeats. */
+    private boolean isKeptScout() {
+        return connections.areEncrypted() && toldScout != null && !loginRequested;
+    }
+
+    private void answerScout() {
         toldScout = connections.adviceToScouts();
         tell(toldScout.code(), toldScout.number(), toldScout.text());
     }
@@ -207,9 +236,9 @@ final class Connection {
         }
         if (nowNanos - roomNanos > FULL_LIMIT_NANOS) {
             close(Code.SLOW_READER, 0, "responses are not being read; resume from the first that is missing");
-        } else if (!loginRequested && nowNanos - openedNanos > LOGIN_LIMIT_NANOS) {
+        } else if (!loginRequested && !isKeptScout() && nowNanos - openedNanos > LOGIN_LIMIT_NANOS) {
             close(Code.TIMED_OUT, 0, "no Login Request arrived");
-        } else if (accepted && !paused && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
+        } else if ((accepted || isKeptScout()) && !paused && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
             close(Code.TIMED_OUT, 0, "not even a heartbeat has arrived for 15 s");
         } else if (loginRequested) {
             reportAvailability(venueUnavailable, askOthers);

@@ -27,11 +27,18 @@ final class Connections {
     /** Strangers can all speak or close in the same instant, and a trader's order then waits while each is dealt with. */
     private static final int MAX_ANONYMOUS = 2_048;
 
-    /** Those that are open and have no session yet. */
+    /** One poll does not read every socket, nor both the end of a handshake and what follows it. */
+    private static final int CYCLES_TO_CATCH_UP = 8;
+
+    /** Those that are open and have no session yet, but for standbys. */
     private final Groups<Object, Connection> newcomers = new Groups<>();
     /** Those of them that have sent no Login Request. */
     private final Groups<Object, Connection> anonymous = new Groups<>();
 
+    /** Under TLS, scouts that seldom speak. They have only places that nobody else wants. */
+    private final Groups<Object, Connection> standbys = new Groups<>();
+
+    private final boolean encrypted;
     private final long maxConnections;
     private final DeskStatus status;
     private final Supplier<Notice> adviceToScouts;
@@ -43,13 +50,15 @@ final class Connections {
     /** Those that have closed, and that the round has yet to remove. */
     private int closed;
 
+    private int cyclesSinceStall = CYCLES_TO_CATCH_UP;
     private int roundSize;
     /** A round runs downwards, so that new connections, and those moved to fill a gap, are behind it. */
     private int unvisited;
     /** Keeps the compiler from dropping loads that only fill the cache. */
     private long touched;
 
-    Connections(DeskStatus status, long maxConnections, Supplier<Notice> adviceToScouts, long nowNanos) {
+    Connections(DeskStatus status, long maxConnections, boolean encrypted, Supplier<Notice> adviceToScouts, long nowNanos) {
+        this.encrypted = encrypted;
         this.maxConnections = maxConnections;
         this.adviceToScouts = adviceToScouts;
         this.status = status;
@@ -64,6 +73,25 @@ final class Connections {
 
     void startCycle(long cycleNanos) {
         nowNanos = cycleNanos;
+        cyclesSinceStall = Math.min(cyclesSinceStall + 1, CYCLES_TO_CATCH_UP);
+    }
+
+    /** Then a connection has cost a handshake, and so would the one that its client made in its place. */
+    boolean areEncrypted() {
+        return encrypted;
+    }
+
+    void onStall() {
+        cyclesSinceStall = 0;
+    }
+
+    /** Whether what is read now may have waited through a stall. */
+    boolean areCatchingUp() {
+        return cyclesSinceStall < CYCLES_TO_CATCH_UP;
+    }
+
+    int freePlaces() {
+        return (int) maxConnections - (all.size() - closed);
     }
 
     Notice adviceToScouts() {
@@ -75,17 +103,39 @@ final class Connections {
      * sockets lock everybody out.
      */
     Connection add(Link link) {
-        if (anonymous.size() == MAX_ANONYMOUS) {
-            makeWay(anonymous.oldestOfLargest());
-        } else if (newcomers.size() == MAX_NEWCOMERS
-                || (all.size() - closed >= maxConnections && newcomers.size() >= NEWCOMERS_WHEN_FULL)) {
-            makeWay(newcomers.oldestOfLargest());
+        if (freePlaces() <= 0 && standbys.size() > 0) {
+            makeWay(standbys.oldestOfLargest());
         }
+        makeRoomForAStranger();
         Connection connection = new Connection(link, this);
         all.add(connection);
+        addStranger(connection);
+        return connection;
+    }
+
+    private void makeRoomForAStranger() {
+        if (anonymous.size() == MAX_ANONYMOUS) {
+            makeWay(anonymous.oldestOfLargest());
+        } else if (newcomers.size() >= MAX_NEWCOMERS
+                || (freePlaces() <= 0 && newcomers.size() >= NEWCOMERS_WHEN_FULL)) {
+            makeWay(newcomers.oldestOfLargest());
+        }
+    }
+
+    private void addStranger(Connection connection) {
         newcomers.add(connection.source(), connection);
         anonymous.add(connection.source(), connection);
-        return connection;
+    }
+
+    /** One that asks often counts among the strangers, who are few, so that all together cannot keep this thread busy. */
+    void onScoutKept(Connection scout, boolean seldomSpeaks) {
+        if (seldomSpeaks && anonymous.remove(scout.source(), scout)) {
+            newcomers.remove(scout.source(), scout);
+            standbys.add(scout.source(), scout);
+        } else if (!seldomSpeaks && standbys.remove(scout.source(), scout)) {
+            makeRoomForAStranger();
+            addStranger(scout);
+        }
     }
 
     private static void makeWay(Connection stranger) {
@@ -94,6 +144,9 @@ final class Connections {
 
     void onLoginRequested(Connection connection) {
         anonymous.remove(connection.source(), connection);
+        if (standbys.remove(connection.source(), connection)) {
+            newcomers.add(connection.source(), connection);
+        }
     }
 
     void onLoginSequenced(Connection connection) {
@@ -104,6 +157,7 @@ final class Connections {
         closed++;
         if (!connection.loginRequested()) {
             anonymous.remove(connection.source(), connection);
+            standbys.remove(connection.source(), connection);
         }
         if (connection.session() == null) {
             newcomers.remove(connection.source(), connection);

@@ -75,7 +75,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         long nowNanos = node.clock().nanoTime();
 
         maxConnections = reception.connectionsPerDesk();
-        connections = new Connections(status, maxConnections, this::adviceToScouts, nowNanos);
+        connections = new Connections(status, maxConnections, network.isEncrypted(), this::adviceToScouts, nowNanos);
         intake = new Intake(node, ingress, timer);
         replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
         sessions = new Sessions(
@@ -223,12 +223,17 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     /**
      * Logins that waited through a freeze may have been given up, and would evict the same clients' newer ones elsewhere.
-     * Closing the listener also resets those that are still in the kernel's backlog.
+     * Closing the listener also resets those that are still in the kernel's backlog. Under TLS those cannot have sent one,
+     * and handshakes may be what held this thread up, so they and the scouts are spared, and logins refused until all has been read.
      */
     private void refuseStaleLogins() {
-        stopListening();
+        if (connections.areEncrypted()) {
+            connections.onStall();
+        } else {
+            stopListening();
+        }
         connections.forEach(connection -> {
-            if (connection.session() == null) {
+            if (connection.session() == null && (connection.loginRequested() || !connections.areEncrypted())) {
                 connection.close(Code.TRY_AGAIN, 0, "this front end was held up");
             }
         });

@@ -34,6 +34,9 @@ final class Logins {
     /** An older login may have been given up without our hearing of it, and would evict its successor. */
     private static final long STALE_NANOS = SECONDS.toNanos(2);
 
+    /** Under TLS one is kept while its client sends heartbeats. The handshake of its next try would add to whatever holds it up. */
+    private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(30);
+
     private static final long RECHECK_NANOS = MILLISECONDS.toNanos(5);
     private static final long SEARCH_NANOS = MILLISECONDS.toNanos(100);
 
@@ -252,6 +255,8 @@ final class Logins {
     }
 
     private boolean isStale(LoginAttempt attempt) {
-        return clock.nanoTime() - attempt.receivedNanos() > STALE_NANOS;
+        long nowNanos = clock.nanoTime();
+        boolean wanted = attempt.connection().isStillWaiting(STALE_NANOS, nowNanos);
+        return nowNanos - attempt.receivedNanos() > (wanted ? LONGEST_WAIT_NANOS : STALE_NANOS);
     }
 }

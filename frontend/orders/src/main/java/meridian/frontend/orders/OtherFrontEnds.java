@@ -12,12 +12,14 @@ import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.OrderEntry;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 
 /**
  * What the other front ends say of themselves, while this desk has doubts. It scouts them as a client would, at their clients' addresses.
  * That network may be whole when the cluster's is not, and a front end that is full or draining does not answer there.
+ * Under TLS its scouts stay. One that was opened in need would wait among the handshakes of a failover, and the silence would start more.
  */
 final class OtherFrontEnds {
     private static final long ASK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -56,7 +58,9 @@ final class OtherFrontEnds {
         doubtedNanos = inDoubt ? nowNanos : doubtedNanos;
         for (int i = 0; i < scouts.size(); i++) {
             if (nowNanos - doubtedNanos < LINGER_NANOS) {
-                scouts.get(i).ask();
+                scouts.get(i).askEvery(ASK_INTERVAL_NANOS);
+            } else if (network.isEncrypted()) {
+                scouts.get(i).askEvery(OrderEntry.STANDBY_HEARTBEAT_NANOS);
             } else {
                 scouts.get(i).hangUp();
             }
@@ -104,7 +108,7 @@ final class OtherFrontEnds {
 
         private Link link;
         private boolean awaitsAnswer;
-        private long askedNanos = nowNanos - ASK_INTERVAL_NANOS;
+        private long askedNanos = nowNanos - OrderEntry.STANDBY_HEARTBEAT_NANOS;
         private long answeredNanos = nowNanos - STALE_NANOS;
         private boolean prompt;
         private long offeredNanos;
@@ -117,11 +121,12 @@ final class OtherFrontEnds {
             return nowNanos - answeredNanos < STALE_NANOS;
         }
 
-        void ask() {
-            if (awaitsAnswer && nowNanos - askedNanos > DEAD_NANOS) {
+        void askEvery(long intervalNanos) {
+            boolean inHandshake = link != null && !link.isOpen() && network.isEncrypted();
+            if (awaitsAnswer && !inHandshake && nowNanos - askedNanos > DEAD_NANOS) {
                 hangUp();
             }
-            if (awaitsAnswer || nowNanos - askedNanos < ASK_INTERVAL_NANOS) {
+            if (awaitsAnswer || nowNanos - askedNanos < intervalNanos) {
                 return;
             }
             awaitsAnswer = true;
@@ -144,6 +149,7 @@ final class OtherFrontEnds {
 
         @Override
         public void onOpen(Link opened) {
+            askedNanos = nowNanos;
             opened.send(HEARTBEAT, 0, HEARTBEAT.capacity());
             opened.flush();
         }

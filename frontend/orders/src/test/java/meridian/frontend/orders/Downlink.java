@@ -18,16 +18,19 @@ final class Downlink {
 
     boolean cut;
     boolean partedFromFrontEnds;
+    int dialsToFrontEnds;
     long delayMillis;
     long bytesPerMilli = Long.MAX_VALUE;
 
     private record Arrival(long dueNanos, Runnable delivery) {}
 
     private final Clock clock;
+    private final boolean tls;
     private long busyUntilNanos;
 
-    Downlink(Clock clock) {
-        this.clock = clock;
+    Downlink(SteppedVenue venue) {
+        clock = venue;
+        tls = venue.tls;
     }
 
     /** Links to clients and to other front ends are left as they are, unless it is {@link #partedFromFrontEnds}. */
@@ -40,7 +43,13 @@ final class Downlink {
                 if (wire == Wire.PEER) {
                     return sockets.connect(address, wire, heldUp(handler, arrivals));
                 }
+                dialsToFrontEnds++;
                 return sockets.connect(partedFromFrontEnds ? NOWHERE : address, wire, handler);
+            }
+
+            @Override
+            public boolean isEncrypted() {
+                return tls;
             }
 
             @Override

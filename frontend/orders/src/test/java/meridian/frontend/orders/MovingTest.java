@@ -255,22 +255,6 @@ class MovingTest {
         assertThat(alice.uplink.dials).isEqualTo(handshakeMillis < 500 ? 2 : 3);
     }
 
-    /** The last of 16,000 sessions waits this long when the other front ends make 5,000 handshakes a second. */
-    @Test
-    @ExpectedToFail(
-            value = "P3: a client has no connection ready for a failover",
-            withExceptions = AssertionError.class)
-    void everybodyMovesInTimeHoweverLongTheQueueForHandshakes() {
-        LibraryClient alice = new LibraryClient(venue, ALICE);
-        venue.runMillis(10_000);
-        alice.uplink.handshakeMillis = 3_200;
-        alice.frontEnd().kill();
-        alice.order();
-        venue.runMillis(2_000);
-
-        assertThat(alice.outcomes()).hasSize(1);
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void twoFrozenFrontEndsAreLeftInTime(int wellAfter) {

@@ -52,6 +52,7 @@ final class SteppedVenue implements Clock {
 
     final PlainSequence sequence = new PlainSequence(this);
     final ClusterConfig cluster;
+    final boolean tls;
     boolean quorum = true;
 
     private final Fabric fabric = new Fabric(this);
@@ -71,6 +72,12 @@ final class SteppedVenue implements Clock {
     }
 
     SteppedVenue(long connectionsPerFrontEnd, int desks) {
+        this(connectionsPerFrontEnd, desks, false);
+    }
+
+    /** @param tls nothing is encrypted, but everybody acts as if it were */
+    SteppedVenue(long connectionsPerFrontEnd, int desks, boolean tls) {
+        this.tls = tls;
         cluster = new ClusterLayout(Path.of("unused"))
                 .nodes(NodeRole.GATEWAY, 3)
                 .nodes(NodeRole.ORDERS, 3)

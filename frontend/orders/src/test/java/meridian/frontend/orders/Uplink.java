@@ -20,11 +20,18 @@ final class Uplink implements ClientNetwork {
 
     private final ClientNetwork sockets;
     private final Clock clock;
+    private final boolean tls;
     private final List<Handshake> handshakes = new ArrayList<>();
 
-    Uplink(ClientNetwork sockets, Clock clock) {
+    Uplink(ClientNetwork sockets, SteppedVenue venue) {
         this.sockets = sockets;
-        this.clock = clock;
+        clock = venue;
+        tls = venue.tls;
+    }
+
+    @Override
+    public boolean isEncrypted() {
+        return tls;
     }
 
     @Override

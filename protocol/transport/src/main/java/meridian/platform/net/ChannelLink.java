@@ -77,7 +77,7 @@ final class ChannelLink extends FramedLink {
                     @Override
                     protected void initChannel(Channel opened) {
                         if (tls.isOn()) {
-                            opened.pipeline().addLast(tls.connectingTo(remoteAddress(), Buffers.ALLOCATOR));
+                            opened.pipeline().addLast(tls.connectingTo(remoteAddress(), wire, Buffers.ALLOCATOR));
                         }
                         equip(opened, READ_SIZES);
                     }

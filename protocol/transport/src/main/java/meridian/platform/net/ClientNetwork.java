@@ -13,6 +13,11 @@ public interface ClientNetwork extends AutoCloseable {
     /** Handles what is ready, waiting up to the given time (0 for not at all) if nothing is. Returns the work done. */
     int poll(long maxWaitNanos);
 
+    /** Whether every link begins with a TLS handshake, which makes it too dear to throw away. */
+    default boolean isEncrypted() {
+        return false;
+    }
+
     /** Ends the current or next wait. The one method that any thread may call. */
     void wakeUp();
 

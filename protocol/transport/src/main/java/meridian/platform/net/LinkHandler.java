@@ -11,4 +11,9 @@ public interface LinkHandler {
 
     /** Called exactly once for each link, whoever closed it. */
     void onClose(Link link, String reason);
+
+    /** For a client port's handler: how many more links it has files for. Unfinished handshakes may use those meanwhile. */
+    default int freePlaces() {
+        return 0;
+    }
 }

@@ -95,6 +95,11 @@ public class NettyClientNetwork implements ClientNetwork {
     }
 
     @Override
+    public boolean isEncrypted() {
+        return tls.isOn();
+    }
+
+    @Override
     public int poll(long maxWaitNanos) {
         claim();
         if (closed) {

@@ -19,6 +19,9 @@ public final class Tls {
     /** Plain TCP. */
     public static final Tls NONE = new Tls(() -> null);
 
+    /** A client's handshake may wait behind thousands, at both ends. Giving it up would waste what has been done, and add another. */
+    static final long CLIENT_HANDSHAKE_MILLIS = 30_000;
+
     private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 100;
 
     private final Supplier<? extends Trust> trust;
@@ -51,9 +54,13 @@ public final class Tls {
     }
 
     /** Handshakes do their arithmetic on other threads, so that a wave of logins does not hold up orders. */
-    SslHandler connectingTo(InetSocketAddress address, ByteBufAllocator allocator) {
-        return closingPromptly(trust().connecting()
-                .newHandler(allocator, address.getHostString(), address.getPort(), ForkJoinPool.commonPool()));
+    SslHandler connectingTo(InetSocketAddress address, Wire wire, ByteBufAllocator allocator) {
+        SslHandler handler = trust().connecting()
+                .newHandler(allocator, address.getHostString(), address.getPort(), ForkJoinPool.commonPool());
+        if (wire != Wire.PEER) {
+            handler.setHandshakeTimeoutMillis(CLIENT_HANDSHAKE_MILLIS);
+        }
+        return closingPromptly(handler);
     }
 
     SslContext accepting(Wire wire) {

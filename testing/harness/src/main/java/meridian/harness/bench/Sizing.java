@@ -16,7 +16,7 @@ import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 
 /** How large a cluster and a load generator a workload needs on a machine with so many cores. */
-record Sizing(Workload workload, int cores) {
+record Sizing(Workload workload, int cores, boolean tls) {
     private static final int SESSIONS_PER_PROCESS = 10_000;
     /** Under a process's 20,000 open files. */
     private static final int MAX_SESSIONS_PER_PROCESS = 16_000;
@@ -43,15 +43,24 @@ record Sizing(Workload workload, int cores) {
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
 
     int loadShares() {
-        int forSessions = ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS);
+        int forSessions = Math.max(ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS), processesForTradersSockets());
         return Math.min(workload.sessions(), Math.max(forSessions, threads(RATE_PER_LOAD_SHARE, CORES_PER_LOAD_SHARE)));
     }
 
     /** As many as its open files allow: every further JVM would compile the same code again, on the venue's cores. */
     int sharesPerLoadProcess(int shares) {
         int sockets = Math.max(
-                ceilDiv(workload.sessions(), shares), ceilDiv(workload.audience(), Math.max(1, audienceShares())));
+                ceilDiv(tradersSockets(), shares), ceilDiv(workload.audience(), Math.max(1, audienceShares())));
         return Math.max(1, MAX_SESSIONS_PER_PROCESS / sockets);
+    }
+
+    /** Under TLS each session also has a standby at another front end. */
+    private int tradersSockets() {
+        return workload.sessions() * (tls ? 2 : 1);
+    }
+
+    private int processesForTradersSockets() {
+        return ceilDiv(tradersSockets(), MAX_SESSIONS_PER_PROCESS);
     }
 
     /** Enough that the others can take the connections of one that fails. */
@@ -98,7 +107,7 @@ record Sizing(Workload workload, int cores) {
         } else {
             layout.nodes("spare", Set.of(NodeRole.MATCHING), spares);
         }
-        layout.count(NodeRole.ORDERS.label(), frontEnds(workload.sessions()))
+        layout.count(NodeRole.ORDERS.label(), Math.max(frontEnds(workload.sessions()), processesForTradersSockets()))
                 .count(NodeRole.FEEDS.label(), frontEnds(workload.audience()))
                 .set(Setting.FEEDS_CONNECTIONS, feedsConnections())
                 .set(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT, feedsConnectionsPerAccount())
