@@ -2,6 +2,7 @@ package meridian.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import meridian.replica.ReplicaContext;
  * Logs out the sessions of a front end that has fallen silent, so that cancel-on-disconnect still happens.
  * Every gateway replica does so: a logout names its epoch, which makes copies and latecomers harmless. Each start of a
  * front end is judged by its own silence, since nothing else tells one that has restarted from one that runs twice.
+ * The timeout is the longest that a dead front end's orders may stay, so its sessions are looked for beforehand.
  */
 final class AbandonedSessions {
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -27,6 +29,14 @@ final class AbandonedSessions {
     private static final int SESSIONS_PER_LOOK = 400;
     /** The leader ticks every 100 ms, so a longer jump in venue time means that nobody could be heard for a while. */
     private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(600);
+
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+
+    /** The sessions of a front end are listed when this much of its timeout is left. It is enough to sweep 140,000. */
+    private static final long LISTING_NANOS = MILLISECONDS.toNanos(800);
+
+    /** And logged out when this much is, which is for the logouts to be sequenced. */
+    private static final long SEQUENCING_NANOS = MILLISECONDS.toNanos(60);
 
     /** One could be a dead process's last word, which was slow on its way. */
     private static final int COMEBACKS_OF_A_TWIN = 3;
@@ -47,10 +57,16 @@ final class AbandonedSessions {
     /** How often each of those has announced itself again after another start of its node had. */
     private final Map<Start, Integer> comebacks = new HashMap<>();
 
+    /** The sessions that have been found so far of each start that will soon have been silent for too long. */
+    private final Map<Start, List<SessionView>> overdue = new HashMap<>();
+
     private boolean looking;
     private int highestSessionId;
     private long lookedNanos;
     private long venueNanos;
+    /** When venue time was first seen to be that, by this node's clock. */
+    private long tickedNanos;
+
     private long steadySinceVenueNanos;
 
     /** The sweep runs downwards and is over at 0. */
@@ -62,12 +78,13 @@ final class AbandonedSessions {
     AbandonedSessions(ReplicaContext replica) {
         this.replica = replica;
         timeoutNanos = MILLISECONDS.toNanos(replica.node().cluster().get(Setting.GATEWAY_TIMEOUT_MS));
-        lookedNanos = replica.node().clock().nanoTime();
+        lookedNanos = tickedNanos = replica.node().clock().nanoTime();
     }
 
     void poll(long nowNanos) {
         boolean sweeps = nextSessionId > 0 && replica.current();
-        if (looking || nowNanos - lookedNanos < (sweeps ? SWEEP_INTERVAL_NANOS : REVIEW_INTERVAL_NANOS)) {
+        boolean hurries = sweeps || (!overdue.isEmpty() && replica.current());
+        if (looking || nowNanos - lookedNanos < (hurries ? SWEEP_INTERVAL_NANOS : REVIEW_INTERVAL_NANOS)) {
             return;
         }
         looking = true;
@@ -106,6 +123,7 @@ final class AbandonedSessions {
         if (look.venueNanos() - venueNanos > OUTAGE_NANOS) {
             steadySinceVenueNanos = look.venueNanos();
         }
+        tickedNanos = look.venueNanos() == venueNanos ? tickedNanos : lookedNanos;
         venueNanos = look.venueNanos();
         look.announced().forEach((start, aliveNanos) -> {
             if (!isSilent(aliveNanos)) {
@@ -113,6 +131,7 @@ final class AbandonedSessions {
                 present.put(start, aliveNanos);
             }
         });
+        present.forEach(this::reviewSilence);
         if (present.values().removeIf(this::isSilent) || (!sweptOnce && isSilent(0))) {
             sweptOnce = true;
             comebacks.keySet().retainAll(present.keySet());
@@ -120,9 +139,26 @@ final class AbandonedSessions {
         }
         for (SessionView session : look.sessions()) {
             if (sweptOnce && !present.containsKey(startOf(session))) {
-                replica.ingress().logout(session.id(), session.epoch());
+                logOut(session);
+            } else if (overdue.containsKey(startOf(session))) {
+                overdue.get(startOf(session)).add(session);
             }
         }
+    }
+
+    private void reviewSilence(Start start, long aliveNanos) {
+        if (silenceNanos(aliveNanos) <= timeoutNanos - LISTING_NANOS) {
+            overdue.remove(start);
+        } else if (isSilent(aliveNanos)) {
+            overdue.getOrDefault(start, List.of()).forEach(this::logOut);
+            overdue.remove(start);
+        } else if (overdue.putIfAbsent(start, new ArrayList<>()) == null) {
+            nextSessionId = highestSessionId;
+        }
+    }
+
+    private void logOut(SessionView session) {
+        replica.ingress().logout(session.id(), session.epoch());
     }
 
     private void lookForTwin(Start announced) {
@@ -138,9 +174,17 @@ final class AbandonedSessions {
         }
     }
 
-    /** Silence counts only while the sequence has been flowing: after an outage everybody has been silent. */
     private boolean isSilent(long lastAliveNanos) {
-        return venueNanos - Math.max(lastAliveNanos, steadySinceVenueNanos) > timeoutNanos;
+        return silenceNanos(lastAliveNanos) > timeoutNanos - SEQUENCING_NANOS;
+    }
+
+    /**
+     * Silence counts only while the sequence has been flowing: after an outage everybody has been silent. An idle venue's time moves in
+     * ticks, so up to one of them is taken from this node's clock.
+     */
+    private long silenceNanos(long lastAliveNanos) {
+        long sinceTickNanos = Math.min(lookedNanos - tickedNanos, TICK_NANOS);
+        return venueNanos + sinceTickNanos - Math.max(lastAliveNanos, steadySinceVenueNanos);
     }
 
     private static Start startOf(SessionView session) {

@@ -26,7 +26,6 @@ import meridian.protocol.soup.Notice.Code;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrontEndFaultTest {
     private final SteppedVenue venue = new SteppedVenue();
@@ -207,15 +206,33 @@ class FrontEndFaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K10: the sweep begins only once the three seconds of silence are over",
-            withExceptions = AssertionError.class)
     void aRestartedFrontEndsOrdersAreCancelledWithinThreeSeconds() {
         withARestingOrder();
         venue.restart(1);
         venue.runMillis(20);
         loggedIn(venue, 1, BOB, 0); // In 10 ms.
         venue.runMillis(2_970);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    /** The sweep for its sessions begins at the highest ID, and so comes to the cautious one last. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 90})
+    void andSoAreThoseOfOneThatDiesJustAsItHasAnnouncedItselfHoweverManySessionsThereAre(int millisIntoATick) {
+        venue.openSession(100_000);
+        venue.runMillis(millisIntoATick);
+        venue.restart(1);
+        venue.runMillis(20);
+        withARestingOrder();
+        long announcements = venue.count(RecordKind.SERVICE, venue.frontEnd(1).config().id());
+        while (venue.count(RecordKind.SERVICE, venue.frontEnd(1).config().id()) == announcements) {
+            venue.runMillis(1);
+        }
+        venue.frontEnd(1).kill();
+        venue.runMillis(2_900);
+        assertThat(openOrders()).isOne();
+        venue.runMillis(100);
 
         assertThat(openOrders()).isZero();
     }
