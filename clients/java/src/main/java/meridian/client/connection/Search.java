@@ -69,8 +69,11 @@ final class Search {
             backoff.reset();
         }
         for (int index = scouts.size() - 1; index >= 0; index--) {
-            if (nowNanos - scouts.get(index).sentAtNanos > GIVE_UP_NANOS) {
-                scouts.get(index).dismiss();
+            Scout scout = scouts.get(index);
+            if (network.isEncrypted() && !scout.link.isOpen()) {
+                scout.sentAtNanos = nowNanos; // Its handshake is not given up.
+            } else if (nowNanos - scout.sentAtNanos > GIVE_UP_NANOS) {
+                scout.dismiss();
             }
         }
         if (nowNanos - nextAtNanos < 0 && (unasked.isEmpty() || !scouts.isEmpty())) {
@@ -105,8 +108,8 @@ final class Search {
 
     private final class Scout implements LinkHandler {
         final InetSocketAddress at;
-        final long sentAtNanos;
         final Link link;
+        long sentAtNanos;
         boolean taken;
 
         Scout(InetSocketAddress at, long nowNanos) {

@@ -24,10 +24,10 @@ final class Connections {
     private static final int MOST_IDLE = 4_096;
 
     /** Only so many sockets are accepted between cycles, so long ones would keep out the clients of a front end that has died. */
-    private static final int SERVED_PER_CYCLE = 48;
+    private static final int SERVED_PER_TURN = 48;
 
     /** On a thread that is short of processor time a round then takes longer, instead of crowding out everything else. */
-    private static final int VISITED_PER_CYCLE = 32;
+    private static final int VISITED_PER_TURN = 32;
 
     private static final long VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
@@ -108,19 +108,19 @@ final class Connections {
         all.forEach(action);
     }
 
-    int poll(long nowNanos) {
+    int poll(long nowNanos, int turns) {
         int work = 0;
-        for (int left = Math.min(due.size(), SERVED_PER_CYCLE); left > 0; left--) {
+        for (int left = Math.min(due.size(), turns * SERVED_PER_TURN); left > 0; left--) {
             ClientConnection connection = due.remove();
             connection.due = false;
             work += connection.poll(nowNanos);
         }
-        return work + visitOverdueStrangers(nowNanos) + visitSome(nowNanos);
+        return work + visitOverdueStrangers(nowNanos) + visitSome(nowNanos, turns);
     }
 
     private int visitOverdueStrangers(long nowNanos) {
         int visited = 0;
-        for (; visited < SERVED_PER_CYCLE && !byAge.isEmpty(); visited++) {
+        for (; visited < SERVED_PER_TURN && !byAge.isEmpty(); visited++) {
             ClientConnection oldest = byAge.iterator().next();
             if (!oldest.isLateToLogIn(nowNanos)) {
                 break;
@@ -132,12 +132,12 @@ final class Connections {
     }
 
     /** A round is spread over its interval, so that thousands of heartbeats do not hold up a feed. It goes backwards, since a removal moves the last connection forward. */
-    private int visitSome(long nowNanos) {
+    private int visitSome(long nowNanos, int turns) {
         long elapsedNanos = Math.min(Math.abs(nowNanos - roundStartedNanos), VISIT_INTERVAL_NANOS);
         int work = 0;
         unvisited = Math.min(unvisited, all.size());
         long dueDownTo = roundSize - roundSize * elapsedNanos / VISIT_INTERVAL_NANOS;
-        for (int left = VISITED_PER_CYCLE; left > 0 && unvisited > dueDownTo; left--) {
+        for (int left = turns * VISITED_PER_TURN; left > 0 && unvisited > dueDownTo; left--) {
             work += all.get(--unvisited).poll(nowNanos);
         }
         if (unvisited > dueDownTo) {

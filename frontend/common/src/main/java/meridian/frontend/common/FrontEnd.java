@@ -20,6 +20,12 @@ public abstract class FrontEnd implements Duty {
     private static final long BUSY_WAIT_NANOS = MICROSECONDS.toNanos(500);
     private static final long IDLE_WAIT_NANOS = MILLISECONDS.toNanos(10);
 
+    /** A turn is sized for a cycle this long. */
+    private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
+
+    /** So that a cycle ends however much there is to do. */
+    private static final int MOST_TURNS_PER_CYCLE = 8;
+
     final ClientPort port;
     final Connections connections;
     final Logins logins;
@@ -38,6 +44,8 @@ public abstract class FrontEnd implements Duty {
 
     private boolean anotherMayBeBetter;
     private boolean inDoubt;
+    private long cycleNanos;
+    private int turns = 1;
 
     /**
      * No callback comes before the network is first polled.
@@ -53,6 +61,7 @@ public abstract class FrontEnd implements Duty {
         watch = new SupplyWatch(
                 replicas, port.node.cluster().nodes(port.role.behind()).size(), nowNanos);
         others = new OtherFrontEnds(port, network, heartbeat);
+        cycleNanos = nowNanos;
         logins = new Logins(nowNanos);
         replays = new Replays(replicas, nowNanos);
         listener = network.listenWithOthers(port.node.config().serviceAddress(port.role), port.wire, new Sockets());
@@ -76,6 +85,14 @@ public abstract class FrontEnd implements Duty {
         return false;
     }
 
+    /**
+     * How many turns each kind of bounded work has in this cycle. A thread that makes few cycles has more in each, or a crowd would wait
+     * for longer the busier the machine is, without limit.
+     */
+    protected final int turns() {
+        return turns;
+    }
+
     public final ReplicaPair replicas() {
         return replicas;
     }
@@ -86,6 +103,8 @@ public abstract class FrontEnd implements Duty {
 
     @Override
     public final int doWork(long nowNanos) {
+        turns = (int) Math.max(1, Math.min((nowNanos - cycleNanos) / TURN_NANOS, MOST_TURNS_PER_CYCLE));
+        cycleNanos = nowNanos;
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
         Supply found = watch.judge(nowNanos);
         if (supply != null || found == Supply.PROMPT) {
@@ -93,7 +112,7 @@ public abstract class FrontEnd implements Duty {
             others.poll(nowNanos, inDoubt);
             onSupply(found, found.mayBeOwn && others.oneMayBeBetter());
         }
-        int work = poll(nowNanos) + connections.poll(nowNanos) + logins.poll(nowNanos) + replays.poll(nowNanos);
+        int work = poll(nowNanos) + connections.poll(nowNanos, turns) + logins.poll(nowNanos) + replays.poll(nowNanos);
         replicas.poll(nowNanos);
         return work;
     }

@@ -12,7 +12,9 @@ import meridian.platform.Allowance;
 /** Puts one thread's logins to the replicas, in turn and no faster than 10,000 a second. */
 final class Logins {
     private static final long COST_NANOS = MICROSECONDS.toNanos(100);
-    private static final long BURST_NANOS = MILLISECONDS.toNanos(3);
+
+    /** As long as a busy thread's cycle, or that could not keep to the rate. */
+    private static final long BURST_NANOS = MILLISECONDS.toNanos(12);
 
     /** By address, in the order of their turns, so that a crowd or a flood from one holds up only itself. */
     private final Map<Object, Queue<Login>> waiting = new LinkedHashMap<>();

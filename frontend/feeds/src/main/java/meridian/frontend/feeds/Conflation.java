@@ -14,7 +14,7 @@ final class Conflation {
     static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     /** A popular book has thousands of subscribers, and the feeds that leave nothing out must not wait for all their writes. */
-    private static final int SUBSCRIBERS_PER_CYCLE = 32;
+    private static final int SUBSCRIBERS_PER_TURN = 32;
 
     private final BookCopies copies;
     private final ConflatedBook[] books = new ConflatedBook[Feeds.MAX_INSTRUMENT_ID + 1];
@@ -70,19 +70,20 @@ final class Conflation {
     }
 
     /** Call it between records. */
-    int poll(long nowNanos) {
+    int poll(long nowNanos, int turns) {
+        int most = turns * SUBSCRIBERS_PER_TURN;
         while (!resting.isEmpty() && nowNanos - resting.element().publishedAtNanos >= INTERVAL_NANOS) {
             ConflatedBook book = resting.remove();
             book.queued = false;
             noteChange(book);
         }
-        while (untold.size() < SUBSCRIBERS_PER_CYCLE && !due.isEmpty()) {
+        while (untold.size() < most && !due.isEmpty()) {
             ConflatedBook book = due.remove();
             book.publish(nowNanos);
             untold.addAll(book.subscriptions);
             resting.add(book);
         }
-        int told = Math.min(untold.size(), SUBSCRIBERS_PER_CYCLE);
+        int told = Math.min(untold.size(), most);
         for (int left = told; left > 0; left--) {
             untold.remove().onNews();
         }

@@ -102,7 +102,7 @@ public final class Feeds extends FrontEnd {
     protected int poll(long nowNanos) {
         books.poll(replicas());
         snapshots.poll(nowNanos);
-        return publish(nowNanos) + conflation.poll(nowNanos);
+        return publish(nowNanos) + conflation.poll(nowNanos, turns());
     }
 
     @Override

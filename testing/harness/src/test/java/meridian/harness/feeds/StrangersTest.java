@@ -126,7 +126,6 @@ class StrangersTest {
 
     /** Under this crowd a thread on a busy machine was traced at 49 to 90 cycles a second. */
     @Test
-    @ExpectedToFail(value = "K33: a busy thread takes a crowd in too slowly", withExceptions = AssertionError.class)
     void aCrowdHasItsBooksInTimeFromABusyThread() {
         assertThat(millisToServeACrowd(11)).isLessThan(MILLIS_LEFT_AFTER_A_FREEZE);
     }
