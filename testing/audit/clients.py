@@ -39,8 +39,13 @@ class Link(asyncio.Protocol):
 
     def close(self):
         """What was written stays in the kernel, for a frozen gateway to find when it wakes."""
-        self.open = False
+        self.end()
         self.transport.close()
+
+    def end(self):
+        if self.open:
+            self.client.resting_since = time.monotonic_ns()
+        self.open = False
 
     def note(self, what):
         self.client.recorder.note(what, node=self.node.name, session=self.client.session)
@@ -48,7 +53,7 @@ class Link(asyncio.Protocol):
     def connection_lost(self, error):
         if self.open:
             self.note("closed_by_venue")
-        self.open = False
+        self.end()
 
 
 class Client:
@@ -58,7 +63,7 @@ class Client:
 
     def __init__(self, recorder, nodes, session, first_node):
         self.recorder, self.nodes, self.session, self.turn = recorder, nodes, session, first_node
-        self.link, self.silences = None, 0
+        self.link, self.silences, self.resting_since = None, 0, time.monotonic_ns()
         self.task = asyncio.create_task(self.run())
 
     async def run(self):
@@ -69,10 +74,12 @@ class Client:
             await asyncio.sleep(0.1)
 
     async def visit(self, node):
+        self.recorder.note("rested", role=node.role, session=self.session, since=self.resting_since)
         try:
             _, link = await asyncio.get_running_loop().create_connection(
                 lambda: Link(self, node), "127.0.0.1", node.service_port)
         except OSError:
+            self.resting_since = time.monotonic_ns()
             return
         self.link = link
         try:

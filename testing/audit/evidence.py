@@ -28,9 +28,7 @@ class Connection:
     session: int
     asked: int = 0  # The first response wanted,
     first: int = 0  # and the one that Login Accepted announced.
-    login_sent: int = 0
     accepted: int = 0  # When the login was.
-    first_sent: dict = field(default_factory=dict)  # Client order ID: when it was first sent here.
     sent: list = field(default_factory=list)
     received: list = field(default_factory=list)
     notices: list = field(default_factory=list)
@@ -42,11 +40,9 @@ class Connection:
         if self.role == "clearing":
             return
         if packet[:1] == b"L":
-            self.asked, self.login_sent = int(packet[-20:]), nanos
+            self.asked = int(packet[-20:])
         elif packet[:1] == b"U":
             self.sent.append(wire.decode(packet[1:]))
-            if self.role == "orders":
-                self.first_sent.setdefault(self.sent[-1].clientOrderId, nanos)
 
     def on_received(self, nanos, packet):
         if self.role == "clearing":

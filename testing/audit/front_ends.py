@@ -1,6 +1,7 @@
 """The checks of what docs/front-ends.md promises: a replica's fault is not noticed, and a restart is quick."""
 
 import statistics
+from collections import defaultdict
 
 ADDED_WAIT_NANOS = 50 * 10**6
 FIRST_LOGIN_NANOS = 2 * 10**9
@@ -8,15 +9,17 @@ FIRST_LOGIN_NANOS = 2 * 10**9
 
 def round_trips(evidence):
     """
-    Yields (sent, answered) for every request. One that was first sent on an earlier connection counts from the Login Request of
-    the connection that had its outcome, since the client rests for up to 150 ms between the two.
+    Yields (made, wait) for every request, on whichever connection its outcome came. Only the client's own rests are left out of
+    the wait: those from the end of one connection until it dials the next.
     """
-    for connection in evidence.at("orders"):
-        for nanos, response in connection.received:
-            if response.clientOrderId and evidence.outcomes[connection.session, response.clientOrderId].nanos == nanos:
-                asked = evidence.intents[connection.session, response.clientOrderId].nanos
-                sent = connection.first_sent.get(response.clientOrderId, nanos)
-                yield connection.login_sent if asked < connection.accepted or sent >= nanos else sent, nanos
+    rests = defaultdict(list)
+    for rest in evidence.noted("rested"):
+        if rest["role"] == "orders":
+            rests[rest["session"]].append(rest)
+    for key, outcome in evidence.outcomes.items():
+        made = evidence.intents[key].nanos
+        rested = sum(max(0, min(rest["nanos"], outcome.nanos) - max(rest["since"], made)) for rest in rests[key[0]])
+        yield made, outcome.nanos - made - rested
 
 
 def worst_waits(evidence):
@@ -24,7 +27,7 @@ def worst_waits(evidence):
     trips = list(round_trips(evidence))
 
     def worst(note):
-        return max((answered - sent for sent, answered in trips if note["since"] <= sent <= note["nanos"]), default=0)
+        return max((wait for made, wait in trips if note["since"] <= made <= note["nanos"]), default=0)
 
     return (statistics.median_low([worst(note) for note in evidence.noted("calm")] or [0]),
             {note["fault"]: worst(note) for note in evidence.noted("unnoticed")})

@@ -163,6 +163,7 @@ class AgreementTest {
 
     @Test
     void historyIsDroppedBehindSnapshotsAndADamagedOneIsReplaced() throws IOException {
+        venue.flood(10_000);
         venue.await("history to be dropped", () -> {
             venue.churn(10_000);
             return venue.status("relay-1").number("stream_oldest") > 1

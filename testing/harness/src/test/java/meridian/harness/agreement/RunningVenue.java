@@ -42,6 +42,9 @@ final class RunningVenue implements AutoCloseable {
     /** A second session of Bob's, which can make history faster than the example's rate limit allows. */
     private static final int BOB_UNLIMITED = 20;
 
+    /** Few enough to be answered before a desk would shed them, even on a slow machine. */
+    private static final int ORDERS_AT_ONCE = 500;
+
     private static final Set<RejectReason> FOR_WANT_OF_TIME =
             Set.of(RejectReason.Overloaded, RejectReason.DeadlinePassed);
 
@@ -75,8 +78,21 @@ final class RunningVenue implements AutoCloseable {
         return 10_000 * tenThousandths;
     }
 
-    /** Places orders all at once and cancels them, and returns the number of the last record. */
+    /** Places orders and cancels them, and returns the number of the last record. None may be rejected, for any reason. */
     long churn(int orders) {
+        try (TraderClient bob = trader(BOB_UNLIMITED)) {
+            for (int left = orders; left > 0; left -= ORDERS_AT_ONCE) {
+                IntStream.range(0, Math.min(left, ORDERS_AT_ONCE))
+                        .mapToObj(order -> bob.place(quietBid(10)))
+                        .toList()
+                        .forEach(Venue::outcome);
+            }
+            return cancelAll(bob, orders);
+        }
+    }
+
+    /** The same with all of them at once, which a slow machine may not be able to answer in time. */
+    long flood(int orders) {
         try (TraderClient bob = trader(BOB_UNLIMITED)) {
             long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
             for (int left = orders; left > 0; ) {
@@ -88,10 +104,14 @@ final class RunningVenue implements AutoCloseable {
                         .toList();
                 left -= (int) placed.stream().filter(RunningVenue::wasAccepted).count();
             }
-            Response.MassCancelled done = Venue.outcome(bob.massCancel(BITCOIN));
-            assertThat(done.count()).isEqualTo(orders);
-            return done.sequence();
+            return cancelAll(bob, orders);
         }
+    }
+
+    private static long cancelAll(TraderClient trader, int orders) {
+        Response.MassCancelled done = Venue.outcome(trader.massCancel(BITCOIN));
+        assertThat(done.count()).isEqualTo(orders);
+        return done.sequence();
     }
 
     /** A slow machine may rightly shed an order. The count of the mass cancel shows that it then never executed. */

@@ -51,6 +51,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class OrderEntryTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
+    private static final Duration WINDOW = Duration.ofMillis(1_250);
     private static final int BITCOIN = 1;
     private static final long ABOVE_THE_ASK = 6_010_000;
     private static final long BELOW_THE_BID = 5_950_000;
@@ -131,16 +132,16 @@ class OrderEntryTest {
     void theLibraryLosesAndDoublesNothingWhenItsGatewayGoes(String fault) {
         int openBefore = venue.query(risk -> risk.account(MARKET_MAKER)).openOrders();
         List<Response> responses = new CopyOnWriteArrayList<>();
-        List<CompletableFuture<Boolean>> refused = new ArrayList<>();
+        List<CompletableFuture<Bid>> bids = new ArrayList<>();
         try (TraderClient trader = venue.as(MARKET_MAKER).trader(responses::add)) {
             NodeConfig gateway = onlyBusyGateway();
-            bid(trader, 500, refused);
+            bid(trader, 500, bids);
             switch (fault) {
                 case "kill" -> cluster.process(gateway.name()).kill();
                 case "pause" -> cluster.process(gateway.name()).pause();
                 default -> cluster.cluster().action(gateway, "drain", Map.of("seconds", 0));
             }
-            bid(trader, 500, refused);
+            bid(trader, 500, bids);
             trader.awaitOutcomes(PATIENCE);
             switch (fault) {
                 case "kill" -> cluster.start(gateway.name());
@@ -149,10 +150,9 @@ class OrderEntryTest {
             }
             cluster.awaitReady(PATIENCE);
             // A slow machine may have had the library refuse some. Those have no ID, and are placed again.
-            for (int left = 500; left > 0; refused.clear()) {
-                bid(trader, left, refused);
+            for (int left = 500; left > 0; left = 1_500 - countSent(bids)) {
+                bid(trader, left, bids);
                 trader.awaitOutcomes(PATIENCE);
-                left = (int) refused.stream().filter(CompletableFuture::join).count();
             }
         }
 
@@ -236,10 +236,26 @@ class OrderEntryTest {
         return new SessionConfig(cluster.cluster().addresses(NodeRole.GATEWAY), BOB, password(BOB));
     }
 
-    private static void bid(TraderClient trader, int orders, List<CompletableFuture<Boolean>> refused) {
+    private record Bid(long placedNanos, long endedNanos, boolean refused) {
+        boolean wasOverdueAt(Bid later) {
+            return !refused && endedNanos > later.placedNanos && later.endedNanos - placedNanos > WINDOW.toNanos();
+        }
+    }
+
+    /** Fails if one was refused while no earlier one had waited for longer than the window. */
+    private static int countSent(List<CompletableFuture<Bid>> futures) {
+        List<Bid> bids = futures.stream().map(CompletableFuture::join).toList();
+        assertThat(bids)
+                .filteredOn(Bid::refused)
+                .allMatch(refused -> bids.stream().anyMatch(earlier -> earlier.wasOverdueAt(refused)));
+        return (int) bids.stream().filter(bid -> !bid.refused()).count();
+    }
+
+    private static void bid(TraderClient trader, int orders, List<CompletableFuture<Bid>> bids) {
         for (int i = 0; i < orders; i++) {
-            refused.add(trader.place(Order.limit(BITCOIN, Side.Buy, BELOW_THE_BID, HUNDREDTH))
-                    .handle((accepted, failure) -> RejectedException.isRefusal(failure)));
+            long placedNanos = System.nanoTime();
+            bids.add(trader.place(Order.limit(BITCOIN, Side.Buy, BELOW_THE_BID, HUNDREDTH))
+                    .handle((accepted, failure) -> new Bid(placedNanos, System.nanoTime(), RejectedException.isRefusal(failure))));
         }
     }
 
