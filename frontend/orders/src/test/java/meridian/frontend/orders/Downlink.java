@@ -18,6 +18,9 @@ final class Downlink {
 
     boolean cut;
     boolean partedFromFrontEnds;
+    /** The host of front ends from which it is never parted. */
+    String stillReached;
+
     int dialsToFrontEnds;
     long delayMillis;
     long bytesPerMilli = Long.MAX_VALUE;
@@ -44,7 +47,7 @@ final class Downlink {
                     return sockets.connect(address, wire, heldUp(handler, arrivals));
                 }
                 dialsToFrontEnds++;
-                return sockets.connect(partedFromFrontEnds ? NOWHERE : address, wire, handler);
+                return sockets.connect(reaches(address) ? address : NOWHERE, wire, handler);
             }
 
             @Override
@@ -79,6 +82,10 @@ final class Downlink {
                 sockets.close();
             }
         };
+    }
+
+    private boolean reaches(InetSocketAddress frontEnd) {
+        return !partedFromFrontEnds || frontEnd.getHostString().equals(stillReached);
     }
 
     private LinkHandler heldUp(LinkHandler handler, Queue<Arrival> arrivals) {

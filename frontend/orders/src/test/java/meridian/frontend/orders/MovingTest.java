@@ -74,6 +74,36 @@ class MovingTest {
         assertThat(stock.codes()).doesNotContain(Code.CUT_OFF);
     }
 
+    /** For this desk it is the same as if its own machine had been cut off. */
+    @Test
+    @ExpectedToFail(
+            value = "P16: a desk that hears only its own machine takes itself to be the one that is lost",
+            withExceptions = AssertionError.class)
+    void andAlsoIfTheOtherMachinesAreDead() {
+        BareClient stock = loggedIn(venue, 1, ALICE, 0);
+        venue.frontEnd(2).kill();
+        venue.frontEnd(3).kill();
+        venue.replicas().stream().skip(1).forEach(SteppedReplica::kill);
+        venue.quorum = false;
+        venue.runMillis(3_000);
+
+        assertThat(stock.codes()).doesNotContain(Code.CUT_OFF);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K37: nobody moves to a front end that has restarted",
+            withExceptions = AssertionError.class)
+    void sessionsSpreadOutAgainAfterARestart() {
+        List<LibraryClient> crowd = crowd();
+        venue.frontEnd(1).kill();
+        venue.runMillis(1_000);
+        venue.restart(1);
+        venue.runMillis(60_000);
+
+        assertThat(venue.frontEnd(1).gauge("sessions")).isGreaterThan(crowd.size() / 6);
+    }
+
     @Test
     void itTakesClientsAgainWhenItIsTheBestThereIs() {
         venue.frontEnd(1).cutFromSequencers = true;
@@ -278,6 +308,21 @@ class MovingTest {
         venue.runMillis(6_000);
 
         assertThat(alice.outcomes()).hasSize(1);
+    }
+
+    /** Stalls of less than 350 ms are not excused, and longer ones only in part. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 340, 360, 700, 1_300, 4_000})
+    void andRefusesNoOrderToAVenueThatIsWell(int cycleMillis) {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.cycleMillis = cycleMillis;
+        for (int elapsed = 0; elapsed < 13_000; elapsed += 10) {
+            alice.offerOrder();
+            venue.runMillis(10);
+        }
+
+        assertThat(alice.refusals).isZero();
+        assertThat(alice.logins).isOne();
     }
 
     @ParameterizedTest

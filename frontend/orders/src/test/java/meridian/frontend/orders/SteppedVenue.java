@@ -77,14 +77,29 @@ final class SteppedVenue implements Clock {
 
     /** @param tls nothing is encrypted, but everybody acts as if it were */
     SteppedVenue(long connectionsPerFrontEnd, int desks, boolean tls) {
+        this(connectionsPerFrontEnd, desks, tls, List.of());
+    }
+
+    /** One front end on each of these, in place of three that share an address. */
+    static SteppedVenue onMachines(String... hosts) {
+        return new SteppedVenue(Setting.GATEWAY_CONNECTIONS.defaultValue(), 1, false, List.of(hosts));
+    }
+
+    private SteppedVenue(long connectionsPerFrontEnd, int desks, boolean tls, List<String> hosts) {
         this.tls = tls;
-        cluster = new ClusterLayout(Path.of("unused"))
+        ClusterConfig local = new ClusterLayout(Path.of("unused"))
                 .nodes(NodeRole.GATEWAY, 3)
-                .nodes(NodeRole.ORDERS, 3)
+                .nodes(NodeRole.ORDERS, Math.max(3, hosts.size()))
                 .set(Setting.GATEWAY_CONNECTIONS, connectionsPerFrontEnd)
                 .set(Setting.GATEWAY_DESKS, desks)
                 .basePort(1_000)
                 .build();
+        List<NodeConfig> nodes = new ArrayList<>(local.nodes());
+        for (int index = 0; index < hosts.size(); index++) {
+            NodeConfig frontEnd = local.nodes(NodeRole.ORDERS).get(index);
+            nodes.set(nodes.indexOf(frontEnd), movedTo(hosts.get(index), frontEnd));
+        }
+        cluster = new ClusterConfig(local.name(), local.operatorCredential(), nodes, local.settings(), local.keys());
         openForTrading();
         cluster.nodes(NodeRole.GATEWAY).forEach(node -> replicas.add(new SteppedReplica(this, node, ++incarnations)));
         runMillis(1);
@@ -137,11 +152,12 @@ final class SteppedVenue implements Clock {
 
     /** Starts a second process under a front end's name, on another machine, and returns the number that it goes by here. */
     int startTwin(int number) {
-        NodeConfig first = frontEnd(number).config();
-        var moved =
-                new NodeConfig(first.id(), first.name(), first.roles(), "10.0.2.1", first.port(), first.directory());
-        frontEnds.add(new SteppedFrontEnd(this, moved, ++incarnations));
+        frontEnds.add(new SteppedFrontEnd(this, movedTo("10.0.2.1", frontEnd(number).config()), ++incarnations));
         return frontEnds.size();
+    }
+
+    private static NodeConfig movedTo(String host, NodeConfig node) {
+        return new NodeConfig(node.id(), node.name(), node.roles(), host, node.port(), node.directory());
     }
 
     SimulatedNetwork newNetwork(String host) {
