@@ -44,7 +44,7 @@ class Link(asyncio.Protocol):
 
     def end(self):
         if self.open:
-            self.client.resting_since = time.monotonic_ns()
+            self.client.resting_since = time.time_ns()
         self.open = False
 
     def note(self, what):
@@ -63,7 +63,7 @@ class Client:
 
     def __init__(self, recorder, nodes, session, first_node):
         self.recorder, self.nodes, self.session, self.turn = recorder, nodes, session, first_node
-        self.link, self.silences, self.resting_since = None, 0, time.monotonic_ns()
+        self.link, self.silences, self.resting_since = None, 0, time.time_ns()
         self.task = asyncio.create_task(self.run())
 
     async def run(self):
@@ -79,7 +79,7 @@ class Client:
             _, link = await asyncio.get_running_loop().create_connection(
                 lambda: Link(self, node), "127.0.0.1", node.service_port)
         except OSError:
-            self.resting_since = time.monotonic_ns()
+            self.resting_since = time.time_ns()
             return
         self.link = link
         try:

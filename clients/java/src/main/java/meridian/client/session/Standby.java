@@ -47,9 +47,18 @@ final class Standby {
             dueNanos = nowNanos + jitter.nextLong(SHORTEST_REST_NANOS, longestRestNanos);
             longestRestNanos = Math.max(longestRestNanos, USUAL_REST_NANOS);
         } else if (nowNanos - dueNanos >= 0) {
-            List<InetSocketAddress> others = rota.othersThan(home);
+            List<InetSocketAddress> others = candidates(home);
             keep(dial.apply(others.get(losses % others.size())));
         }
+    }
+
+    /** On other machines, if there are any, since a machine's gateways are lost together. */
+    private List<InetSocketAddress> candidates(InetSocketAddress home) {
+        List<InetSocketAddress> others = rota.othersThan(home);
+        List<InetSocketAddress> elsewhere = others.stream()
+                .filter(other -> !other.getHostString().equals(home.getHostString()))
+                .toList();
+        return elsewhere.isEmpty() ? others : elsewhere;
     }
 
     /** @param spare may be null */
