@@ -186,9 +186,12 @@ final class Health {
         return !intake.hearsLeader() && pingNanos > TROUBLE_NANOS;
     }
 
-    /** It has been down for longer than any election, and hears no sequencer and at most one replica, which may be on its own machine. */
+    /**
+     * It has been down for longer than any election, and hears at most one replica, which may be on its own machine. So may a sequencer
+     * that still takes itself for the leader.
+     */
     boolean hearsOnlyItsOwnMachine() {
-        return !intake.hearsLeader() && delayNanos > MAROONED_NANOS && nowNanos - heardTwoReplicasNanos > TROUBLE_NANOS;
+        return delayNanos > MAROONED_NANOS && nowNanos - heardTwoReplicasNanos > TROUBLE_NANOS;
     }
 
     private boolean hearsTwoReplicas() {

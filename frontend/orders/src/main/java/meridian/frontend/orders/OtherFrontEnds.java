@@ -36,6 +36,8 @@ final class OtherFrontEnds {
     private final Network network;
     private final Clock clock;
     private final List<Scout> scouts;
+    /** Those on other machines, or all if there are none. A neighbour's answer does not show that this machine hears the rest. */
+    private final List<Scout> distant;
 
     private long nowNanos;
     private long doubtedNanos;
@@ -48,8 +50,11 @@ final class OtherFrontEnds {
         doubtedNanos = nowNanos - LINGER_NANOS;
         scouts = node.cluster().nodes(NodeRole.ORDERS).stream()
                 .filter(other -> other.id() != node.config().id())
-                .map(other -> new Scout(other.serviceAddress(NodeRole.ORDERS)))
+                .map(other -> new Scout(
+                        other.serviceAddress(NodeRole.ORDERS), other.host().equals(node.config().host())))
                 .toList();
+        List<Scout> elsewhere = scouts.stream().filter(scout -> !scout.neighbour).toList();
+        distant = elsewhere.isEmpty() ? scouts : elsewhere;
     }
 
     void poll(long pollNanos, boolean inDoubt) {
@@ -86,12 +91,12 @@ final class OtherFrontEnds {
 
     /** False if there are none. */
     boolean allAreSilent() {
-        return !scouts.isEmpty() && scouts.stream().noneMatch(Scout::answers);
+        return !distant.isEmpty() && distant.stream().noneMatch(Scout::answers);
     }
 
     /** One alone may simply have died, together with the leader. */
     boolean severalAreAllSilent() {
-        return scouts.size() > 1 && allAreSilent();
+        return distant.size() > 1 && allAreSilent();
     }
 
     /** They have also had time to answer, since this sets every client scouting. */
@@ -105,6 +110,7 @@ final class OtherFrontEnds {
 
     private final class Scout implements LinkHandler {
         private final InetSocketAddress address;
+        private final boolean neighbour;
 
         private Link link;
         private boolean awaitsAnswer;
@@ -113,7 +119,8 @@ final class OtherFrontEnds {
         private boolean prompt;
         private long offeredNanos;
 
-        Scout(InetSocketAddress address) {
+        Scout(InetSocketAddress address, boolean neighbour) {
+            this.neighbour = neighbour;
             this.address = address;
         }
 
