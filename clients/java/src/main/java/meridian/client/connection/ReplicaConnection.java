@@ -111,7 +111,8 @@ public abstract class ReplicaConnection implements Duty {
         }
         // A handshake has a deadline of its own, and a search goes on beside it. A new one would only add to its queue.
         boolean keepsHandshake = search != null && network.isEncrypted() && !link.isOpen();
-        if (!keepsHandshake && nowNanos - heardAtNanos > (search != null ? DEAD_NANOS : loggedIn ? PATIENCE_NANOS : attemptNanos)) {
+        if (!keepsHandshake
+                && nowNanos - heardAtNanos > (search != null ? DEAD_NANOS : loggedIn ? PATIENCE_NANOS : attemptNanos)) {
             attemptNanos = loggedIn ? attemptNanos : Math.min(2 * attemptNanos, DEAD_NANOS);
             moveOn(SILENT);
             return 1;

@@ -77,6 +77,7 @@ final class Standby {
     void onEnded() {
         GatewayConnection ended = take();
         losses++;
-        longestRestNanos = ended.wasCrowdedOut() ? Math.min(2 * longestRestNanos, CROWDED_REST_NANOS) : USUAL_REST_NANOS;
+        longestRestNanos =
+                ended.wasCrowdedOut() ? Math.min(2 * longestRestNanos, CROWDED_REST_NANOS) : USUAL_REST_NANOS;
     }
 }

@@ -70,7 +70,9 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
             throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         listeners.add(listener);
-        PortLimits limits = wire == Wire.PEER ? PortLimits.forNodes(loop(), inCluster) : PortLimits.forClients(loop(), handler::freePlaces);
+        PortLimits limits = wire == Wire.PEER
+                ? PortLimits.forNodes(loop(), inCluster)
+                : PortLimits.forClients(loop(), handler::freePlaces);
         int acceptsPerPoll = wire == Wire.PEER ? PortLimits.ACCEPTS_PER_POLL : PortLimits.CLIENT_ACCEPTS_PER_POLL;
         Acceptor.install(
                 listener, acceptsPerPoll, (accepted, from) -> accept(accepted, address, from, limits, wire, handler));

@@ -57,7 +57,8 @@ class NewcomersTest {
     void aCrowdThatTheRoleHasRoomForDoesNotDisplaceItself() {
         PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 16_000);
         for (int count = 0; count < 16_000 + 1_024; count++) {
-            port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("displaced")).reach(Stage.WAITING);
+            port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("displaced"))
+                    .reach(Stage.WAITING);
         }
         assertThat(heard).isEmpty();
 

@@ -103,7 +103,8 @@ public abstract class FrontEnd implements Duty {
 
     @Override
     public final int doWork(long nowNanos) {
-        turns = (int) Math.max(1, Math.min((nowNanos - cycleNanos) / TURN_NANOS, MOST_TURNS_PER_CYCLE));
+        int mostTurns = Math.min(2 * turns, MOST_TURNS_PER_CYCLE); // One stall does not make a busy thread.
+        turns = (int) Math.max(1, Math.min((nowNanos - cycleNanos) / TURN_NANOS, mostTurns));
         cycleNanos = nowNanos;
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
         Supply found = watch.judge(nowNanos);

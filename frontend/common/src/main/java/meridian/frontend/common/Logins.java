@@ -13,8 +13,8 @@ import meridian.platform.Allowance;
 final class Logins {
     private static final long COST_NANOS = MICROSECONDS.toNanos(100);
 
-    /** As long as a busy thread's cycle, or that could not keep to the rate. */
-    private static final long BURST_NANOS = MILLISECONDS.toNanos(12);
+    /** About as long as a busy thread's cycle, or that could not keep to the rate. */
+    private static final long BURST_NANOS = MILLISECONDS.toNanos(10);
 
     /** By address, in the order of their turns, so that a crowd or a flood from one holds up only itself. */
     private final Map<Object, Queue<Login>> waiting = new LinkedHashMap<>();

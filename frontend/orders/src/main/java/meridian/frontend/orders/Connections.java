@@ -57,7 +57,8 @@ final class Connections {
     /** Keeps the compiler from dropping loads that only fill the cache. */
     private long touched;
 
-    Connections(DeskStatus status, long maxConnections, boolean encrypted, Supplier<Notice> adviceToScouts, long nowNanos) {
+    Connections(
+            DeskStatus status, long maxConnections, boolean encrypted, Supplier<Notice> adviceToScouts, long nowNanos) {
         this.encrypted = encrypted;
         this.maxConnections = maxConnections;
         this.adviceToScouts = adviceToScouts;

@@ -51,9 +51,11 @@ final class OtherFrontEnds {
         scouts = node.cluster().nodes(NodeRole.ORDERS).stream()
                 .filter(other -> other.id() != node.config().id())
                 .map(other -> new Scout(
-                        other.serviceAddress(NodeRole.ORDERS), other.host().equals(node.config().host())))
+                        other.serviceAddress(NodeRole.ORDERS),
+                        other.host().equals(node.config().host())))
                 .toList();
-        List<Scout> elsewhere = scouts.stream().filter(scout -> !scout.neighbour).toList();
+        List<Scout> elsewhere =
+                scouts.stream().filter(scout -> !scout.neighbour).toList();
         distant = elsewhere.isEmpty() ? scouts : elsewhere;
     }
 

@@ -225,7 +225,8 @@ class FrontEndFaultTest {
         venue.restart(1);
         venue.runMillis(20);
         withARestingOrder();
-        long announcements = venue.count(RecordKind.SERVICE, venue.frontEnd(1).config().id());
+        long announcements =
+                venue.count(RecordKind.SERVICE, venue.frontEnd(1).config().id());
         while (venue.count(RecordKind.SERVICE, venue.frontEnd(1).config().id()) == announcements) {
             venue.runMillis(1);
         }

@@ -152,7 +152,8 @@ final class SteppedVenue implements Clock {
 
     /** Starts a second process under a front end's name, on another machine, and returns the number that it goes by here. */
     int startTwin(int number) {
-        frontEnds.add(new SteppedFrontEnd(this, movedTo("10.0.2.1", frontEnd(number).config()), ++incarnations));
+        frontEnds.add(
+                new SteppedFrontEnd(this, movedTo("10.0.2.1", frontEnd(number).config()), ++incarnations));
         return frontEnds.size();
     }
 

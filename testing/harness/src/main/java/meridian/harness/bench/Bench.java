@@ -46,7 +46,8 @@ public final class Bench {
         this.workload = workload;
         this.options = options;
         this.out = out;
-        sizing = new Sizing(workload, options.cores == 0 ? Runtime.getRuntime().availableProcessors() : options.cores, options.tls);
+        sizing = new Sizing(
+                workload, options.cores == 0 ? Runtime.getRuntime().availableProcessors() : options.cores, options.tls);
     }
 
     public Report run() throws Exception {

@@ -255,7 +255,8 @@ class OrderEntryTest {
         for (int i = 0; i < orders; i++) {
             long placedNanos = System.nanoTime();
             bids.add(trader.place(Order.limit(BITCOIN, Side.Buy, BELOW_THE_BID, HUNDREDTH))
-                    .handle((accepted, failure) -> new Bid(placedNanos, System.nanoTime(), RejectedException.isRefusal(failure))));
+                    .handle((accepted, failure) ->
+                            new Bid(placedNanos, System.nanoTime(), RejectedException.isRefusal(failure))));
         }
     }
 
