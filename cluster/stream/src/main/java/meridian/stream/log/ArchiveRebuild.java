@@ -4,9 +4,11 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.platform.disk.SharedDisk;
@@ -88,12 +90,22 @@ public final class ArchiveRebuild implements AutoCloseable {
             throw new IOException("the copy belongs to another history");
         }
         Path old = Segment.path(directory, firstSequence);
-        try (OutputStream aside = SharedDisk.appendInBursts(StreamArchive.freeNameAside(old))) {
-            Files.copy(old, aside);
-        }
+        keepAs(StreamArchive.freeNameAside(old), old);
         SharedDisk.forceDirectory(directory);
         Files.move(draft, old, ATOMIC_MOVE);
         SharedDisk.forceDirectory(directory);
+    }
+
+    /** By a second name where the file system has them, since a file with a bad sector cannot be copied. */
+    private static void keepAs(Path aside, Path old) throws IOException {
+        try {
+            Files.createLink(aside, old);
+        } catch (FileSystemException | UnsupportedOperationException noHardLinks) {
+            try (InputStream bytes = Files.newInputStream(old);
+                    OutputStream copy = SharedDisk.appendInBursts(aside)) {
+                bytes.transferTo(copy);
+            }
+        }
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.util.Arrays;
 import meridian.stream.History;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a peer sends for the archive is believed only as far as the digests go. */
@@ -53,6 +55,23 @@ class ArchiveRebuildTest {
             assertThat(rebuild.isComplete()).isTrue();
             assertThatCode(rebuild::install).hasMessageContaining("another history");
         }
+    }
+
+    /** The start of a process's memory answers a read as a bad sector does, with an input/output error. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFileThatCannotBeReadIsReplacedToo() throws IOException {
+        Path first = Segment.path(archive, 1);
+        Files.delete(first);
+        Files.createSymbolicLink(first, Path.of("/proc/self/mem"));
+
+        try (var rebuild = new ArchiveRebuild(archive, 1, second, 4 * SEGMENT_BYTES)) {
+            rebuild.add(blocks);
+            assertThatCode(rebuild::install).doesNotThrowAnyException();
+        }
+
+        assertThat(SegmentReader.replay(archive, 1, second, (sequence, time, kind, writer, bytes, at, length) -> {}))
+                .isEqualTo(second);
     }
 
     @Test
