@@ -18,6 +18,8 @@ final class Submitter {
     /** For each entry in flight, the newest batch that it or an earlier one holds. */
     private final LongArrayQueue logged = new LongArrayQueue();
 
+    private boolean named;
+    private long id;
     private boolean open;
     private long taken;
     private long committed;
@@ -83,11 +85,16 @@ final class Submitter {
         return complained && nowNanos - complainedNanos < 3 * IngressFrames.STRANDED_PERIOD_NANOS;
     }
 
-    /** False if a batch has gone missing before this one. */
-    boolean takes(long number) {
-        if (number <= NONE || (taken != NONE && number != taken + 1)) {
+    /**
+     * False if a batch has gone missing before this one, or it is another submitter's. A new one costs every sequencer a search of
+     * the whole table, so it must cost its sender a connection.
+     */
+    boolean takes(long submitter, long number) {
+        if (number <= NONE || (taken != NONE && number != taken + 1) || (named && submitter != id)) {
             return false;
         }
+        named = true;
+        id = submitter;
         taken = number;
         return true;
     }

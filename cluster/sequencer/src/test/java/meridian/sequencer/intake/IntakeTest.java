@@ -10,6 +10,8 @@ import java.util.function.BooleanSupplier;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.platform.node.LiveNode;
@@ -19,8 +21,11 @@ import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.stream.block.Block;
 import meridian.stream.block.RecordCursor;
+import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.Ingress;
+import meridian.stream.ingress.IngressFrames;
 import meridian.stream.ingress.SequencerClient;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,6 +93,41 @@ class IntakeTest implements ReplicatedLog {
             cycle();
         }
         drain();
+    }
+
+    /** Each new name takes the place of one of the node's real submitters, and numbering searches the whole table for it. */
+    @Test
+    void aLinkCannotSendEachBatchUnderANewName() {
+        Link forger = network.connect(node.config().serviceAddress(), Wire.PEER, new LinkHandler() {
+            @Override
+            public void onOpen(Link link) {}
+
+            @Override
+            public void onFrame(Link link, DirectBuffer status, int offset, int length) {
+                Batch batch = new Batch();
+                for (long name = 1; name <= 100; name++) {
+                    new IngressFrames().sendOpen(link, IngressFrames.reign(status, offset));
+                    batch.begin(name, 1);
+                    batch.add(RecordKind.LOGOUT, 7, 0, 0, status, 0, 0);
+                    link.send(batch.bytes(), 0, batch.length());
+                }
+                link.flush();
+            }
+
+            @Override
+            public void onClose(Link link, String reason) {}
+        });
+
+        runUntil(() -> {
+            commitAll();
+            return !forger.isOpen() && submittersKnown() > 0 || submittersKnown() > 1;
+        });
+
+        assertThat(submittersKnown()).isOne();
+    }
+
+    private int submittersKnown() {
+        return numbering.state().submitters().length / 3;
     }
 
     @Test
