@@ -14,6 +14,7 @@
  *   -DNO_CONFIRM     a candidate does not check that its earlier voters are in the same life (needs N=5)
  *   -DANY_DISK       a restart on the same boot believes a disk that has lost the entry
  *   -DNO_TERM_KEPT   it goes by the term and the vote on that disk
+ *   -DONE_SURVIVOR   of three, the word of one peer that never restarted is enough, so that a reboot need not wait for a dead one
  */
 #ifndef N
 #define N 3
@@ -74,6 +75,9 @@ inline hear(i, j) {
 
 #ifdef ANY_MAJORITY
 #define CONCLUSIVE(i) (heard[i] == EVERYBODY || 2 * COUNT(vouchers[i]) >= N)
+#elif defined(ONE_SURVIVOR)
+#define CONCLUSIVE(i) (heard[i] == EVERYBODY || (vouchers[i] & ~restarted) != 0)
+byte restarted;
 #else
 #define CONCLUSIVE(i) (heard[i] == EVERYBODY || (led[i] && 2 * COUNT(vouchers[i]) >= N))
 #endif
@@ -125,6 +129,9 @@ end:
         emptyLeader = emptyLeader || !has[i];
         assert(!committed || !emptyLeader) }
     :: atomic { restarts < RESTARTS -> restarts++;
+#ifdef ONE_SURVIVOR
+        restarted = restarted | BIT(i);
+#endif
         sealed = surveyed[i] && !floor[i]; had = has[i]; promised = term[i];
         if
         :: skip

@@ -8,11 +8,28 @@ The rebooted member says that it waits for the dead one.
 
 ## Cause
 
-Let A survive, C be dead and B reboot. In one history nothing else happened. In another, A was cut off, B and C committed more, and B's disk went back. A and B hold the same bytes in both, so three members alone cannot go on in the first without losing orders in the second. A wiped member cannot count before it holds what it is counted for.
+An old disk looks healthy from inside, and after a reboot only the dead member could show that it is not one. A wiped member cannot count before it holds what it is counted for.
 
 ## Fix
 
-A restart of the process alone no longer waits (D14). After a reboot a fourth party would have to remember, and relays do not hold all that was committed. The ways out remain five sequencers, an empty replacement for the dead one, or the runbook's override.
+A restart of the process alone no longer waits (D14). For a reboot there is no safe fix on three machines, if two other promises are to hold: that any two sequencers can trade, and that one old disk loses nothing.
+
+Let machine A survive, C be silent, and B reboot. Compare two histories.
+
+1. C is dead. B loses power, and comes back with its disk.
+2. C was only cut off. At the moment at which B lost power in the first history, A is cut off instead and C finds B again. The two are a majority, so they must trade, and clients are told. Then C dies, and B comes back with its disk as it was at that moment.
+
+All that A has heard, and all that is on B, is the same in both. That includes their relays and witnesses, so no vote among those helps, and B's memory is gone. The second history needs only a second or so more, and a reboot takes longer than that, so clocks do not help either. Whatever goes on in the first history goes on in the second, and loses what B and C acknowledged.
+
+Each way out gives up something else:
+
+| Way | What it gives up |
+|---|---|
+| B takes the word of a peer that never restarted | Acknowledged orders. `docs/models/rejoin.pml` has this rule as `ONE_SURVIVOR`, and Spin finds the second history |
+| A and B vote C out while it is silent, so that every later majority has A in it | That any two can trade: B and C could then do nothing if A died as C came back. It moves the stop from one pair of faults to another |
+| A fourth machine remembers what B has promised | Three machines. It must be told before each acknowledgement, which makes it a sequencer |
+
+So the remedies remain five sequencers, an empty replacement for the dead one, or the runbook's override, in which an operator supplies the one missing fact: that the disk is not a copy.
 
 ## Test
 

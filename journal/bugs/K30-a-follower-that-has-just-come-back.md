@@ -12,7 +12,12 @@ A Raft follower acknowledges an entry only after all before it. With the leader 
 
 ## Fix
 
-None. Letting it acknowledge new entries across a gap would leave the gap's orders on one living disk, and needs another rule for elections than Raft's. Until it has caught up it is not ready, so `ready-to-stop` keeps a planned stop out of that time, and five sequencers have another spare.
+None has been written, and it is not shown that none is possible. Two were thought through.
+
+- Letting the follower acknowledge new entries across a gap needs another rule for elections than Raft's.
+- It could skip to the survivor's newest checkpoint, as it does when the log no longer reaches it, which would bound the entries that it needs by `2 × segment_mb`. That is safe, since the dead leader and the survivor both have what it skips. But relays take a block only when two sequencers have made it, and a member makes none until its stream reaches the checkpoint. Fetching that stream is slower than fetching the log. So this fix needs stream files that can have a hole and fill it later, which they cannot.
+
+Until it has caught up it is not ready, so `ready-to-stop` keeps a planned stop out of that time, and five sequencers have another spare.
 
 ## Test
 
