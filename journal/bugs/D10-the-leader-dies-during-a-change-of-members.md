@@ -14,7 +14,7 @@ Ratis shuts down a candidate that is not among the new voters, and reopens its l
 
 `Franchise` pauses Ratis's elections on a member that is not a voter, lets it vote from the moment that its log is open, and votes for an unknown candidate whose log is the longer. A leaver is sent its removal only when a majority of those who stay have it. The rejoin guard takes no floor from a peer that is not a member by its own log.
 
-A review found two races in that pause. A member whose timer ran out between its admission and the end of the pause stayed a candidate that asked nobody, so it is now made a follower again (`FranchiseTest`, which failed before). And a timer that ran out between opening the log and pausing would have shut the server down, so both now happen under Ratis's lock; no test shows that one. P11 may be a part of this bug that is left.
+A review found two races in that pause. A member whose timer ran out between its admission and the end of the pause stayed a candidate that asked nobody, so it is now made a follower again (`FranchiseTest`, which failed before). And a timer that ran out between opening the log and pausing would have shut the server down, so both now happen under Ratis's lock (`FranchiseTest` again, which fails without the lock). P11 may be a part of this bug that is left.
 
 Of K24's other parts, the lead passing back and forth is D13. Links that drop or are slow inwards moved the lead when they were tried. If Ratis deadlocks in closing its log, the process still stops after 30 s, to be started again.
 

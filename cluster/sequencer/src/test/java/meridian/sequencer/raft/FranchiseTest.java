@@ -2,6 +2,8 @@ package meridian.sequencer.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
@@ -50,6 +53,37 @@ class FranchiseTest {
 
             await("it leads", () -> division.getInfo().isLeader());
         }
+    }
+
+    /** A thread that stands still between opening the log and pausing elections. */
+    @Test
+    void aNewcomerIsNotShutDownByATimerThatRunsOutAsItsLogIsOpened(@TempDir Path directory) throws Exception {
+        ClusterConfig cluster =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
+        RaftGroupId group = RaftGroupId.randomId();
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
+                Network network = node.newNetwork();
+                RaftServer server = outsider(node, network, group)) {
+            server.start();
+            RaftServer.Division division = server.getDivision(group);
+            long pastTheTimerMillis = 4 * cluster.get(Setting.ELECTION_TIMEOUT_MS);
+
+            new Franchise(slowToPause(server, pastTheTimerMillis), division).onOpened();
+
+            await("its timer runs out", () -> !division.getInfo().isFollower());
+            assertThat(division.getInfo().isAlive()).isTrue();
+        }
+    }
+
+    private static RaftServer slowToPause(RaftServer server, long millis) {
+        InvocationHandler slowly = (proxy, method, arguments) -> {
+            if (method.getName().equals("leaderElectionManagement")) {
+                Thread.sleep(millis);
+            }
+            return method.invoke(server, arguments);
+        };
+        return (RaftServer)
+                Proxy.newProxyInstance(RaftServer.class.getClassLoader(), new Class<?>[] {RaftServer.class}, slowly);
     }
 
     private static RaftServer outsider(LiveNode node, Network network, RaftGroupId group) throws Exception {
