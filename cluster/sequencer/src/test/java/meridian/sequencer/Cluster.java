@@ -50,15 +50,24 @@ final class Cluster implements AutoCloseable {
         return new Cluster(directory, sequencers, sequencers);
     }
 
+    /** The caller starts them. */
+    static Cluster withTwoRelays(Path directory) throws IOException {
+        return new Cluster(directory, 3, 3, 2, Map.of());
+    }
+
     /** The founders start with a cluster file that lists only them. The traders' lists everybody. */
     Cluster(Path directory, int founders, int sequencers) throws IOException {
         this(directory, founders, sequencers, Map.of());
     }
 
     Cluster(Path directory, int founders, int sequencers, Map<Setting, Long> settings) throws IOException {
+        this(directory, founders, sequencers, 1, settings);
+    }
+
+    private Cluster(Path directory, int founders, int sequencers, int relays, Map<Setting, Long> settings) throws IOException {
         ClusterLayout layout = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, sequencers)
-                .nodes(NodeRole.RELAY, 1)
+                .nodes(NodeRole.RELAY, relays)
                 .nodes(NodeRole.GATEWAY, 2)
                 .nodes(NodeRole.ORDERS, 2)
                 .set(Setting.SEGMENT_MB, 1);
@@ -145,10 +154,14 @@ final class Cluster implements AutoCloseable {
 
     /** The caller closes it. */
     LiveNode cutOff(String name, List<String> unreachable) {
+        return LiveNode.embedded(fileWithout(unreachable), name);
+    }
+
+    ClusterConfig fileWithout(List<String> unreachable) {
         List<NodeConfig> others = config.nodes().stream()
                 .filter(node -> !unreachable.contains(node.name()))
                 .toList();
-        return LiveNode.embedded(new ClusterConfig(config.name(), "", others, config.settings()), name);
+        return new ClusterConfig(config.name(), "", others, config.settings());
     }
 
     /** How many sequencers vote, by what this one tells relays; 0 if it claims no vote. */
@@ -214,9 +227,12 @@ final class Cluster implements AutoCloseable {
 
     /** One request, on a thread of its own. */
     Future<Map<?, ?>> askForMembers(String leader, List<String> members) {
-        var action = running.get(leader).admin().actionAt("/admin/members");
-        var answer =
-                new FutureTask<Map<?, ?>>(() -> (Map<?, ?>) action.perform(Map.of("set", String.join(",", members))));
+        return ask(leader, "/admin/members", Map.of("set", String.join(",", members)));
+    }
+
+    Future<Map<?, ?>> ask(String name, String path, Map<String, String> parameters) {
+        var action = running.get(name).admin().actionAt(path);
+        var answer = new FutureTask<Map<?, ?>>(() -> (Map<?, ?>) action.perform(parameters));
         Thread asker = new Thread(answer);
         asker.setDaemon(true);
         asker.start();

@@ -7,6 +7,9 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import meridian.platform.node.LiveNode;
 import meridian.stream.log.StreamLog;
 import meridian.stream.relay.Relay;
@@ -76,6 +79,48 @@ class RelayAheadTest {
             overrideAll(cluster);
 
             goOn(cluster, relay);
+        }
+    }
+
+    /** Their logs are equal, so each would put its checkpoint in the same place, and two would outvote the one with all. */
+    @Test
+    void onlyOneMemberPutsRecordsBackWhenAllAreToldToAtOnce() throws Exception {
+        try (Cluster cluster = Cluster.withTwoRelays(directory);
+                LiveNode relay = startRelay(cluster);
+                LiveNode lagging = LiveNode.embedded(cluster.fileWithout(List.of("relay-1")), "relay-2")) {
+            Relay.start(lagging);
+            List<String> members = cluster.names();
+            cluster.trade(100);
+            awaitRelay(cluster, lagging);
+            lagging.isolate(true);
+            tradeAndCrashAll(cluster, relay);
+            lagging.isolate(false);
+            for (String member : members) {
+                cluster.wipe(member);
+                cluster.start(member);
+                cluster.useFile(cluster.fileWithout(List.of("relay-1")));
+            }
+            for (String member : members) {
+                cluster.await("it to hear a relay", () -> cluster.whyNotReady(member).matches(".*put-back.*lacks.*"));
+            }
+            assertThat(lagging.admin().sequence()).isLessThan(relay.admin().sequence());
+
+            List<Future<Map<?, ?>>> answers = members.stream()
+                    .map(member -> cluster.ask(member, "/admin/put-back", Map.of("reason", "disks lost")))
+                    .toList();
+
+            assertThat(answers.stream().flatMap(RelayAheadTest::putBackUpTo))
+                    .containsExactly(relay.admin().sequence());
+            overrideAll(cluster);
+            goOn(cluster, relay);
+        }
+    }
+
+    private static Stream<Object> putBackUpTo(Future<Map<?, ?>> answer) {
+        try {
+            return Stream.of(answer.get().get("sequence"));
+        } catch (ExecutionException | InterruptedException refused) {
+            return Stream.empty();
         }
     }
 

@@ -317,7 +317,7 @@ public final class Applier implements Duty, Standing {
     }
 
     /** Has the stream and the log carry on from this checkpoint, as if it were a peer's. */
-    void carryOnFrom(Checkpoint rebuilt) {
+    public void carryOnFrom(Checkpoint rebuilt) {
         putBack = rebuilt;
         network.wakeUp();
     }

@@ -74,8 +74,7 @@ public final class PutBack {
         broken = broken || !numbering.adopt(block);
     }
 
-    public static void install(Node node, Applier applier, CommittedLog raft, Checkpoint rebuilt) throws IOException {
-        applier.carryOnFrom(rebuilt);
+    public static void awaitInstalled(Node node, CommittedLog raft, Checkpoint rebuilt) throws IOException {
         long startNanos = node.clock().nanoTime();
         while (raft.last().isBefore(rebuilt.position())) {
             if (node.clock().nanoTime() - startNanos > INSTALLING_NANOS) {

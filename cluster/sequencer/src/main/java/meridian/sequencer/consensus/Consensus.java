@@ -5,7 +5,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
 import meridian.platform.Node;
@@ -56,6 +55,7 @@ public final class Consensus implements Duty {
     private final Timekeeper time;
     private final RelayCheck relays;
     private final Intake intake;
+    private final Backlog backlog = new Backlog();
 
     private RatisServer surveyedServer;
     private long openedNanos;
@@ -65,8 +65,8 @@ public final class Consensus implements Duty {
     private volatile boolean betterReached;
     private volatile long reach;
 
-    /** No later entry had been committed when this member last found a leader, after a start or an absence. */
-    private volatile long missedUpToIndex = Long.MAX_VALUE;
+    /** Guarded by this. */
+    private Checkpoint puttingBack;
 
     public Consensus(
             Node node,
@@ -126,7 +126,7 @@ public final class Consensus implements Duty {
         if (ratis != surveyedServer) {
             surveyedServer = ratis;
             openedNanos = nowNanos;
-            missedUpToIndex = Long.MAX_VALUE;
+            backlog.forget();
         }
         if (ratis != null) {
             raft.watchDisk(ratis, nowNanos);
@@ -137,7 +137,7 @@ public final class Consensus implements Duty {
             relays.review(ratis, isStartingAgain(nowNanos), nowNanos);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             guard.consider(own, survey.reportsSince(openedNanos));
-            reviewWhatWasMissed(own, nowNanos);
+            backlog.review(own, survey.reportsSince(Math.max(openedNanos, nowNanos - FRESH_NANOS)));
             watch.standIfFittest(own, survey::reportsSince, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
             links.review(own.is(Flag.LEADS), own.membership(), nowNanos);
@@ -146,16 +146,6 @@ public final class Consensus implements Duty {
             }
         }
         survey.ask(auditedIndex, nowNanos);
-    }
-
-    /** Any leader's log has all that was committed. A later leader's may end sooner than the first one's. */
-    private void reviewWhatWasMissed(Report own, long nowNanos) {
-        List<Report> heard = survey.reportsSince(Math.max(openedNanos, nowNanos - FRESH_NANOS));
-        missedUpToIndex = Stream.concat(Stream.of(own), heard.stream())
-                .filter(member -> member.is(Flag.LEADS) && member.term() >= own.term())
-                .mapToLong(leader -> Math.min(missedUpToIndex, leader.last().index()))
-                .min()
-                .orElse(Long.MAX_VALUE);
     }
 
     private void reviewLeadership(RatisServer ratis, long nowNanos) {
@@ -237,11 +227,10 @@ public final class Consensus implements Duty {
         return whatItWaitsFor().or(this::whatItHasMissed).map(reason -> reason + shortfall);
     }
 
-    /** Being a few entries behind is not enough after an absence, since one entry can hold thousands of records. */
     private Optional<String> whatItHasMissed() {
-        return applier.appliedIndex() < missedUpToIndex
-                ? Optional.of("catching up with what was sequenced while it was away")
-                : Optional.empty();
+        return backlog.isClearedAt(applier.appliedIndex())
+                ? Optional.empty()
+                : Optional.of("catching up with what was sequenced while it was away");
     }
 
     private Optional<String> whatItWaitsFor() {
@@ -288,32 +277,47 @@ public final class Consensus implements Duty {
                 .map(finding -> finding.end().state().sequence());
     }
 
-    /** Blocks until this member's history is that of the relay which is ahead of it. Returns the last number. */
-    public long putBack() throws IOException {
-        RelayCheck.Finding finding = requireBestLogShortOfARelay();
-        Checkpoint rebuilt =
-                PutBack.rebuild(node, finding, applier.checkpoints().newest());
-        if (!requireBestLogShortOfARelay().end().position().equals(finding.end().position())) {
-            throw new IOException("its log has changed meanwhile");
+    /**
+     * Blocks until this member's history is that of the relay which is ahead of it. Returns the last number. Two checkpoints in one
+     * place would pass for the same history, so only one member may, and if it is asked again it goes on with the first.
+     */
+    public synchronized long putBack() throws IOException {
+        if (puttingBack == null || !raft.last().isBefore(puttingBack.position())) {
+            RelayCheck.Finding finding = requireBestLogShortOfARelay();
+            Checkpoint rebuilt =
+                    PutBack.rebuild(node, finding, applier.checkpoints().newest());
+            if (!requireBestLogShortOfARelay().end().position().equals(finding.end().position())) {
+                throw new IOException("its log has changed meanwhile");
+            }
+            puttingBack = rebuilt;
+            applier.carryOnFrom(rebuilt);
         }
-        PutBack.install(node, applier, raft, rebuilt);
-        return rebuilt.state().sequence();
+        PutBack.awaitInstalled(node, raft, puttingBack);
+        return puttingBack.state().sequence();
     }
 
     private RelayCheck.Finding requireBestLogShortOfARelay() throws IOException {
+        int self = node.config().id();
         Position last = raft.last();
         RelayCheck.Finding finding = relays.findingFor(last)
                 .filter(found -> found.relay().isPresent())
                 .orElseThrow(() -> new IOException("no relay is known to hold records that this sequencer lacks"));
+        List<Integer> voters = finding.end().membership().voters();
+        if (!voters.contains(self)) {
+            throw new IOException("this sequencer is not a member");
+        }
         List<Report> heard = survey.reportsSince(clock.nanoTime() - FRESH_NANOS);
-        for (int member : finding.end().membership().voters()) {
-            Optional<Report> report =
-                    heard.stream().filter(peer -> peer.id() == member).findFirst();
-            if (member != node.config().id() && report.isEmpty()) {
+        for (int member : voters) {
+            if (member != self && heard.stream().noneMatch(peer -> peer.id() == member)) {
                 throw new IOException(
                         "sequencer " + member + " does not answer. Start it, if need be with an empty directory");
-            } else if (report.isPresent() && last.isBefore(report.get().last())) {
-                throw new IOException("sequencer " + member + " has a better log than this one");
+            }
+        }
+        for (Report peer : heard) {
+            if ((voters.contains(peer.id()) || peer.isVoter()) && last.isBefore(peer.last())) {
+                throw new IOException("sequencer " + peer.id() + " has a better log than this one");
+            } else if (peer.isVoter() && last.equals(peer.last()) && peer.id() < self) {
+                throw new IOException("sequencer " + peer.id() + " has as good a log and a lower ID, so it is the one to ask");
             }
         }
         return finding;

@@ -27,6 +27,18 @@ final class LogReads {
         return Optional.empty();
     }
 
+    /** 0 if the entry or the log has gone. */
+    static long term(RaftLog log, long index) {
+        try {
+            return Protos.position(log.getTermIndex(index)).term();
+        } catch (IllegalStateException e) {
+            if (log.isOpened()) {
+                throw e;
+            }
+            return 0;
+        }
+    }
+
     /** Null if the entry or the log has gone. Throws if the disk has damaged it, which a restart repairs. */
     static LogEntryProto entry(RaftLog log, long index) {
         try {

@@ -13,6 +13,7 @@ import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.BootMemory;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
@@ -52,6 +53,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private volatile boolean markedLost;
     private volatile boolean closed;
     private volatile long stampAtOpeningNanos;
+    private volatile long syncedTerm;
     private boolean everOpened;
     private long announcedIndex;
     private long caughtUpIndex = Long.MAX_VALUE;
@@ -165,7 +167,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         }
         markedLost = files.isMarkedLost();
         guard.onLogSeen(opened.last());
-        boolean resumes = !result.damaged() && !markedLost && guard.resume(opened.flushedIndex());
+        boolean resumes = !result.damaged() && !markedLost && guard.resume(this::holdsLastSynced);
         if (!resumes && (!remembers || result.damaged())) {
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
@@ -173,8 +175,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         stampAtOpeningNanos = LogReads.newestInput(log, input -> input.remaining() >= Entry.HEADER_BYTES)
                 .map(input -> Entry.timeNanos(new UnsafeBuffer(input, input.position(), input.remaining())))
                 .orElse(0L);
-        onSynced(log.getFlushIndex());
-        RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(log, wakeCommitThread));
+        syncedTerm = 0;
+        onSynced(opened);
+        RatisInternals.afterFlush(log, wakeCommitThread -> () -> afterFlush(result.server(), wakeCommitThread));
         opened.beforeFlush(() -> {
             stall.awaitEnd();
             segments.beforeFlush(log);
@@ -184,8 +187,15 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         onCommit.run();
     }
 
-    private void afterFlush(RaftLog log, Runnable wakeCommitThread) {
-        onSynced(log.getFlushIndex());
+    /** Whatever was committed up to a checkpoint is in it. */
+    private boolean holdsLastSynced(BootMemory.Promises promises) {
+        long index = promises.syncedIndex();
+        long term = LogReads.term(opened.log(), index);
+        return index <= base.get().position().index() || (term > 0 && promises.syncedEntryIsOf(term));
+    }
+
+    private void afterFlush(RatisServer open, Runnable wakeCommitThread) {
+        onSynced(open);
         if (replication.hasFollowers()) {
             peers.wakeUp();
         } else {
@@ -193,8 +203,13 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         }
     }
 
-    private void onSynced(long index) {
-        guard.memory().onSynced(index);
+    private void onSynced(RatisServer open) {
+        long index = open.flushedIndex();
+        // What follows an entry of the present term is of that term too, so an order does not wait for the log's lock here.
+        if (syncedTerm != open.term() || index < synced.index()) {
+            syncedTerm = LogReads.term(open.log(), index);
+        }
+        guard.memory().onSynced(syncedTerm, index);
         synced.set(index);
     }
 

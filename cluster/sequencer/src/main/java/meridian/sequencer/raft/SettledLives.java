@@ -9,6 +9,7 @@ import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.Roll;
+import meridian.sequencer.rejoin.BootMemory;
 
 /**
  * The lives that this member may report. To name one is to promise that no earlier life will be heard here again, so it
@@ -29,7 +30,7 @@ final class SettledLives {
         this.node = node;
         this.roll = roll;
         this.lane = lane;
-        path = node.config().directory().resolve("lives");
+        path = node.config().directory().resolve(BootMemory.LIVES_FILE);
         if (Files.exists(path)) {
             ByteBuffer saved = ByteBuffer.wrap(Files.readAllBytes(path));
             if (saved.remaining() >= Integer.BYTES && saved.getInt() == checksum(saved.array())) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -28,19 +30,24 @@ import org.slf4j.LoggerFactory;
  * What a member has promised, in memory that outlives its process but not a reboot, and so is in no backup of its disk. The
  * next process on this boot can tell from it that the disk has not gone back, and carries on as if it had only been paused.
  *
- * <p>A random <em>seal</em> is kept both here and on the disk. It is broken before anything happens that the length of the log
- * would not show: the log is cut back or reopened, another life is heard of, or the member stops being trusted. So a disk with
- * the same seal and a log that is as long holds all that was acknowledged. Any thread may call.
+ * <p>A random <em>seal</em> is kept on the disk, and here a digest of it and of the lives. It is broken before the log is cut back or
+ * reopened, another life is heard of, or the member stops being trusted. A backup may take each file from another moment, so the
+ * seal says nothing of the log, which must hold the very entry that was fsynced last. Any thread may call.
  */
 public final class BootMemory {
+    /** In the node's directory. */
+    public static final String LIVES_FILE = "lives";
+
     private static final Logger LOG = LoggerFactory.getLogger(BootMemory.class);
     private static final String PREFIX = "meridian-sequencer-";
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final long BROKEN = 0;
+    private static final int TERM_BITS = 16;
 
     private static final int SEAL = 0;
     private static final int LIFE = 8;
     private static final int TERM = 16;
+    /** One word, so that a kill never leaves half of it: an entry's index, and the low bits of its term. */
     private static final int SYNCED = 24;
     /** From here on, the node's directory. */
     private static final int OWNER = 32;
@@ -51,7 +58,15 @@ public final class BootMemory {
     private volatile long breaks;
 
     /** @param term it may have voted in this one */
-    public record Promises(long life, long term, long syncedIndex) {}
+    public record Promises(long life, long term, long synced) {
+        public long syncedIndex() {
+            return synced >> TERM_BITS;
+        }
+
+        public boolean syncedEntryIsOf(long entryTerm) {
+            return synced == pack(entryTerm, syncedIndex());
+        }
+    }
 
     private BootMemory(UnsafeBuffer words, Optional<Path> sealOnDisk, boolean intact) {
         this.words = words;
@@ -78,10 +93,7 @@ public final class BootMemory {
             String key = Files.readString(BOOT_ID) + node.cluster().name() + " "
                     + node.config().id() + " " + home;
             UnsafeBuffer words = map(memory.resolve(PREFIX + UUID.nameUUIDFromBytes(bytes(key))), home);
-            long seal = words.getLong(SEAL);
-            boolean intact = seal != BROKEN
-                    && Files.exists(sealOnDisk)
-                    && ByteBuffer.wrap(Files.readAllBytes(sealOnDisk)).equals(ByteBuffer.wrap(bytes(seal + "\n")));
+            boolean intact = words.getLong(SEAL) == digest(sealOnDisk);
             return new BootMemory(words, Optional.of(sealOnDisk), intact);
         } catch (IOException | UnsupportedOperationException e) {
             LOG.warn(
@@ -119,6 +131,21 @@ public final class BootMemory {
         }
     }
 
+    /** Never {@link #BROKEN}, since the top bit is set. */
+    private static long digest(Path sealOnDisk) throws IOException {
+        ByteArrayOutputStream both = new ByteArrayOutputStream();
+        for (Path file : List.of(sealOnDisk, sealOnDisk.resolveSibling(LIVES_FILE))) {
+            if (Files.exists(file)) {
+                Files.copy(file, both);
+            }
+        }
+        return UUID.nameUUIDFromBytes(both.toByteArray()).getLeastSignificantBits();
+    }
+
+    private static long pack(long term, long index) {
+        return index << TERM_BITS | term & (1 << TERM_BITS) - 1;
+    }
+
     private static byte[] bytes(String text) {
         return text.getBytes(StandardCharsets.UTF_8);
     }
@@ -136,11 +163,11 @@ public final class BootMemory {
     }
 
     /** After each fsync of the log, and before it is acknowledged. */
-    public void onSynced(long index) {
-        if (index < words.getLongVolatile(SYNCED)) {
+    public void onSynced(long term, long index) {
+        if (index < words.getLongVolatile(SYNCED) >> TERM_BITS) {
             breakSeal();
         }
-        words.putLongVolatile(SYNCED, index);
+        words.putLongVolatile(SYNCED, pack(term, index));
     }
 
     public synchronized void breakSeal() {
@@ -163,12 +190,12 @@ public final class BootMemory {
 
     /** Blocks on the disk. Has no effect if the seal has been broken again since the caller found all in order. */
     public void seal(long life, long breaksWhenInOrder) throws IOException {
-        long seal = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        SharedDisk.replace(sealOnDisk.orElseThrow(), bytes(seal + "\n"));
+        SharedDisk.replace(sealOnDisk.orElseThrow(), bytes(ThreadLocalRandom.current().nextLong() + "\n"));
+        long digest = digest(sealOnDisk.orElseThrow());
         synchronized (this) {
             if (breaks == breaksWhenInOrder) {
                 words.putLongVolatile(LIFE, life);
-                words.putLongVolatile(SEAL, seal);
+                words.putLongVolatile(SEAL, digest);
             }
         }
     }

@@ -44,12 +44,11 @@ public final class RejoinGuard {
     }
 
     /**
-     * At a start with an undamaged log: needs no survey if the last process on this boot left word of no more than the log
-     * holds. Returns whether it did.
+     * At a start with an undamaged log: needs no survey if the disk holds the entry that the last process on this boot fsynced last.
+     * Returns whether it did.
      */
-    public synchronized boolean resume(long flushedIndex) {
-        Optional<BootMemory.Promises> kept =
-                memory.recalled().filter(promises -> mayResume && promises.syncedIndex() <= flushedIndex);
+    public synchronized boolean resume(Predicate<BootMemory.Promises> heldOnDisk) {
+        Optional<BootMemory.Promises> kept = memory.recalled().filter(promises -> mayResume && heldOnDisk.test(promises));
         mayResume = false;
         if (kept.isPresent()) {
             floorTerm = kept.get().term();
@@ -150,8 +149,11 @@ public final class RejoinGuard {
         Position best = mostAdvanced(reports).last();
         List<Integer> behind = ids(reports, report -> report.last().equals(best) && report.is(Flag.RELAY_AHEAD));
         if (!behind.isEmpty()) {
+            int toAsk = ids(reports, report -> report.last().equals(best) && report.isVoter()).stream()
+                    .min(Comparator.naturalOrder())
+                    .orElse(behind.get(0));
             waitingFor = "an operator: a relay holds records beyond the best log, which is that of sequencer "
-                    + behind.get(0) + ". `meridian put-back` on that one restores them";
+                    + toAsk + ". `meridian put-back` on that one restores them";
             return false;
         }
         if (ids(reports, report -> report.last().equals(best) && !report.is(Flag.RELAYS_UNCHECKED))

@@ -63,9 +63,14 @@ public record Report(
         return flags.contains(flag);
     }
 
+    /** By its own log. */
+    public boolean isVoter() {
+        return membership.voters().contains(id);
+    }
+
     /** Whether it could win an election, and then write its term's first entry. */
     public boolean couldLead() {
-        return membership.voters().contains(id) && !is(Flag.DISK_STUCK);
+        return isVoter() && !is(Flag.DISK_STUCK);
     }
 
     public byte[] encode() {
