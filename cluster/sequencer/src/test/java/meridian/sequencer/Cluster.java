@@ -64,7 +64,8 @@ final class Cluster implements AutoCloseable {
         this(directory, founders, sequencers, 1, settings);
     }
 
-    private Cluster(Path directory, int founders, int sequencers, int relays, Map<Setting, Long> settings) throws IOException {
+    private Cluster(Path directory, int founders, int sequencers, int relays, Map<Setting, Long> settings)
+            throws IOException {
         ClusterLayout layout = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, sequencers)
                 .nodes(NodeRole.RELAY, relays)

@@ -101,7 +101,8 @@ class RelayAheadTest {
                 cluster.useFile(cluster.fileWithout(List.of("relay-1")));
             }
             for (String member : members) {
-                cluster.await("it to hear a relay", () -> cluster.whyNotReady(member).matches(".*put-back.*lacks.*"));
+                cluster.await(
+                        "it to hear a relay", () -> cluster.whyNotReady(member).matches(".*put-back.*lacks.*"));
             }
             assertThat(lagging.admin().sequence()).isLessThan(relay.admin().sequence());
 

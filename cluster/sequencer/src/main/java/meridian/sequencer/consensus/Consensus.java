@@ -286,7 +286,10 @@ public final class Consensus implements Duty {
             RelayCheck.Finding finding = requireBestLogShortOfARelay();
             Checkpoint rebuilt =
                     PutBack.rebuild(node, finding, applier.checkpoints().newest());
-            if (!requireBestLogShortOfARelay().end().position().equals(finding.end().position())) {
+            if (!requireBestLogShortOfARelay()
+                    .end()
+                    .position()
+                    .equals(finding.end().position())) {
                 throw new IOException("its log has changed meanwhile");
             }
             puttingBack = rebuilt;
@@ -317,7 +320,8 @@ public final class Consensus implements Duty {
             if ((voters.contains(peer.id()) || peer.isVoter()) && last.isBefore(peer.last())) {
                 throw new IOException("sequencer " + peer.id() + " has a better log than this one");
             } else if (peer.isVoter() && last.equals(peer.last()) && peer.id() < self) {
-                throw new IOException("sequencer " + peer.id() + " has as good a log and a lower ID, so it is the one to ask");
+                throw new IOException(
+                        "sequencer " + peer.id() + " has as good a log and a lower ID, so it is the one to ask");
             }
         }
         return finding;

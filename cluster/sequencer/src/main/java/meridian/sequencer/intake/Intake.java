@@ -227,7 +227,8 @@ public final class Intake implements LinkHandler {
             boolean current = IngressFrames.reign(frame, offset) == reign;
             submitter.reset(current, indicesInFlight.size());
         } else if (submitter.isOpen()) {
-            if (Batch.isWellFormed(frame, offset, length) && submitter.takes(Batch.submitter(frame, offset), Batch.number(frame, offset))) {
+            if (Batch.isWellFormed(frame, offset, length)
+                    && submitter.takes(Batch.submitter(frame, offset), Batch.number(frame, offset))) {
                 gather(link, frame, offset, length);
             } else {
                 link.close();

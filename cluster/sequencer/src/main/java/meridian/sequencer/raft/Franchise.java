@@ -3,6 +3,7 @@ package meridian.sequencer.raft;
 import java.io.IOException;
 import java.util.function.Supplier;
 import meridian.sequencer.rejoin.Position;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -67,6 +68,26 @@ final class Franchise {
     }
 
     /**
+     * Whether this member would vote for the candidate, which changes nothing here. Ratis would take its own yes for a sign of a
+     * leader, so one that keeps asking and cannot win would stop this member from standing, and from saying yes to anybody else.
+     */
+    RequestVoteReplyProto preVote(RequestVoteRequestProto request, Position ownLast, boolean hearsALeader) {
+        RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        int comparison = Protos.position(request.getCandidateLastEntry()).compareTo(ownLast);
+        boolean willing = !hearsALeader
+                && !division.getInfo().isLeader()
+                && (comparison > 0 || (comparison == 0 && isVoter(candidate)));
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(candidate.toByteString())
+                        .setReplyId(server.getId().toByteString())
+                        .setSuccess(willing))
+                .setTerm(division.getInfo().getCurrentTerm())
+                .setLastEntry(Protos.termIndex(ownLast).toProto())
+                .build();
+    }
+
+    /**
      * A candidate that this member does not know as a voter gets its vote if its log is the longer, and so may hold the
      * entry that admits it. One that was removed has the shorter log, and disturbs nobody.
      */
@@ -76,15 +97,11 @@ final class Franchise {
         synchronized (division) {
             if (isVoter(candidate)
                     || division.getInfo().isLeader()
-                    || !ownLast.get().isBefore(Protos.position(request.getCandidateLastEntry()))) {
+                    || !ownLast.get().isBefore(Protos.position(request.getCandidateLastEntry()))
+                    || request.getCandidateTerm() <= division.getInfo().getCurrentTerm()) {
                 return reply;
             }
-            if (!request.getPreVote()) {
-                if (request.getCandidateTerm() <= division.getInfo().getCurrentTerm()) {
-                    return reply;
-                }
-                RatisInternals.grantVote(division, candidate, request.getCandidateTerm());
-            }
+            RatisInternals.grantVote(division, candidate, request.getCandidateTerm());
             return reply.toBuilder()
                     .setServerReply(reply.getServerReply().toBuilder().setSuccess(true))
                     .setTerm(division.getInfo().getCurrentTerm())

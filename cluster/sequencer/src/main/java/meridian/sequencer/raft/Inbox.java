@@ -2,6 +2,9 @@ package meridian.sequencer.raft;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import meridian.platform.Clock;
+import meridian.platform.Node;
 import meridian.platform.net.Link;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
@@ -23,6 +26,8 @@ import org.slf4j.LoggerFactory;
 final class Inbox {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
+    private final Clock clock;
+    private final long patienceNanos;
     private final RaftMember member;
     private final Peers peers;
     private final RejoinGuard guard;
@@ -34,8 +39,12 @@ final class Inbox {
     private RatisServer writer;
     private Link leaderLink;
     private long leaderMessages;
+    private long appendedNanos;
 
-    Inbox(RaftMember member, Peers peers, RejoinGuard guard, Runnable onCommit) {
+    Inbox(Node node, RaftMember member, Peers peers, RejoinGuard guard, Runnable onCommit) {
+        clock = node.clock();
+        patienceNanos = TimeUnit.MILLISECONDS.toNanos(RatisSettings.shortestTimerMillis(node));
+        appendedNanos = clock.nanoTime() - patienceNanos;
         this.member = member;
         this.peers = peers;
         this.guard = guard;
@@ -79,6 +88,7 @@ final class Inbox {
         guard.memory().onTerm(request.getLeaderTerm());
         leaderLink = link;
         leaderMessages++;
+        appendedNanos = clock.nanoTime();
         if (member.lane().isIdle() && ratis.followsIn(request.getLeaderTerm())) {
             append(ratis, link, frame, request);
         } else {
@@ -165,8 +175,9 @@ final class Inbox {
             return;
         }
         guard.memory().onTerm(request.getPreVote() ? 0 : votingTerm);
+        boolean hearsALeader = !leaderHungUp() && clock.nanoTime() - appendedNanos < patienceNanos;
         inSlowLane(link, () -> {
-            RequestVoteReplyProto reply = withDeclaredEnd(ratis.vote(request));
+            RequestVoteReplyProto reply = withDeclaredEnd(ratis.vote(request, hearsALeader));
             peers.post(() -> {
                 if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
                     leaderLink = link;

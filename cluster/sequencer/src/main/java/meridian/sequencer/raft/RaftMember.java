@@ -100,7 +100,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
                 files,
                 new Transport(node, peers, guard, disk, replication),
                 position -> new Hooks(position, peers::wakeUp, this::onApplied, this::onLogFailure));
-        inbox = new Inbox(this, peers, guard, onCommit);
+        inbox = new Inbox(node, this, peers, guard, onCommit);
         settledLives = new SettledLives(node, peers.roll(), lane, guard.memory()::breakSeal);
         sealer = new Sealer(node, guard);
         if (guard.memory().recalled().filter(last -> last.life() != ownLife()).isPresent()) {
@@ -205,7 +205,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
 
     private void onSynced(RatisServer open) {
         long index = open.flushedIndex();
-        // What follows an entry of the present term is of that term too, so an order does not wait for the log's lock here.
+        // What follows an entry of the present term is of that term too, so an order does not wait for the log's lock
+        // here.
         if (syncedTerm != open.term() || index < synced.index()) {
             syncedTerm = LogReads.term(open.log(), index);
         }

@@ -216,8 +216,10 @@ public final class RatisServer implements AutoCloseable {
         return index > committedIndex() && log().updateCommitIndex(index, term(), false);
     }
 
-    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-        return franchise.vote(request, this::last);
+    RequestVoteReplyProto vote(RequestVoteRequestProto request, boolean hearsALeader) throws IOException {
+        return request.getPreVote()
+                ? franchise.preVote(request, last(), hearsALeader)
+                : franchise.vote(request, this::last);
     }
 
     void takeOver(StartLeaderElectionRequestProto request) throws IOException {

@@ -26,7 +26,7 @@ final class RatisSettings {
 
         // LeaderWatch starts elections. Ratis's own timers are its fallback, and keep out of its way.
         long timeoutMillis = cluster.get(Setting.ELECTION_TIMEOUT_MS);
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(timeoutMillis * 3 / 2));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(shortestTimerMillis(node)));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(timeoutMillis * 2));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(timeoutMillis * 2));
         // By default a server that was frozen for a minute shuts down for good.
@@ -55,6 +55,10 @@ final class RatisSettings {
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setPurgeGap(properties, 1);
         return properties;
+    }
+
+    static long shortestTimerMillis(Node node) {
+        return node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 3 / 2;
     }
 
     /** Starting a segment stops a member's log for some milliseconds. With sizes of their own, the others carry on. */

@@ -190,7 +190,8 @@ public final class BootMemory {
 
     /** Blocks on the disk. Has no effect if the seal has been broken again since the caller found all in order. */
     public void seal(long life, long breaksWhenInOrder) throws IOException {
-        SharedDisk.replace(sealOnDisk.orElseThrow(), bytes(ThreadLocalRandom.current().nextLong() + "\n"));
+        SharedDisk.replace(
+                sealOnDisk.orElseThrow(), bytes(ThreadLocalRandom.current().nextLong() + "\n"));
         long digest = digest(sealOnDisk.orElseThrow());
         synchronized (this) {
             if (breaks == breaksWhenInOrder) {

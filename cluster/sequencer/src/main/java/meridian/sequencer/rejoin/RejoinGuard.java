@@ -48,7 +48,8 @@ public final class RejoinGuard {
      * Returns whether it did.
      */
     public synchronized boolean resume(Predicate<BootMemory.Promises> heldOnDisk) {
-        Optional<BootMemory.Promises> kept = memory.recalled().filter(promises -> mayResume && heldOnDisk.test(promises));
+        Optional<BootMemory.Promises> kept =
+                memory.recalled().filter(promises -> mayResume && heldOnDisk.test(promises));
         mayResume = false;
         if (kept.isPresent()) {
             floorTerm = kept.get().term();
@@ -152,8 +153,8 @@ public final class RejoinGuard {
             int toAsk = ids(reports, report -> report.last().equals(best) && report.isVoter()).stream()
                     .min(Comparator.naturalOrder())
                     .orElse(behind.get(0));
-            waitingFor = "an operator: a relay holds records beyond the best log, which is that of sequencer "
-                    + toAsk + ". `meridian put-back` on that one restores them";
+            waitingFor = "an operator: a relay holds records beyond the best log, which is that of sequencer " + toAsk
+                    + ". `meridian put-back` on that one restores them";
             return false;
         }
         if (ids(reports, report -> report.last().equals(best) && !report.is(Flag.RELAYS_UNCHECKED))

@@ -21,9 +21,12 @@ import meridian.sequencer.rejoin.RejoinGuard;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.junit.jupiter.api.Test;
@@ -46,7 +49,7 @@ class FranchiseTest {
             RaftServer.Division division = server.getDivision(group);
             Franchise franchise = new Franchise(server, division);
             franchise.onOpened();
-            server.appendEntries(admission(group));
+            server.appendEntries(admission(group, List.of(SELF)));
             await("its timer runs out", () -> division.getInfo().isCandidate());
 
             franchise.review();
@@ -75,6 +78,55 @@ class FranchiseTest {
         }
     }
 
+    /** The one that asks reaches no majority, so it asks for ever. A member forgets its leader when it stands. */
+    @Test
+    void aMemberStandsAlthoughItKeepsSayingYesToOneThatCannotWin(@TempDir Path directory) throws Exception {
+        ClusterConfig cluster =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
+        RaftGroupId group = RaftGroupId.randomId();
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
+                Network network = node.newNetwork();
+                RaftServer server = outsider(node, network, group)) {
+            server.start();
+            RaftServer.Division division = server.getDivision(group);
+            Franchise franchise = new Franchise(server, division);
+            franchise.onOpened();
+            server.appendEntries(admission(group, List.of(SELF, LEADER, 3, 4, 5)));
+            franchise.review();
+            Position last = new Position(1, 0);
+
+            await("it stands", () -> {
+                assertThat(isWilling(franchise.preVote(preVote(group, LEADER, last), last, false)))
+                        .isTrue();
+                return division.getInfo().getLeaderId() == null;
+            });
+
+            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, true)))
+                    .as("beside a leader")
+                    .isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), new Position(1, 1), false)))
+                    .as("a shorter log")
+                    .isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 6, last), last, false)))
+                    .as("no member")
+                    .isFalse();
+        }
+    }
+
+    private static boolean isWilling(RequestVoteReplyProto reply) {
+        return reply.getServerReply().getSuccess();
+    }
+
+    private static RequestVoteRequestProto preVote(RaftGroupId group, int candidate, Position last) {
+        return RequestVoteRequestProto.newBuilder()
+                .setServerRequest(Protos.envelope(
+                        RaftGroupMemberId.valueOf(Protos.peerId(candidate), group), Protos.peerId(SELF)))
+                .setPreVote(true)
+                .setCandidateTerm(last.term())
+                .setCandidateLastEntry(Protos.termIndex(last).toProto())
+                .build();
+    }
+
     private static RaftServer slowToPause(RaftServer server, long millis) {
         InvocationHandler slowly = (proxy, method, arguments) -> {
             if (method.getName().equals("leaderElectionManagement")) {
@@ -99,7 +151,7 @@ class FranchiseTest {
                 .build();
     }
 
-    private static AppendEntriesRequestProto admission(RaftGroupId group) {
+    private static AppendEntriesRequestProto admission(RaftGroupId group, List<Integer> voters) {
         return AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(
                         Protos.envelope(RaftGroupMemberId.valueOf(Protos.peerId(LEADER), group), Protos.peerId(SELF)))
@@ -109,7 +161,9 @@ class FranchiseTest {
                         .setTerm(1)
                         .setIndex(0)
                         .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                                .addPeers(Protos.peers(List.of(SELF)).get(0).getRaftPeerProto())))
+                                .addAllPeers(Protos.peers(voters).stream()
+                                        .map(RaftPeer::getRaftPeerProto)
+                                        .toList())))
                 .build();
     }
 

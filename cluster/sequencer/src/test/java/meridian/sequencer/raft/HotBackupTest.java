@@ -134,7 +134,8 @@ class HotBackupTest {
             request.addEntries(LogEntryProto.newBuilder()
                     .setTerm(last.term())
                     .setIndex(index)
-                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setClientId(ClientId.randomId().toByteString())));
+                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                            .setClientId(ClientId.randomId().toByteString())));
         }
         assertThat(member.server().append(request.build()).join().getMatchIndex())
                 .isEqualTo(last.index());
