@@ -22,6 +22,11 @@ abstract class ForwardingTail implements StreamTail {
     }
 
     @Override
+    public void rewind(long sequence) {
+        tail.rewind(sequence);
+    }
+
+    @Override
     public long head() {
         return tail.head();
     }

@@ -43,6 +43,7 @@ final class PacedTail extends ForwardingTail {
     @Override
     public void rewind(long sequence) {
         busyUntilNanos -= (next - sequence) * recordNanos;
-        seek(sequence);
+        next = sequence;
+        super.rewind(sequence);
     }
 }
