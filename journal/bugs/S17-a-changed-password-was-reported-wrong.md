@@ -21,3 +21,8 @@ Both note the password first (`NewPassword`). On any end but an outcome they try
 ## Cost
 
 None.
+
+## Review
+
+The note was appended to the file as it was. Operators are told to edit that file, and if their editor left the last line unended, the note became part of that line's password, which could be the operator's own.
+A line is now ended first. `PasswordsTest.aNoteDoesNotRunIntoTheLineBeforeIt` failed before.

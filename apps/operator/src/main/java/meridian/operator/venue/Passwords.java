@@ -53,7 +53,9 @@ public record Passwords(Path file) {
                 Files.createFile(
                         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             }
-            Files.writeString(file, line + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+            byte[] before = Files.readAllBytes(file);
+            String start = before.length == 0 || before[before.length - 1] == '\n' ? "" : "\n";
+            Files.writeString(file, start + line + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
         } catch (IOException e) {
             throw new OperatorException("cannot write " + file + ": " + e, e);
         }

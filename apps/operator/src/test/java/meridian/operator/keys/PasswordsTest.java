@@ -116,6 +116,16 @@ class PasswordsTest {
         assertThat(venue.passwords.file()).content().endsWith("# requested: " + BOB + "=not.yet\n");
     }
 
+    /** Operators are told to add and change lines by hand, and not every editor ends the last one. */
+    @Test
+    void aNoteDoesNotRunIntoTheLineBeforeIt(@TempDir Path directory) throws IOException {
+        Passwords passwords = new Passwords(Files.writeString(directory.resolve("passwords"), "1=the.only.copy"));
+
+        passwords.notePending(BOB, "not.yet");
+
+        assertThat(passwords.of(OPERATOR)).isEqualTo("the.only.copy");
+    }
+
     private static CompletableFuture<Response.Done> lostAnswer() {
         return CompletableFuture.failedFuture(new SessionException("the session ID or the password is wrong"));
     }
