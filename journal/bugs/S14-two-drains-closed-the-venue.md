@@ -1,6 +1,6 @@
 # S14: Two `drain` commands at once closed the venue, and left it closed
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -14,14 +14,14 @@ Both front ends were drained, both commands then failed, and nobody could log in
 
 `drain` first leaves a claim on its node, and then looks at the others, counting no claimed node as ready (`StopClaims`). Of two commands, at least one sees the other's claim, withdraws its own and tries again after a random pause. The claim lasts until the node restarts or `--undo` is given, so it also covers the time between the command and the stop. A `drain` that fails puts its node back in service. A lease in the sequence was not used, since `drain` must work without a quorum, and a lease can run out before the node is stopped.
 
+A node that is silent cannot take a claim, so that claim is left with every node that answers. It counts for as long as the claimed node's process is older than it. Each side gives an age, so no clocks need agree.
+A second `drain` must hear a quorum, and so hears of the claim.
+
 ## Test
 
-`MaintenanceTest.aWitnessThatWasToldItMayStopIsNotCountedOn` and `ofTwoFrontEndsDrainedAtOnceOneStaysOpen`, seen to fail first. The reproduction says "gone".
+`MaintenanceTest.aWitnessThatWasToldItMayStopIsNotCountedOn` and `ofTwoFrontEndsDrainedAtOnceOneStaysOpen`, seen to fail first, as was `aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither`. `theClaimOnANodeThatWasDownEndsWhenItStarts` guards the other side. The reproduction says "gone".
 
 ## Cost
 
 A node that was drained and never restarted holds up other maintenance until `drain --undo`; the refusal says so. `ready-to-stop` only looks, so it does not replace `drain`.
-
-## Still open
-
-`drain` can leave no claim on a node that does not answer. If that node comes back before it is stopped, a second `drain` counts on it, and stopping both can halt trading until one returns. `MaintenanceTest.aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither`
+A `drain` of a silent node is an action at every other node. `await-ready` asks every node once before it succeeds, which takes 2 s more while one is paused.

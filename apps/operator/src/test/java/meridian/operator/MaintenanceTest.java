@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -113,14 +112,27 @@ class MaintenanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S14: a node that did not answer 'drain' has no claim on it when it is heard again",
-            withExceptions = AssertionError.class)
     void aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither() throws IOException {
         Shell.succeed(fileThatMisses("matching-1"), "drain matching-1");
 
         assertThat(Shell.on(cluster.directory(), "ready-to-stop matching-2").output())
                 .contains("matching-1: has been drained");
+        assertThat(refusal("drain matching-2 --timeout 1")).contains("matching-1: has been drained");
+        assertThat(refusal("await-ready matching-1 --timeout 1")).contains("has been drained");
+
+        succeed("drain --undo matching-1");
+        eventually("ready-to-stop matching-2");
+    }
+
+    @Test
+    void theClaimOnANodeThatWasDownEndsWhenItStarts() {
+        cluster.process("matching-3").kill();
+        succeed("drain matching-3");
+
+        cluster.start("matching-3");
+
+        succeed("await-ready matching-3");
+        eventually("ready-to-stop matching-2");
     }
 
     /** A cluster file in which these nodes have ports where nothing listens. */

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -41,6 +43,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
             Await.until(node.name() + " to be ready to stop", patience, () -> whyNotReadyToStop(node));
         } catch (OperatorException failure) {
             try {
+                withdrawFromOthers(node, Map.of(StopClaims.BY, claimant));
                 if (cluster.status(node).answered()) {
                     withdraw(node, Map.of(StopClaims.BY, claimant));
                 }
@@ -54,6 +57,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
 
     /** Puts a drained node back in service, whoever drained it. */
     public void undrain(NodeConfig node) {
+        withdrawFromOthers(node, Map.of());
         withdraw(node, Map.of());
     }
 
@@ -61,25 +65,51 @@ public record Maintenance(Cluster cluster, Duration patience) {
     public void awaitReady(NodeConfig node) {
         Await.until(node.name(), patience, () -> {
             NodeStatus status = cluster.status(node);
-            return Await.unless(!StopClaims.isClaimed(status), "it " + StopClaims.explanation(status))
-                    .or(status::whyNotReady);
+            if (!status.ready() && !StopClaims.isClaimed(status)) {
+                return status.whyNotReady();
+            }
+            List<NodeStatus> all = safety().statuses();
+            NodeStatus own = all.get(cluster.config().nodes().indexOf(node));
+            return Await.unless(!StopClaims.isClaimed(own, all), "it " + StopClaims.explanation(own))
+                    .or(own::whyNotReady);
         });
     }
 
     private Optional<String> claimUnlessNeeded(NodeConfig node, String claimant) {
         Optional<String> needed = safetyOfStopping(node).whyNeeded(node);
-        // A silent node cannot be claimed, but then nobody else counts on it either.
-        if (needed.isPresent() || !cluster.status(node).answered()) {
+        if (needed.isPresent()) {
             return needed;
         }
-        cluster.action(node, StopClaims.CLAIM, Map.of(StopClaims.BY, claimant));
+        Map<String, String> by = Map.of(StopClaims.BY, claimant);
+        boolean answers = cluster.status(node).answered();
+        if (answers) {
+            cluster.action(node, StopClaims.CLAIM, by);
+        } else {
+            tellOthers(node, NodeStatus::answered, StopClaims.CLAIM_ANOTHER, by);
+        }
         needed = safetyOfStopping(node).whyNeeded(node);
         if (needed.isPresent()) {
-            cluster.action(node, StopClaims.WITHDRAW, Map.of(StopClaims.BY, claimant));
+            if (answers) {
+                cluster.action(node, StopClaims.WITHDRAW, by);
+            } else {
+                withdrawFromOthers(node, by);
+            }
             // Two commands that saw each other's claims must not try again in step.
             Await.pause(Duration.ofMillis(ThreadLocalRandom.current().nextLong(LONGEST_BACK_OFF_MILLIS)));
         }
         return needed;
+    }
+
+    private void withdrawFromOthers(NodeConfig node, Map<String, String> claimant) {
+        tellOthers(node, keeper -> StopClaims.keepsAClaimOn(keeper, node), StopClaims.WITHDRAW_ANOTHER, claimant);
+    }
+
+    private void tellOthers(NodeConfig about, Predicate<NodeStatus> told, String action, Map<String, String> claimant) {
+        Map<String, String> parameters = new TreeMap<>(claimant);
+        parameters.put(StopClaims.NODE, about.name());
+        safety().statuses().stream()
+                .filter(told.and(other -> !other.node().equals(about)))
+                .forEach(other -> cluster.action(other.node(), action, parameters));
     }
 
     private void moveWorkFrom(NodeConfig node) {
