@@ -17,15 +17,18 @@ All by reading, in journals 116, 144 and 191. Going back to an older binary, the
 3. A relay that hears no leader, while a sequencer outside its list is out of reach, does not know that the sequence has ended. After 2 s it is not ready. Such members could only ever vouch for committed blocks.
 4. The directory is forced first.
 
-The record of an action is lost if its node loses its disk before there is a quorum. The action itself takes effect. Some actions are what brings a quorum back, and must work on a node that reaches
-nobody, whose own disk is then the only place for the record. So the loss cannot be ruled out, other than by refusing those actions. It could be made rarer by leaving a copy with whichever nodes can be reached, which was not tried.
+A note that is not sequenced within 200 ms is copied to every other node but the front ends, before the action is performed, and later to those that did not answer (`ActionCopies`). Each offers its copy back once a second
+until the node says that it is sequenced. The node sends it under the same submitter, so it is numbered once. A note that came back says who kept it, since it rests on that node's word.
+
+That leaves a node that reaches no other from the action until it loses its disk. Some actions are what brings a quorum back, and must work on such a node. Its own disk is then the only place for the record,
+so the loss can be ruled out only by refusing those actions.
 
 ## Test
 `NodeActionsTest`, `RewindTest`, `LostMajorityTest.aRelayThatStartsAmongRemovedMembersIsNotReady` and `DeletionOrderTest`, which all failed before. There are no reproductions.
-`NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum` is expected to fail.
+`NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum` failed before the copies were made. `ActionCopiesTest` has them with keys, and who may hand one back.
 
 ## Cost
-Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
+An action waits for its note to be sequenced, or else for up to 1.2 s more. The admin port has two paths for other nodes. Actions that waited are sent one after another. One more fsync of a directory for each large file deleted. While there is no leader, a relay is also not ready if the cluster file lists a spare sequencer that is down.
 
 ## Still open
-The record of an operator's action is lost if its node loses its disk before the sequencers have a quorum again; the action itself takes effect. `NodeActionsTest.anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum`
+The record of an operator's action is lost if its node reaches no other node from then until it loses its disk; the action itself takes effect. `ActionCopiesTest.theNoteOfANodeThatReachedNobodyOutlivesItsDisk`

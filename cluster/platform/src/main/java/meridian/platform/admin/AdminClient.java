@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -24,6 +25,9 @@ import meridian.platform.net.NodeKeys;
 /** Talks to nodes' admin ports. Calls block, and any number of threads may share one client. */
 public final class AdminClient {
     public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Names the calling node where no certificate does. */
+    static final String CALLER = "caller";
 
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -88,6 +92,14 @@ public final class AdminClient {
     /** Returns the action's result. If the node refuses, the exception gives its reason. */
     public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters) throws IOException {
         return JSON.readTree(request(node, "POST", "/admin/" + name + query(parameters), ACTION_TIMEOUT));
+    }
+
+    /** For a client that has the caller's own key. */
+    public JsonNode peerAction(NodeConfig caller, NodeConfig node, String name, Map<String, String> parameters)
+            throws IOException {
+        Map<String, String> all = new LinkedHashMap<>(parameters);
+        all.put(CALLER, caller.name());
+        return JSON.readTree(request(node, "POST", "/peer/" + name + query(all), STATUS_TIMEOUT));
     }
 
     public JsonNode fault(NodeConfig node, String name, Map<String, ?> parameters) throws IOException {

@@ -33,6 +33,7 @@ public final class AdminRegistry implements Admin {
     private final Map<String, Supplier<?>> facts = new ConcurrentSkipListMap<>();
     private final Map<String, Supplier<Optional<String>>> conditions = new ConcurrentSkipListMap<>();
     private final Map<String, Action> actionsByPath = new ConcurrentHashMap<>();
+    private final Map<String, PeerAction> peerActionsByPath = new ConcurrentHashMap<>();
     private final Map<String, Action> viewsByPath = new ConcurrentHashMap<>();
     private final Map<String, Action> publicViewsByPath = new ConcurrentHashMap<>();
     private final Map<String, URL> filesByPath = new ConcurrentHashMap<>();
@@ -91,6 +92,11 @@ public final class AdminRegistry implements Admin {
         actionsByPath.put(ACTIONS + name, action);
     }
 
+    /** {@code POST /peer/NAME?key=value}, for the cluster's nodes. It is not recorded. */
+    public void peerAction(String name, PeerAction action) {
+        peerActionsByPath.put("/peer/" + name, action);
+    }
+
     @Override
     public void fault(String name, Action action) {
         if (faultInjection) {
@@ -144,6 +150,10 @@ public final class AdminRegistry implements Admin {
         return actionsByPath.get(path);
     }
 
+    PeerAction peerActionAt(String path) {
+        return peerActionsByPath.get(path);
+    }
+
     Action viewAt(String path) {
         return viewsByPath.get(path);
     }
@@ -173,6 +183,12 @@ public final class AdminRegistry implements Admin {
 
     Map<String, Long> eventCounts() {
         return eventCounts;
+    }
+
+    @FunctionalInterface
+    public interface PeerAction {
+        /** As {@link Action#perform}. With keys, the caller's name is that of its certificate. */
+        Object perform(String caller, Map<String, String> parameters) throws Exception;
     }
 
     record Metric(String name, String help, boolean onlyGrows, LongSupplier value) {}

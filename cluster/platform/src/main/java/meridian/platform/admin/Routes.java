@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import meridian.platform.Admin;
+import meridian.platform.NodeConfig;
 import meridian.platform.net.NodeKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class Routes {
         PAGES(2),
         /** These may wait for other nodes. */
         PUBLIC_VIEWS(2),
+        PEERS(2),
         OPERATORS(8);
 
         final int threads;
@@ -98,7 +100,19 @@ final class Routes {
                 return show(publicView, parameters);
             });
         }
-        return action(request, path);
+        AdminRegistry.PeerAction peerAction = registry.peerActionAt(path);
+        return peerAction == null ? action(request, path) : peerAction(request, peerAction);
+    }
+
+    private Work peerAction(Request request, AdminRegistry.PeerAction action) {
+        Optional<String> caller = keys.isPresent()
+                ? keys.get().nodeOf(request.certificate()).map(NodeConfig::name)
+                : Optional.ofNullable(request.parameters().get(AdminClient.CALLER));
+        boolean fromAProgram =
+                request.method().equals("POST") && request.claimedOperator() != null && sites.mayPost(request);
+        return caller.isPresent() && fromAProgram
+                ? new Work(Lane.PEERS, () -> Reply.json(200, action.perform(caller.get(), request.parameters())))
+                : refusal(403, request.path() + " is for the cluster's nodes");
     }
 
     private static Reply show(Admin.Action view, Map<String, String> parameters) throws Exception {

@@ -86,21 +86,10 @@ public final class NodeKeys {
         return ((JdkSslContext) trust.connecting()).context().getSocketFactory();
     }
 
-    /**
-     * The list is read each time, so that a revocation holds at once. One that cannot be read lets nobody in.
-     *
-     * @param caller null if it has shown no certificate
-     */
+    /** @param caller null if it has shown no certificate */
     public Rank rankOf(X509Certificate caller) {
         NodeTrust now = trust;
-        try {
-            if (caller == null
-                    || now.revoked().contains(caller.getSerialNumber())
-                    || keys.revoked().contains(caller.getSerialNumber())) {
-                return Rank.STRANGER;
-            }
-        } catch (IOException e) {
-            complain("keys_not_taken", e.toString());
+        if (!mayCount(caller, now)) {
             return Rank.STRANGER;
         }
         if (now.trustsSignerOf(caller)) {
@@ -111,6 +100,26 @@ public final class NodeKeys {
             return Rank.STRANGER;
         }
         return caller.getSubjectX500Principal().equals(MONITOR) ? Rank.READER : Rank.OPERATOR;
+    }
+
+    /** The node whose key this is, if it is a node's and still good. */
+    public Optional<NodeConfig> nodeOf(X509Certificate caller) {
+        NodeTrust now = trust;
+        return mayCount(caller, now) && now.trustsSignerOf(caller)
+                ? Optional.ofNullable(now.members().get(caller.getSubjectX500Principal()))
+                : Optional.empty();
+    }
+
+    /** The list is read each time, so that a revocation holds at once. One that cannot be read lets nobody in. */
+    private boolean mayCount(X509Certificate caller, NodeTrust now) {
+        try {
+            return caller != null
+                    && !now.revoked().contains(caller.getSerialNumber())
+                    && !keys.revoked().contains(caller.getSerialNumber());
+        } catch (IOException e) {
+            complain("keys_not_taken", e.toString());
+            return false;
+        }
     }
 
     public LoginTickets tickets() {

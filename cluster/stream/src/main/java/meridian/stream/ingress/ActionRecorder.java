@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,7 +21,6 @@ import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.protocol.Envelope;
-import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeActionEncoder;
@@ -36,11 +37,19 @@ public final class ActionRecorder implements Duty {
     private static final long SAVE_PATIENCE_MILLIS = 500;
     private static final long SENDING_IDLE_NANOS = MILLISECONDS.toNanos(10);
 
-    private record Pending(byte[] message, Path file, CompletableFuture<Void> saved) {}
+    /** Far fewer than the submitters that numbering remembers of one node, which another node must not be able to push out. */
+    private static final int MAX_TAKEN_BACK = 1024;
+
+    /** The record of one action. */
+    public record Note(byte[] message, CompletableFuture<Void> sequenced) {}
+
+    private record Pending(Note note, Path file, CompletableFuture<Void> saved) {}
 
     private final Node node;
     private final Path directory;
     private final BlockingQueue<Pending> waiting = new LinkedBlockingQueue<>(MAX_WAITING);
+    private final Map<Long, Note> notesByRequestedAt = new LinkedHashMap<>();
+    private int takenBack;
     private Pending sent;
     private Network network;
     private Ingress ingress;
@@ -61,8 +70,50 @@ public final class ActionRecorder implements Duty {
     }
 
     /** For any thread that may block. A disk that is full or stuck holds the action up for half a second at most. */
-    public void record(String operator, String action) {
-        long requestedAtNanos = nextRequestedAtNanos();
+    public Note record(String operator, String action) {
+        return record(nextRequestedAtNanos(), operator, action);
+    }
+
+    /**
+     * For a note of this node's that another has kept. Unless this process knows it, it is sent with the keeper's name, since it
+     * rests on that node's word. Returns whether it is in the sequence.
+     */
+    public boolean takeBack(byte[] message, String keeper) {
+        NodeActionDecoder copy = decode(message);
+        synchronized (this) {
+            Note known = notesByRequestedAt.get(copy.requestedAt());
+            if (known != null) {
+                return known.sequenced().isDone();
+            }
+            if (takenBack == MAX_TAKEN_BACK) {
+                return false;
+            }
+            takenBack++;
+        }
+        String source = shortened(" (kept by " + keeper + ")", NodeActionEncoder.actionLength() / 2);
+        String action = shortened(copy.action(), NodeActionEncoder.actionLength() - source.length());
+        record(copy.requestedAt(), copy.requestedBy(), action + source);
+        return false;
+    }
+
+    /** No two notes of one node have the same. */
+    public static long requestedAt(byte[] message) {
+        return decode(message).requestedAt();
+    }
+
+    private static NodeActionDecoder decode(byte[] message) {
+        if (message.length != MESSAGE_BYTES) {
+            throw new IllegalArgumentException("that is not the note of an action");
+        }
+        return new NodeActionDecoder()
+                .wrap(
+                        new UnsafeBuffer(message),
+                        Envelope.HEADER_BYTES,
+                        NodeActionDecoder.BLOCK_LENGTH,
+                        NodeActionDecoder.SCHEMA_VERSION);
+    }
+
+    private Note record(long requestedAtNanos, String operator, String action) {
         byte[] message = new byte[MESSAGE_BYTES];
         Envelope.begin(new NodeActionEncoder(), new MessageHeaderEncoder(), new UnsafeBuffer(message), 0)
                 .requestedAt(requestedAtNanos)
@@ -70,7 +121,8 @@ public final class ActionRecorder implements Duty {
                 .action(shortened(action, NodeActionEncoder.actionLength()));
         Path file = directory.resolve(Long.toString(requestedAtNanos));
         CompletableFuture<Void> saved = new CompletableFuture<>();
-        if (enqueue(new Pending(message, file, saved))) {
+        Note note = new Note(message, new CompletableFuture<>());
+        if (enqueue(new Pending(note, file, saved))) {
             node.background().execute(() -> {
                 tryOnDisk(() -> save(file, message));
                 saved.complete(null);
@@ -79,6 +131,7 @@ public final class ActionRecorder implements Duty {
                     .completeOnTimeout(null, SAVE_PATIENCE_MILLIS, MILLISECONDS)
                     .join();
         }
+        return note;
     }
 
     @Override
@@ -88,17 +141,15 @@ public final class ActionRecorder implements Duty {
             if (sent == null) {
                 return 0;
             }
-            UnsafeBuffer message = new UnsafeBuffer(sent.message());
-            long requestedAt = new NodeActionDecoder()
-                    .wrapAndApplyHeader(message, 0, new MessageHeaderDecoder())
-                    .requestedAt();
-            ingress = SequencerClient.forMessage(node, network, requestedAt);
-            ingress.service(message, 0, MESSAGE_BYTES);
+            byte[] message = sent.note().message();
+            ingress = SequencerClient.forMessage(node, network, requestedAt(message));
+            ingress.service(new UnsafeBuffer(message), 0, MESSAGE_BYTES);
         }
         int work = ingress.poll(nowNanos);
         if (ingress.pendingBytes() > 0) {
             return work;
         }
+        sent.note().sequenced().complete(null);
         Path file = sent.file();
         sent.saved().thenRunAsync(() -> tryOnDisk(() -> Files.deleteIfExists(file)), node.background());
         close();
@@ -123,7 +174,10 @@ public final class ActionRecorder implements Duty {
             for (Path file : files.sorted().toList()) {
                 byte[] message = Files.readAllBytes(file);
                 if (message.length == MESSAGE_BYTES) {
-                    enqueue(new Pending(message, file, CompletableFuture.completedFuture(null)));
+                    enqueue(new Pending(
+                            new Note(message, new CompletableFuture<>()),
+                            file,
+                            CompletableFuture.completedFuture(null)));
                 } else {
                     node.admin().event("action_record_failed", 0, file + " was cut short; see the log for that time");
                     Files.delete(file);
@@ -136,6 +190,10 @@ public final class ActionRecorder implements Duty {
         if (!waiting.offer(action)) {
             node.admin().event("action_record_failed", 0, "too many actions are waiting for the sequence");
             return false;
+        }
+        notesByRequestedAt.put(requestedAt(action.note().message()), action.note());
+        if (notesByRequestedAt.size() > 2 * MAX_WAITING) {
+            notesByRequestedAt.remove(notesByRequestedAt.keySet().iterator().next());
         }
         if (network == null) {
             network = node.newNetwork();
@@ -151,7 +209,9 @@ public final class ActionRecorder implements Duty {
         return lastRequestedAtNanos;
     }
 
-    private void save(Path file, byte[] message) throws IOException {
+    /** Returns once the note would outlive a power cut. */
+    public static void save(Path file, byte[] message) throws IOException {
+        Path directory = file.getParent();
         Files.createDirectories(directory);
         Files.write(file, message, CREATE, WRITE, DSYNC);
         for (Path parent : List.of(directory, directory.getParent())) {

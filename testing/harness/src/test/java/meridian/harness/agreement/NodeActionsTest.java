@@ -19,7 +19,6 @@ import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeActionsTest {
     private static final List<String> MAJORITY = List.of("sequencer-1", "sequencer-2");
@@ -69,9 +68,6 @@ class NodeActionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K38: an action that waits for a quorum is on its own node's disk alone",
-            withExceptions = AssertionError.class)
     void anActionIsSequencedEvenIfItsNodeLosesItsDiskWhileThereIsNoQuorum(@TempDir Path directory) throws IOException {
         try (RunningVenue venue = newVenue(directory)) {
             MAJORITY.forEach(name -> venue.cluster.process(name).kill());
@@ -80,10 +76,23 @@ class NodeActionsTest {
             venue.cluster.wipe("frontend-1");
             List.of("frontend-1", "sequencer-1", "sequencer-2", "sequencer-3").forEach(venue.cluster::start);
             venue.awaitReady();
+            venue.await(
+                    "every copy to be handed back",
+                    () -> venue.cluster.config().nodes().stream()
+                            .map(node -> node.directory()
+                                    .resolve("action-copies")
+                                    .toFile()
+                                    .list())
+                            .allMatch(copies -> copies == null || copies.length == 0));
 
             assertThat(actionsSequencedBeforeOneMore(
                             venue, venue.cluster.cluster().node("risk-1")))
                     .isOne();
+            assertThat(actions(venue).get(0))
+                    .contains(
+                            "node " + venue.cluster.cluster().node("frontend-1").id(),
+                            "requestedBy=" + AdminClient.operatorName(),
+                            "action=drain {on=false} (kept by ");
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import meridian.operator.OperatorException;
 import meridian.operator.Roles;
 import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cluster.ActionCopies;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.console.Console;
 import meridian.operator.local.DirectoryInUse;
@@ -21,7 +22,6 @@ import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ConfigException;
 import meridian.platform.disk.DataFormat;
 import meridian.platform.node.LiveNode;
-import meridian.stream.ingress.ActionRecorder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -78,9 +78,9 @@ public final class NodeCommand extends ClusterCommand {
         }
         node.onStop(DirectoryInUse.mark(config.directory()));
         StopClaims.serve(node.admin());
-        node.admin().recordActionsWith(ActionRecorder.start(node)::record);
+        ActionCopies actions = ActionCopies.start(node);
         Console.serve(cluster, node);
-        node.admin().action("readdress", parameters -> readdress(node, parameters.get("expect")));
+        node.admin().action("readdress", parameters -> readdress(node, actions, parameters.get("expect")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
         Roles.start(node, newCluster);
         node.markStarted();
@@ -88,12 +88,13 @@ public final class NodeCommand extends ClusterCommand {
         return LiveNode.HALT_STATUS;
     }
 
-    private Object readdress(LiveNode node, String expectedFingerprint) {
+    private Object readdress(LiveNode node, ActionCopies actions, String expectedFingerprint) {
         ClusterConfig newer = ClusterFile.read(target.file());
         if (!ReaddressCommand.fingerprint(newer).equals(expectedFingerprint)) {
             throw new OperatorException("its " + target.file() + " has other addresses; copy yours there");
         }
         node.readdress(newer);
+        actions.follow(newer);
         Console.serve(newer, node);
         return Map.of("nodes", newer.nodes().size());
     }

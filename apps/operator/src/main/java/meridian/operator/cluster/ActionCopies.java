@@ -1,0 +1,189 @@
+package meridian.operator.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import meridian.operator.OperatorException;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.node.LiveNode;
+import meridian.stream.ingress.ActionRecorder;
+import meridian.stream.ingress.ActionRecorder.Note;
+
+/**
+ * Lets the record of an action outlive its node's disk. One that is not sequenced at once is copied to the other nodes before the
+ * action is performed. Each offers its copy back until the node, perhaps on a new disk, says that it is in the sequence. Front
+ * ends face strangers, and so are trusted with no other node's notes.
+ */
+public final class ActionCopies {
+    private static final String KEEP = "keep-action";
+    private static final String TAKE_BACK = "take-action-back";
+    private static final String NOTE = "note";
+    private static final String SEQUENCED = "sequenced";
+
+    private static final long SEQUENCE_PATIENCE_MILLIS = 200;
+    private static final long COPY_PATIENCE_MILLIS = 1_000;
+    private static final long ROUND_MILLIS = 1_000;
+    private static final int MOST_KEPT_FOR_EACH = 1_024;
+
+    private final LiveNode node;
+    private final ActionRecorder recorder;
+    private final Path directory;
+    private final AtomicBoolean handingBack = new AtomicBoolean();
+    private volatile ClusterConfig cluster;
+
+    private ActionCopies(LiveNode node) {
+        this.node = node;
+        recorder = ActionRecorder.start(node);
+        directory = node.config().directory().resolve("action-copies");
+        cluster = node.cluster();
+    }
+
+    /** Starts to record this node's actions, and to keep those of others. Blocks on the disk. */
+    public static ActionCopies start(LiveNode node) {
+        ActionCopies copies = new ActionCopies(node);
+        node.admin().recordActionsWith(copies::record);
+        node.admin().peerAction(TAKE_BACK, copies::takeBack);
+        if (!node.config().isFrontEnd()) {
+            node.admin().peerAction(KEEP, copies::keep);
+            copies.startHandingBack();
+        }
+        return copies;
+    }
+
+    /** Takes the addresses of a newer cluster file. */
+    public void follow(ClusterConfig newer) {
+        cluster = newer;
+    }
+
+    private void record(String operator, String action) {
+        Note note = recorder.record(operator, action);
+        await(note.sequenced(), SEQUENCE_PATIENCE_MILLIS);
+        if (!note.sequenced().isDone()) {
+            await(
+                    CompletableFuture.allOf(cluster.nodes().stream()
+                            .filter(other -> !other.isFrontEnd()
+                                    && other.id() != node.config().id())
+                            .map(keeper -> leaveWith(keeper.id(), note))
+                            .toArray(CompletableFuture[]::new)),
+                    COPY_PATIENCE_MILLIS);
+        }
+    }
+
+    /** Completes after the first try. Further tries follow for as long as the note is not sequenced. */
+    private CompletableFuture<Void> leaveWith(int keeperId, Note note) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (!note.sequenced().isDone()
+                            && tell(keeperId, KEEP, note.message()).isEmpty()) {
+                        afterARound(() -> leaveWith(keeperId, note));
+                    }
+                },
+                node.background());
+    }
+
+    private Object takeBack(String keeper, Map<String, String> parameters) {
+        if (named(keeper).isFrontEnd()) {
+            throw new OperatorException("a front end keeps no notes for others");
+        }
+        return Map.of(SEQUENCED, recorder.takeBack(noteIn(parameters), keeper));
+    }
+
+    private synchronized Object keep(String owner, Map<String, String> parameters) throws IOException {
+        byte[] note = noteIn(parameters);
+        int ownerId = named(owner).id();
+        if (kept().filter(file -> ownerOf(file) == ownerId).count() >= MOST_KEPT_FOR_EACH) {
+            throw new OperatorException("it keeps too many notes of " + owner + " already");
+        }
+        ActionRecorder.save(directory.resolve(ownerId + "_" + ActionRecorder.requestedAt(note)), note);
+        startHandingBack();
+        return Map.of();
+    }
+
+    private void startHandingBack() {
+        if (kept().findAny().isPresent() && handingBack.compareAndSet(false, true)) {
+            afterARound(() -> {
+                Set<Integer> waitedFor = new HashSet<>();
+                kept().filter(file -> !waitedFor.contains(ownerOf(file)))
+                        .filter(file -> !handBack(file))
+                        .forEach(file -> waitedFor.add(ownerOf(file)));
+                handingBack.set(false);
+                startHandingBack();
+            });
+        }
+    }
+
+    /** Returns whether the copy is no longer needed. */
+    private boolean handBack(File file) {
+        try {
+            byte[] note = read(file);
+            ActionRecorder.requestedAt(note);
+            return tell(ownerOf(file), TAKE_BACK, note)
+                            .filter(answer -> answer.path(SEQUENCED).asBoolean())
+                            .isPresent()
+                    && file.delete();
+        } catch (IllegalArgumentException cutShort) {
+            return file.delete(); // Its node was never told that it had been kept.
+        } catch (IOException unreadable) {
+            return false;
+        }
+    }
+
+    /** Not while it is being written. */
+    private synchronized byte[] read(File file) throws IOException {
+        return Files.readAllBytes(file.toPath());
+    }
+
+    /** Nothing if the other node is silent or refuses. */
+    private Optional<JsonNode> tell(int otherId, String action, byte[] note) {
+        Optional<NodeConfig> other = cluster.node(otherId);
+        Map<String, String> parameters = Map.of(NOTE, HexFormat.of().formatHex(note));
+        try {
+            return other.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(node.newAdminClient().peerAction(node.config(), other.get(), action, parameters));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Stream<File> kept() {
+        File[] files = directory.toFile().listFiles((in, name) -> name.matches("\\d{1,4}_-?\\d+"));
+        return files == null ? Stream.empty() : Stream.of(files).sorted().toList().stream();
+    }
+
+    private static int ownerOf(File copy) {
+        return Integer.parseInt(copy.getName().split("_")[0]);
+    }
+
+    private NodeConfig named(String name) {
+        return cluster.node(name).orElseThrow(() -> new OperatorException("the cluster has no such node"));
+    }
+
+    private static byte[] noteIn(Map<String, String> parameters) {
+        return HexFormat.of().parseHex(parameters.getOrDefault(NOTE, ""));
+    }
+
+    private void afterARound(Runnable task) {
+        CompletableFuture.delayedExecutor(ROUND_MILLIS, TimeUnit.MILLISECONDS, node.background())
+                .execute(task);
+    }
+
+    private static void await(CompletableFuture<Void> work, long millis) {
+        work.copy()
+                .exceptionally(failure -> null)
+                .completeOnTimeout(null, millis, TimeUnit.MILLISECONDS)
+                .join();
+    }
+}
