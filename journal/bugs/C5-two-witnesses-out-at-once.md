@@ -14,8 +14,18 @@ No output may be released without a majority of witnesses. Up to 4 s of that tim
 
 R12 and R13 are fixed. What is left is the time to load and replay, which cannot be bounded by 2 s for a large state. Releasing output on one witness's word would break a stronger promise. A venue that must ride out two such faults needs five witnesses.
 
+## Why no fix is possible with three witnesses
+
+No client may hear what a majority of the witnesses has not computed. With two of three out, one has computed it. That one cannot tell a right state from one in which it misread an order, so whatever lets it speak alone
+also lets it tell a client a wrong fill. Nor can it appoint other replicas as witnesses: a change needs the old majority, or a wrong witness could choose its own judges. Orders cannot be rejected instead, since a rejection is an outcome too.
+So the wait is the time that a second witness needs to get a state, which grows with the state.
+
+The compact layout has five cores already. Giving the two risk replicas the role `matching`, and naming them with `meridian witness --add`, rides out any two faults. It is not the default, because a risk replica stops to save,
+and orders would then wait for the third fastest of five and not the second of three.
+
 ## Test
 
+`ReplicaReturnTest.withTheRiskReplicasAsWitnessesOutputGoesOnWhileTwoReplay` shows that remedy.
 `ReplicaReturnTest.outputGoesOnWhileTwoWitnessesReplay` is expected to fail.
 
 ## Cost

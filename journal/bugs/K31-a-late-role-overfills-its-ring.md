@@ -14,9 +14,17 @@ The core waits only briefly for a role, because in the compact layout it is also
 
 The wait is 250 ms. A role that is later than that is still closed, and its clients resume from the archive. A wait without limit would let one stuck role stop a witness. At the least `recent_output_mb`, 8, the largest records can still overfill a ring.
 
+A replica that is no witness and serves one role, as in the spread layout, has nothing else to do. It waits for 2 s, after which the role counts as stuck and could keep no promise of time anyway.
+
+## Why a witness cannot do the same
+
+Output keeps coming while a role takes none. So the core must wait, or keep ever more, or drop some. Memory only moves the limit, which `recent_output_mb` already does. If the role is late in two witnesses, which is this bug's case,
+their waiting stops certification, and every order waits for a subscriber's feed. If it is late in one, closing it disturbs no client. A longer wait for only one of the two would need them to agree on which, within the same 250 ms, on machines that are too busy to run a thread.
+Closing costs the role's clients a reconnection, and loses nothing.
+
 ## Test
 
-`GraceForRoleTest.aRoleThatIsAFifthOfASecondLateLosesNothing`. `aRoleThatIsASecondLateLosesNothing` is expected to fail.
+`GraceForRoleTest.aRoleThatIsAFifthOfASecondLateLosesNothing`. `RoleHostTest.aCoreThatServesOneRoleAloneWaitsForItUntilItCountsAsStuck`, which failed first. `aRoleThatIsASecondLateLosesNothing` is expected to fail.
 
 ## Cost
 
@@ -24,4 +32,4 @@ A role that is stuck holds its core up once for 250 ms, not 50.
 
 ## Still open
 
-A role whose thread is more than 250 ms late during a burst is closed and opened anew. If that happens in both its replicas at once, its clients are disconnected and resume from the archive, with nothing lost. Test: `GraceForRoleTest.aRoleThatIsASecondLateLosesNothing`.
+In a witness, or a replica that serves several roles, a role whose thread is more than 250 ms late during a burst is closed and opened anew. If that happens in both its replicas at once, its clients are disconnected and resume from the archive, with nothing lost. Test: `GraceForRoleTest.aRoleThatIsASecondLateLosesNothing`.

@@ -7,14 +7,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -160,11 +166,55 @@ class ReplicaReturnTest {
         assertThat(witnesses.get(0).admin().number("certified")).isGreaterThan(stoppedAt);
     }
 
+    /** The remedy for C5 needs no further core in the compact layout: the risk replicas have one already. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void withTheRiskReplicasAsWitnessesOutputGoesOnWhileTwoReplay(long seed) {
+        open(seed, Map.of(Setting.SNAPSHOT_EVERY_MESSAGES, 1_000_000L), ReplicaReturnTest::withMatchingIfRisk);
+        for (Machine risk : venue.machines(node -> node.is(NodeRole.RISK))) {
+            int before = venue.oracle.control().witnesses().length;
+            await("a further witness", () -> {
+                venue.clients.operate(Messages.of(
+                        new SetWitnessEncoder(),
+                        change -> change.nodeId((short) risk.config().id()).witness(Flag.Yes)));
+                return venue.oracle.control().witnesses().length > before;
+            });
+            simulation.awaitEveryNode();
+        }
+        await("some history", () -> venue.oracle.sequence() > 1_000);
+
+        for (Machine witness : witnesses.subList(1, 3)) {
+            witness.process().kill();
+            witness.limitReplay(200);
+            witness.start();
+        }
+        long stoppedAt = venue.oracle.sequence();
+        runFor(2_000);
+
+        assertThat(witnesses.get(0).admin().number("certified")).isGreaterThan(stoppedAt);
+    }
+
+    private static NodeConfig withMatchingIfRisk(NodeConfig node) {
+        Set<NodeRole> roles = EnumSet.copyOf(node.roles());
+        if (node.has(NodeRole.RISK)) {
+            roles.add(NodeRole.MATCHING);
+        }
+        return new NodeConfig(node.id(), node.name(), roles, node.host(), node.port(), node.directory());
+    }
+
     private void open(long seed, Map<Setting, Long> changed) {
+        open(seed, changed, UnaryOperator.identity());
+    }
+
+    private void open(long seed, Map<Setting, Long> changed, UnaryOperator<NodeConfig> changeNode) {
         venue = new Venue(seed, Layout.COMPACT, Fabric.Tap.NONE, drawn -> {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
             settings.putAll(changed);
-            return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
+            return new ClusterConfig(
+                    drawn.name(),
+                    drawn.operatorCredential(),
+                    drawn.nodes().stream().map(changeNode).toList(),
+                    settings);
         });
         simulation = new Simulation(venue);
         witnesses = venue.machines(node -> node.is(NodeRole.MATCHING));

@@ -9,14 +9,17 @@ import meridian.replica.output.OutputRing;
  * role has caught up, so one that is stuck, or always too slow, holds the core up once.
  */
 final class GraceForRole {
+    /** While the core waits, so do a witness's attestations and the replica's other roles. */
     static final long NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final OutputRing ring;
+    private final long graceNanos;
     private long waitedNanos;
     private long askedAtNanos;
     private boolean waiting;
 
-    GraceForRole(OutputRing ring) {
+    GraceForRole(OutputRing ring, long graceNanos) {
+        this.graceNanos = graceNanos;
         this.ring = ring;
     }
 
@@ -28,7 +31,7 @@ final class GraceForRole {
             waitedNanos += nowNanos - askedAtNanos;
         }
         askedAtNanos = nowNanos;
-        waiting = waitedNanos < NANOS && ring.isNearlyFull();
+        waiting = waitedNanos < graceNanos && ring.isNearlyFull();
         return waiting;
     }
 }

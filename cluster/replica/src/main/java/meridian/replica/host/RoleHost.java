@@ -63,7 +63,9 @@ public final class RoleHost implements Duty {
     public RoleLine attach(Standing standing) {
         int ringBytes = (int) node.cluster().bytes(Setting.RECENT_OUTPUT_MB);
         long start = standing.applied();
-        RoleLine attached = new RoleLine(standing, new OutputRing(factory.channels(), ringBytes, start), network);
+        OutputRing ring = new OutputRing(factory.channels(), ringBytes, start);
+        RoleLine attached =
+                new RoleLine(standing, ring, network, hasTheCoreToItself() ? STUCK_NANOS : GraceForRole.NANOS);
         mailbox.execute(() -> {
             closeRole();
             line = attached;
@@ -71,6 +73,11 @@ public final class RoleHost implements Duty {
             skippedThrough = start;
         });
         return attached;
+    }
+
+    /** Nobody waits for a snapshotter. */
+    private boolean hasTheCoreToItself() {
+        return node.config().roles().stream().allMatch(role -> role == name || role == NodeRole.SNAPSHOTTER);
     }
 
     /** For the replica's thread. */

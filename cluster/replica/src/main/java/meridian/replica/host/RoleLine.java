@@ -16,11 +16,11 @@ public final class RoleLine {
     private volatile long openedAfter;
     private volatile Pace pace = Pace.ATTENTIVE;
 
-    RoleLine(Standing standing, OutputRing ring, Network roleThread) {
+    RoleLine(Standing standing, OutputRing ring, Network roleThread, long graceNanos) {
         this.standing = standing;
         this.ring = ring;
         this.roleThread = roleThread;
-        grace = new GraceForRole(ring);
+        grace = new GraceForRole(ring, graceNanos);
     }
 
     public OutputRing ring() {

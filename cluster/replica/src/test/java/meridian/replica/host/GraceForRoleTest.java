@@ -19,7 +19,7 @@ class GraceForRoleTest {
 
     private final OutputRing ring = new OutputRing(Set.of(Channel.RESPONSE), 1 << 18, 0);
     private final RecentOutput role = new RecentOutput(ring);
-    private final GraceForRole grace = new GraceForRole(ring);
+    private final GraceForRole grace = new GraceForRole(ring, GraceForRole.NANOS);
     private long applied;
     private long nowNanos;
 
@@ -42,7 +42,9 @@ class GraceForRoleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K31: a role that is later than its grace is closed", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K31: a witness closes a role that is later than its grace",
+            withExceptions = AssertionError.class)
     void aRoleThatIsASecondLateLosesNothing() {
         expectNoLossIfLateBy(1_000);
     }
