@@ -17,7 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 class MissedRollbackTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    /** Its archive ends under the newer rules, and so does every snapshot that it would rather start from. */
+    /**
+     * At first its archive ends under the newer rules, and so does every snapshot that it would rather start from. The second time it
+     * can start where its archive ends, and meets the switch in the stream.
+     */
     @Test
     void aSnapshotterThatMissedTheRollbackStartsOnTheOlderBinary(@TempDir Path directory) {
         ClusterLayout layout = new ClusterLayout(directory)
@@ -43,6 +46,30 @@ class MissedRollbackTest {
             cluster.start("risk-2", Distribution.previous());
 
             cluster.awaitReady(PATIENCE);
+
+            long snapshot = Long.parseLong(
+                    Shell.succeed(cluster.directory(), "snapshot").replaceAll("\\D", ""));
+            Await.until("risk-2 to archive under the older rules", PATIENCE, () -> {
+                var status = cluster.cluster().status(cluster.cluster().node("risk-2"));
+                return Await.unless(status.number("archived") >= snapshot, "it has not");
+            });
+            cluster.process("risk-2").kill();
+            Await.until("risk-2 to count as dead", PATIENCE, () -> {
+                Shell.Result activation = Shell.on(cluster.directory(), "activate 2");
+                return Await.unless(activation.status() == 0, activation.output());
+            });
+            Shell.succeed(cluster.directory(), "rollback");
+            Shell.succeed(cluster.directory(), "snapshot");
+
+            cluster.start("risk-2", Distribution.previous());
+
+            cluster.awaitReady(PATIENCE);
+            assertThat(cluster.cluster()
+                            .status(cluster.cluster().node("risk-2"))
+                            .json()
+                            .path("events")
+                            .toString())
+                    .contains("looking for a snapshot from after a rollback");
         }
     }
 }
