@@ -31,3 +31,9 @@ It also found that snapshotters that came back empty started from the witnesses'
 The tests of both failed in all eight cases. The witnesses also let go of their oldest snapshot as soon as a snapshotter answered, before it had loaded that one, which failed three cases of eight. They now keep it until a snapshotter has one to start from. By reading, a snapshotter that was still replaying could release history beyond its own place, on the strength of others' snapshots. It no longer can.
 
 The new tests also showed that `/status` gave a chain value of 0 beside `certified` during a replay of over 3.6 million records. It now keeps the last true pair.
+
+## The feed that was told "gone"
+
+Two of these tests stopped their clients before the snapshotters came back, because a feed had once been refused. That was traced. A burst had left the subscriber behind what the miniature rings hold, at the output of record 1,478.
+It waited for an archive, as it should while one may exist. The full disks then made the witnesses drop history through record 4,155, so when both snapshotters had answered, the message was truly gone.
+The clients now run throughout. A feed may be told `gone` only of messages from records that the test has made impossible to replay, and must then get every later message. No trader or clearing firm is excused.

@@ -1,6 +1,6 @@
 # R1: Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Only a snapshotter could write a snapshot, and it could start only from one. Nob
 
 ## Fix
 
-Every matching replica keeps one certified snapshot in reserve, and a loader that finds none at the snapshotters asks every replica. If there is none in reach, any replica saves its own state (`Rescue`).
+Every replica keeps one certified snapshot in reserve, and a loader that finds none at the snapshotters asks every replica. If there is none in reach, any replica saves its own state (`Rescue`).
 If no majority of witnesses is left to certify it, it stays on that disk until an operator accepts it (`LastState`, `meridian accept-state`). `StopSafety` refuses a replica while no other holds a snapshot to start from.
 
 A rescue alone would not do: two of three machines take two witnesses with them, and the survivor's state could then not be certified. The reserve keeps that case within the rule that a majority computes everything.
@@ -23,7 +23,7 @@ A rescue alone would not do: two of three machines take two witnesses with them,
 
 ## Cost
 
-Each matching replica needs disk for two snapshots, copies one each time the stream has moved past its reserve, and asks the snapshotters for their lists every 2 s. Other replicas ask every 6 s. Output older than the surviving snapshot cannot be made again. In the last resort trading waits for an operator, and the state rests on one replica's word. Snapshotters that come back empty replay from the oldest snapshot, which can take as long as the retained history does; in the compact layout nobody liquidates meanwhile.
+Each replica needs disk for two snapshots, copies one each time the stream has moved past its reserve, and asks the snapshotters for their lists every 2 s. History stays up to a minute longer for a replica that is slow to renew its reserve. Output older than the surviving snapshot cannot be made again. In the last resort trading waits for an operator, and the state rests on one replica's word. Snapshotters that come back empty replay from the oldest snapshot, which can take as long as the retained history does; in the compact layout nobody liquidates meanwhile.
 
 ## Review
 
@@ -35,3 +35,27 @@ It also found that empty snapshotters started from the newest snapshot on offer,
 
 The test of the last resort had excused a stopped drop copy, and with it every check of subscribers. It now excuses only a firm that has been told by name that a message is gone. Such a message was put out between the last certified
 number and the survivor's state, by replicas that were then wiped, so nothing is left to make it from.
+
+## Second review
+
+The venue needed an operator although the survivor had lost nothing. There were three ways to that, and each now has a case in `LostDisksTest` that failed first.
+
+| The survivor | Now | Test |
+|---|---|---|
+| Was not a matching replica, and so kept no reserve | Every replica keeps one | `aReplicaThatIsNoWitnessIsEnoughWithNoOperator` |
+| Had a reserve that the stream had just left behind | A snapshotter drops no history beyond the reserve of a replica that answers, for up to a minute (`HistoryRelease`) | `theStreamLeavesNoReplicasOwnSnapshotBehind` |
+| Had just started with an empty disk | It keeps the snapshot that it loaded | `aReplicaThatHasOnlyJustComeBackEmptyIsEnough` |
+
+It also found that a state which awaited the operator was never checked or saved again. If that file was damaged, `accept-state` failed for ever, although the core was sound, and a restart then lost the venue.
+The file is now checked with the other snapshots, and written again (`aStateThatIsDamagedWhileItAwaitsTheOperatorIsSavedAgain`).
+
+## Why the rest needs an operator
+
+What is left is a survivor with no certified snapshot of its own, so that its core is the only copy. A core applies a record before the witnesses have spoken of it, and cannot go back.
+Take two runs in which all other replicas lose their disks just after record N. In one the survivor has applied N rightly. In the other it misread N, and its seals and hashes agree with what it read.
+Nothing that is left differs between the two but that state, and there is no earlier state from which to apply N again. So a rule that goes on in the first run gives wrong answers in the second, which is
+`aSurvivorThatHasGoneWrongDoesNotBecomeTheMajority`. Only a second, older copy of the state tells them apart, and that is what the reserve is. Holding it in memory too would take most of another heap in every replica.
+
+## Still open
+
+If the last replica has no usable snapshot either, because its own disk was lost or full, or the stream moved on while it was out of reach or no snapshotter ran, the venue waits for `meridian accept-state`. Nothing can prove that state right. `LostDisksTest.theMemoryOfOneReplicaIsEnoughWithNoOperator`

@@ -26,4 +26,7 @@ While it saves, a replica takes about three quarters of its state's size outside
 ## Review
 
 A review compared the copy with the core's own encoding on a state of many slabs, with gaps in its IDs and rows that had been used again, and found no difference (`aCopyOfALargeStateGivesTheSameSnapshot`).
-The tests fail if the copy shares the core's slabs. No test pins how long the stop is. By reading, a want of memory for the copy was taken for damage, and fenced a sound replica. It now only fails that snapshot, which has no test.
+The tests fail if the copy shares the core's slabs. By reading, a want of memory for the copy was taken for damage, and fenced a sound replica. It now only fails that snapshot.
+
+A second review added what was missing. `FrozenStateTest.theCoreStandsStillForLessThanHalfOfWhatEncodingTakes` compares processor times at 300,000 orders. The reproduction allowed 2 s where encoding took 2.7, so half is stricter.
+`SnapshotWriterTest` shows that the core goes on before its copy is written, and that a want of memory fails only that snapshot. A table whose copy ran out of memory half way kept what it had taken until the next collection, and now frees it.

@@ -257,7 +257,7 @@ public final class Replica implements Duty {
             memory.poll(nowNanos, follower.summary()); // Before the roles open, where possible: it may pause.
         }
         if (snapshotting == null) {
-            keeper.poll(nowNanos, follower.applied(), coreThread.oldest(), Long.MAX_VALUE);
+            keeper.poll(nowNanos, follower.applied(), coreThread.oldest(), Long.MAX_VALUE, Long.MAX_VALUE);
         }
         lookForTwin();
         decideWhetherLive(nowNanos, warm);

@@ -26,6 +26,9 @@ final class Saving {
         if (follower.isLentOut()) {
             return saveAndGiveBack(follower);
         }
+        if (rescue.isWanted() && !rescue.holdsLastState()) {
+            writer.forgetLastState();
+        }
         if (rescue.isWanted() && agreement.progress().reachedHead() && !writer.isWriting() && !writer.hasDraft()) {
             rescue.onBegun();
             follower.askToLendOut();
@@ -46,7 +49,7 @@ final class Saving {
 
     private boolean saveAndGiveBack(Follower follower) {
         if (copying == null) {
-            copying = writer.isWriting() ? null : writer.save(follower.core());
+            copying = writer.isWriting() ? null : writer.save(follower.core().sequence(), follower.core()::freeze);
         } else if (copying.isDone()) {
             Throwable damage = copying.handle((done, failure) -> failure).join();
             copying = null;

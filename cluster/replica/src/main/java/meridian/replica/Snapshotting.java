@@ -129,8 +129,8 @@ final class Snapshotting {
             turns.onDue(nowNanos, marker, proposer, awaited, () -> announcer.markSnapshot(marker));
         }
         boolean ownCopyMayCome = !passedOver && (writer.isWriting() || sinceMarkerNanos <= OWN_COPY_GRACE_NANOS);
-        keeper.poll(
-                nowNanos, follower.applied(), oldestRecord, ownCopyMayCome ? marker - 1 : Math.max(marker, coreStart));
+        long ownThrough = ownCopyMayCome ? marker - 1 : Math.max(marker, coreStart);
+        keeper.poll(nowNanos, follower.applied(), oldestRecord, ownThrough, archive.throughSequence());
     }
 
     void abandon() {

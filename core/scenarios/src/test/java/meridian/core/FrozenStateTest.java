@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -70,6 +73,43 @@ class FrozenStateTest {
             frozen.writeSnapshot(written);
             assertThat(Arrays.mismatch(written.toByteArray(), expected)).isEqualTo(-1);
         }
+    }
+
+    /**
+     * Encoding five million orders took 2.7 s, so half of that keeps the stop well within 2 s. It is a ratio of this thread's own
+     * processor times, each the least of several, so neither the machine's speed nor its load decides it.
+     */
+    @Test
+    void theCoreStandsStillForLessThanHalfOfWhatEncodingTakes() throws IOException {
+        Crowd crowd = new Crowd(BOOKS);
+        Random random = new Random(1);
+        int[] sessions = IntStream.rangeClosed(1, 200)
+                .map(account -> crowd.open(account, 1_000_000_000))
+                .toArray();
+        for (int order = 0; order < 300_000; order++) {
+            crowd.order(
+                    sessions[random.nextInt(sessions.length)],
+                    1 + random.nextInt(BOOKS),
+                    Side.Buy,
+                    1,
+                    Crowd.PRICE - random.nextInt(4));
+        }
+        assertThat(crowd.core.openOrders()).isGreaterThan(250_000);
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long stopNanos = Long.MAX_VALUE;
+        long encodingNanos = Long.MAX_VALUE;
+
+        for (int run = 0; run < 10; run++) {
+            long startNanos = threads.getCurrentThreadCpuTime();
+            FrozenState frozen = crowd.core.freeze();
+            stopNanos = Math.min(stopNanos, threads.getCurrentThreadCpuTime() - startNanos);
+            frozen.close();
+            startNanos = threads.getCurrentThreadCpuTime();
+            crowd.core.writeSnapshot(OutputStream.nullOutputStream());
+            encodingNanos = Math.min(encodingNanos, threads.getCurrentThreadCpuTime() - startNanos);
+        }
+
+        assertThat(stopNanos).isLessThan(encodingNanos / 2);
     }
 
     @Test

@@ -30,6 +30,10 @@ class AbsentSnapshottersTest {
                 .flatMap(layout -> LongStream.rangeClosed(1, 4).mapToObj(seed -> Arguments.of(seed, layout)));
     }
 
+    static Stream<Arguments> oneSeed() {
+        return seeds().filter(run -> run.get()[0].equals(1L));
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void noOutputIsLostWhileTheDisksHaveRoom(long seed, Layout layout) {
@@ -57,6 +61,49 @@ class AbsentSnapshottersTest {
         assertArchivesReachBackTo(killedAt);
     }
 
+    /** What a replay has made counts as archived only once it is certified, which is at its end. */
+    @ParameterizedTest
+    @MethodSource("oneSeed")
+    void emptySnapshottersThatDieWhileTheyReplayLoseNoOutput(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout, true);
+        runFor(40);
+        venue.oracle.onOutputLostThrough(() -> killedAt);
+        for (Machine snapshotter : snapshotters) {
+            snapshotter.wipe();
+            snapshotter.limitReplay(200);
+            snapshotter.start();
+        }
+        long head = venue.oracle.sequence();
+        while (snapshotters.stream().anyMatch(each -> each.admin().number("sequence") < head - 50)) {
+            simulation.advance();
+        }
+
+        snapshotters.forEach(this::restartAtFullSpeed);
+        simulation.awaitEveryNode();
+
+        assertArchivesReachBackTo(killedAt);
+    }
+
+    /** That the first holds snapshots does not mean that it has archived what came after them. */
+    @ParameterizedTest
+    @MethodSource("oneSeed")
+    void anEmptySnapshotterDoesNotCountOnOneThatIsStillReplaying(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout, true);
+        runFor(40);
+        Machine first = snapshotters.get(0);
+        first.limitReplay(10);
+        first.start();
+        runFor(1);
+
+        snapshotters.get(1).wipe();
+        snapshotters.get(1).start();
+        runFor(25);
+        restartAtFullSpeed(first);
+        simulation.awaitEveryNode();
+
+        assertArchivesReachBackTo(killedAt);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void theStreamKeepsToItsSizeOnceTheDisksAreNearlyFull(long seed, Layout layout) {
@@ -67,7 +114,11 @@ class AbsentSnapshottersTest {
 
         assertThat(oldestRecord()).isGreaterThan(killedAt);
         assertThat(venue.trace.events()).contains("unarchived_history_dropped");
-        stopClients();
+        // History goes on being dropped until they answer, so only their archives can say how much went.
+        venue.oracle.onOutputLostThrough(() -> snapshotters.stream()
+                .mapToLong(snapshotter -> snapshotter.admin().number("archived_after"))
+                .min()
+                .orElseThrow());
         snapshotters.forEach(Machine::start);
         simulation.awaitEveryNode();
     }
@@ -88,7 +139,8 @@ class AbsentSnapshottersTest {
                 .min()
                 .orElseThrow();
 
-        stopClients();
+        // A subscriber that a burst left behind has been waiting for an archive, and for output that is now lost.
+        venue.oracle.onOutputLostThrough(() -> earliestStart);
         snapshotters.forEach(machine -> venue.delay(machine.host(), SECONDS.toNanos(1))); // As if the state were large.
         snapshotters.forEach(Machine::start);
         runFor(10);
@@ -96,6 +148,7 @@ class AbsentSnapshottersTest {
         simulation.awaitEveryNode();
 
         assertArchivesReachBackTo(earliestStart);
+        simulation.settle();
     }
 
     /** The others must hold the second copies for it. */
@@ -110,7 +163,17 @@ class AbsentSnapshottersTest {
         assertThat(oldestRecord()).isGreaterThan(killedAt);
     }
 
+    private void restartAtFullSpeed(Machine snapshotter) {
+        snapshotter.process().kill();
+        snapshotter.limitReplay(1_000_000);
+        snapshotter.start();
+    }
+
     private void openAndKillTheSnapshotters(long seed, Layout layout) {
+        openAndKillTheSnapshotters(seed, layout, false);
+    }
+
+    private void openAndKillTheSnapshotters(long seed, Layout layout, boolean onceHistoryIsDropped) {
         venue = new Venue(seed, layout, Fabric.Tap.NONE, drawn -> {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
             settings.put(Setting.RETAIN_MB, 64L);
@@ -119,14 +182,12 @@ class AbsentSnapshottersTest {
         simulation = new Simulation(venue);
         venue.machines.forEach(Machine::start);
         simulation.awaitOpening();
+        while (onceHistoryIsDropped && oldestRecord() <= 1) {
+            simulation.advance();
+        }
         snapshotters = machines(NodeRole.SNAPSHOTTER);
         snapshotters.forEach(machine -> machine.process().kill());
         killedAt = venue.oracle.sequence();
-    }
-
-    /** One that still waits for output of the dropped history would rightly be told that it is gone. */
-    private void stopClients() {
-        venue.clients.process().kill();
     }
 
     private void assertArchivesReachBackTo(long sequence) {

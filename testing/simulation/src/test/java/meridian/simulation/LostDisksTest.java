@@ -1,5 +1,6 @@
 package meridian.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +15,14 @@ import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas lose their disks after history has been dropped, so that the stream alone cannot bring them back. */
 class LostDisksTest {
@@ -30,6 +34,10 @@ class LostDisksTest {
     static Stream<Arguments> seeds() {
         return Stream.of(Layout.values())
                 .flatMap(layout -> LongStream.rangeClosed(1, 4).mapToObj(seed -> Arguments.of(seed, layout)));
+    }
+
+    static Stream<Arguments> twoSeeds() {
+        return seeds().filter(run -> (long) run.get()[0] <= 2);
     }
 
     @ParameterizedTest
@@ -54,6 +62,87 @@ class LostDisksTest {
 
         expectRecovery();
         assertThat(venue.trace.events()).doesNotContain("snapshot_uncertified");
+    }
+
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void aReplicaThatIsNoWitnessIsEnoughWithNoOperator(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Machine survivor = lastReplicaThatIsNoWitness();
+
+        replace(machine -> machine.config().isReplica() && machine != survivor);
+
+        expectRecovery();
+    }
+
+    /** The others' disks may go at any moment, and so also just as history is dropped. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theStreamLeavesNoReplicasOwnSnapshotBehind(long seed, Layout layout) {
+        open(seed, layout);
+
+        for (long end = venue.scheduler.nanoTime() + SECONDS.toNanos(20); venue.scheduler.nanoTime() < end; ) {
+            simulation.advance();
+            venue.machines(machine -> machine.config().isReplica()).forEach(this::assertHoldsAStart);
+        }
+
+        assertThat(oldestRecord()).isGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void aReplicaThatHasOnlyJustComeBackEmptyIsEnough(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Machine survivor = machines(NodeRole.GATEWAY).get(0);
+        replace(survivor::equals);
+        while (survivor.admin().number("sequence") == 0) {
+            venue.scheduler.runFor(MILLISECONDS.toNanos(1));
+        }
+
+        replace(machine -> machine.config().isReplica() && machine != survivor);
+
+        runFor(15);
+        simulation.awaitEveryNode();
+    }
+
+    /** It may be short of room, or stuck, and the stream's disks must not fill for its sake. */
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void aReplicaThatCannotRenewItsSnapshotDoesNotKeepHistoryForEver(long seed, Layout layout) {
+        open(seed, layout);
+        Machine stuck = machines(NodeRole.GATEWAY).get(1);
+        stuck.process().kill();
+        stuck.limitReplay(1);
+        stuck.start();
+
+        runFor(20);
+
+        simulation.await(() -> Optional.of("history stays").filter(why -> oldestRecord() <= 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void aStateThatIsDamagedWhileItAwaitsTheOperatorIsSavedAgain(long seed, Layout layout) {
+        Machine survivor = loseAllButOneCore(seed, layout);
+
+        Disks.damage(survivor.config().directory().resolve("snapshots"), venue.scheduler);
+        runFor(40);
+        survivor.admin().perform("accept-state", REASON);
+
+        runFor(15);
+        simulation.awaitEveryNode();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "R1: with its own snapshot lost too, nothing can show that the survivor's state is right",
+            withExceptions = AssertionError.class)
+    void theMemoryOfOneReplicaIsEnoughWithNoOperator() {
+        Machine survivor = loseAllButOneCore(1, Layout.COMPACT);
+
+        runFor(15);
+
+        assertThat(survivor.admin().whyNotReady()).isEmpty();
     }
 
     @ParameterizedTest
@@ -122,6 +211,19 @@ class LostDisksTest {
 
         expectRecovery();
         assertThat(venue.trace.events()).doesNotContain("snapshot_uncertified");
+    }
+
+    private Machine lastReplicaThatIsNoWitness() {
+        List<Machine> gateways =
+                venue.machines(machine -> machine.is(NodeRole.GATEWAY) && !machine.is(NodeRole.MATCHING));
+        return gateways.isEmpty() ? machines(NodeRole.RISK).get(1) : gateways.get(gateways.size() - 1);
+    }
+
+    private void assertHoldsAStart(Machine replica) {
+        long[] held = new SnapshotStore(replica.config().directory().resolve("snapshots")).list();
+        assertThat(LongStream.of(held).max().orElse(0) + 1)
+                .as("the first record that %s needs", replica.config().name())
+                .isGreaterThanOrEqualTo(oldestRecord());
     }
 
     private Machine loseAllButOneCore(long seed, Layout layout) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.core.view.AccountView;
@@ -57,6 +58,7 @@ final class Oracle implements RecordHandler {
     private long newestHeard;
     private long readersDisconnected;
     private boolean judging = true;
+    private LongSupplier lostThrough = () -> 0;
 
     Oracle(Trace trace) {
         this.trace = trace;
@@ -69,6 +71,19 @@ final class Oracle implements RecordHandler {
     }
 
     /** Throws unless the promise was kept. */
+    /** The test has destroyed all that the output of records up to this number could be had from. */
+    void onOutputLostThrough(LongSupplier sequence) {
+        lostThrough = sequence;
+    }
+
+    /** Whether a client may be told that this message is gone. */
+    boolean isLost(Channel channel, int key, long number) {
+        List<byte[]> stream = output(channel, key);
+        return number >= 1
+                && number <= stream.size()
+                && Envelope.sequence(new UnsafeBuffer(stream.get((int) number - 1)), 0) <= lostThrough.getAsLong();
+    }
+
     void demand(boolean kept, Supplier<String> what) {
         Violation.unless(kept || !judging, what);
     }

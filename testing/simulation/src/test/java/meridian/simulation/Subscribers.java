@@ -108,7 +108,13 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
     /** A replica may be behind the listing, or behind the one that served before it. */
     @Override
     public void onRefused(int book, RefusalReason reason, long oldestNumber) {
-        oracle.demand(reason == RefusalReason.UnknownInstrument, () -> "feed " + book + " was refused: " + reason);
+        boolean skipsOnlyWhatIsLost = reason == RefusalReason.NoLongerRetained
+                && oldestNumber > feedMessages[book] + 1
+                && oracle.isLost(Channel.FEED, book, oldestNumber - 1);
+        oracle.demand(
+                reason == RefusalReason.UnknownInstrument || skipsOnlyWhatIsLost,
+                () -> "feed " + book + " was refused: " + reason);
+        feedMessages[book] = skipsOnlyWhatIsLost ? oldestNumber - 1 : feedMessages[book];
         marketData.subscribe(book, BookView.Orders, feedMessages[book] + 1);
     }
 

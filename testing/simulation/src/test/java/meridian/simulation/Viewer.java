@@ -76,7 +76,11 @@ final class Viewer implements MarketDataListener {
 
     @Override
     public void onRefused(int book, RefusalReason reason, long oldestNumber) {
-        oracle.demand(reason == RefusalReason.UnknownInstrument, () -> "book " + book + " was refused: " + reason);
+        boolean needsWhatIsLost =
+                reason == RefusalReason.NoLongerRetained && oracle.isLost(Channel.FEED, book, shown[book].number() + 1);
+        oracle.demand(
+                reason == RefusalReason.UnknownInstrument || needsWhatIsLost,
+                () -> "book " + book + " was refused at " + shown[book].number() + ": " + reason);
         toSubscribe.add(book);
     }
 

@@ -92,6 +92,11 @@ public final class OutputArchive {
         return new ArchiveRefill(node, store, peers, replicaThread);
     }
 
+    /** The last record whose output is certified and on the disk; 0 if none. */
+    public long throughSequence() {
+        return store.throughSequence();
+    }
+
     /** A core that starts at or before this number leaves no gap. An empty archive may start anywhere. */
     public long resumeAfter() {
         return store.throughSequence() == 0 ? Long.MAX_VALUE : store.throughSequence();

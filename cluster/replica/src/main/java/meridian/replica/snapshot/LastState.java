@@ -1,5 +1,6 @@
 package meridian.replica.snapshot;
 
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,8 +24,8 @@ final class LastState {
         admin.action("accept-state", this::accept);
     }
 
-    /** Blocks on the disk. Lets go of a state that can no longer be of use. */
-    synchronized void review(Survey survey, long oldestRecord) {
+    /** Blocks on the disk. Lets go of a state that can no longer be of use, and returns whether one is left. */
+    synchronized boolean review(Survey survey, long oldestRecord) {
         objection = objection(survey, oldestRecord);
         OptionalLong held = store.uncertified();
         boolean superseded =
@@ -33,6 +34,19 @@ final class LastState {
             store.dropUncertified(held.getAsLong());
         }
         sequence = superseded ? 0 : held.orElse(0);
+        return sequence != 0;
+    }
+
+    /** Blocks on the disk. Damage must be found while the core that can save the state again is still there. */
+    synchronized void check() {
+        store.uncertified().ifPresent(held -> {
+            try {
+                store.verifyUncertified(held);
+            } catch (UncheckedIOException e) {
+                store.setAsideUncertified(held);
+                admin.event("snapshot_damaged", held, e.getCause().toString());
+            }
+        });
     }
 
     private static Optional<String> objection(Survey survey, long oldestRecord) {
@@ -63,6 +77,7 @@ final class LastState {
         }
         long accepted = store.uncertified()
                 .orElseThrow(() -> new IllegalStateException("this replica holds no uncertified state"));
+        store.verifyUncertified(accepted);
         store.publishUncertified(accepted);
         sequence = 0;
         admin.event("snapshot_uncertified", accepted, "an operator has accepted it unchecked: " + reason);

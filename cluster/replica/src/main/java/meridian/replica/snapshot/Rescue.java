@@ -16,6 +16,7 @@ public final class Rescue {
     private int neededRounds;
     private boolean wanted;
     private boolean onlyCopy;
+    private boolean holdsLastState;
 
     Rescue(ClusterConfig cluster, NodeConfig self) {
         List<Integer> inTurn = cluster.nodes().stream()
@@ -30,6 +31,15 @@ public final class Rescue {
         neededRounds = needed ? neededRounds + 1 : 0;
         wanted = neededRounds > patienceRounds;
         onlyCopy = !startOnOffer;
+    }
+
+    void onLastState(boolean held) {
+        holdsLastState = held;
+    }
+
+    /** As of the last round. The file may have been lost or damaged since it was written. */
+    public boolean holdsLastState() {
+        return holdsLastState;
     }
 
     public boolean isWanted() {

@@ -1,6 +1,8 @@
 package meridian.replica.snapshot;
 
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,6 +29,14 @@ final class SnapshotInMemory implements AutoCloseable {
         return new SequenceInputStream(Collections.enumeration(parts.stream()
                 .map(part -> new DirectBufferInputStream(new UnsafeBuffer(part)))
                 .toList()));
+    }
+
+    void writeTo(OutputStream out) throws IOException {
+        for (ByteBuffer part : parts) {
+            byte[] bytes = new byte[part.capacity()];
+            part.get(0, bytes);
+            out.write(bytes);
+        }
     }
 
     @Override

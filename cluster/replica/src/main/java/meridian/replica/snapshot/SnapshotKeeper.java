@@ -27,14 +27,12 @@ import meridian.stream.log.StreamSize;
  * <ul>
  *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that snapshots safely replace.
  *   <li>A stand-in holds those that too few snapshotters hold, so that history can go on being dropped while one is away.
- *   <li>Every matching replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
+ *   <li>Every replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
  *       their part, but drop history only to keep a disk from filling.
  * </ul>
  */
 public final class SnapshotKeeper {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** For a replica that has nothing to hold, and only looks whether it is needed. */
-    private static final long IDLE_ROUND_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     private static final int ROUNDS_PER_CHECK = 5;
     /** A check takes the files in turn until it has read this much, so a small venue has all of them checked each time. */
@@ -55,7 +53,7 @@ public final class SnapshotKeeper {
     private final Node node;
     private final SnapshotStore store;
     private final SnapshotSources sources;
-    private final Ingress ingress;
+    private final HistoryRelease release;
     private final List<NodeConfig> snapshotters;
     private final Rescue rescue;
     private final LastState lastState;
@@ -64,10 +62,8 @@ public final class SnapshotKeeper {
     private long nextRoundNanos;
     private long rounds;
     private long checks;
-    private long released;
     private long scarceRounds;
     private long roundsWithoutSnapshotters;
-    private boolean startOnOffer = true;
     private volatile long newestHeld;
     private volatile long streamRoomBytes = Long.MAX_VALUE;
     private volatile boolean hasRoom;
@@ -81,7 +77,7 @@ public final class SnapshotKeeper {
         this.node = node;
         this.store = store;
         this.sources = sources;
-        this.ingress = ingress;
+        release = new HistoryRelease(node, sources, ingress);
         snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
         rescue = new Rescue(node.cluster(), node.config());
         lastState = new LastState(node.admin(), store);
@@ -93,31 +89,36 @@ public final class SnapshotKeeper {
         return rescue;
     }
 
-    /** @param ownThrough snapshots up to here are no longer expected from this node's own core */
-    public void poll(long nowNanos, long head, long oldestRecord, long ownThrough) {
+    /**
+     * @param ownThrough snapshots up to here are no longer expected from this node's own core
+     * @param archived a snapshotter needs the history after this, until the output that it has made of it is certified and on its disk
+     */
+    public void poll(long nowNanos, long head, long oldestRecord, long ownThrough, long archived) {
         // With no snapshotter in the cluster, all history stays.
-        if (busy || nowNanos - nextRoundNanos < 0 || snapshotters.isEmpty() || (isIdle() && oldestRecord <= 1)) {
+        if (busy || nowNanos - nextRoundNanos < 0 || snapshotters.isEmpty()) {
             return;
         }
         busy = true;
         long round = rounds++;
         sources.runInBackground(() -> {
-                    checkSome(round);
+                    if (round % ROUNDS_PER_CHECK == 0) {
+                        checkSome();
+                        lastState.check();
+                    }
                     streamRoomBytes = has(NodeRole.MATCHING) ? measureStreamRoom() : Long.MAX_VALUE;
                     hasAnyRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
                     hasRoom = DiskRoom.hasRoomFor(node.config().directory(), stateBytes.getAsLong());
-                    streamSize = isIdle() ? StreamSize.UNKNOWN : measureStream();
+                    streamSize = measureStream();
                 })
                 .thenCompose(checked -> survey(oldestRecord))
-                .thenCompose(survey -> tidy(survey, head, oldestRecord, ownThrough)
+                .thenCompose(survey -> tidy(survey, head, oldestRecord, ownThrough, archived)
                         .thenCombine(reviewLastState(survey, oldestRecord), (tidied, reviewed) -> null))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
                         node.admin().event("snapshot_upkeep_failed", head, String.valueOf(failure.getCause()));
                     }
                     busy = false;
-                    nextRoundNanos =
-                            node.clock().nanoTime() + (isIdle() && startOnOffer ? IDLE_ROUND_NANOS : ROUND_NANOS);
+                    nextRoundNanos = node.clock().nanoTime() + ROUND_NANOS;
                 });
     }
 
@@ -159,8 +160,8 @@ public final class SnapshotKeeper {
         return streamSize.excessThrough(Math.max(affordable, node.cluster().bytes(Setting.RETAIN_MB)));
     }
 
-    private void checkSome(long round) {
-        long[] held = round % ROUNDS_PER_CHECK == 0 ? store.list() : new long[0];
+    private void checkSome() {
+        long[] held = store.list();
         long bytes = 0;
         for (int count = 0; count < held.length && bytes < BYTES_PER_CHECK; count++) {
             long sequence = held[held.length - 1 - (int) (checks++ % held.length)];
@@ -182,10 +183,6 @@ public final class SnapshotKeeper {
         }
     }
 
-    private boolean isIdle() {
-        return !has(NodeRole.SNAPSHOTTER) && !has(NodeRole.MATCHING) && !sources.isStandIn();
-    }
-
     /** They save and copy from half the stream's size on, so that history can be dropped at once if a disk runs short. */
     private boolean actsForSnapshotters() {
         return has(NodeRole.MATCHING)
@@ -202,10 +199,10 @@ public final class SnapshotKeeper {
         });
     }
 
-    private CompletableFuture<Void> tidy(Survey survey, long head, long oldestRecord, long ownThrough) {
+    private CompletableFuture<Void> tidy(Survey survey, long head, long oldestRecord, long ownThrough, long archived) {
         List<Copy> copies = survey.copies();
         newestHeld = own(copies).stream().findFirst().orElse(0L);
-        startOnOffer = survey.offersStart(oldestRecord);
+        boolean startOnOffer = survey.offersStart(oldestRecord);
         boolean acting = actsForSnapshotters();
         rescue.onRound(!startOnOffer ? hasAnyRoom : acting && wantsMarker(survey.newest()) && hasRoom, startOnOffer);
 
@@ -217,33 +214,24 @@ public final class SnapshotKeeper {
                 acting
                         ? unaffordableThrough()
                         : streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
-                // Others' snapshots say nothing of what a snapshotter that is still replaying has archived.
-                has(NodeRole.SNAPSHOTTER) ? head : Long.MAX_VALUE,
+                archived,
                 MAX_SNAPSHOTS);
-        if (has(NodeRole.SNAPSHOTTER) || acting) {
-            if (retention.base() > released) {
-                released = retention.base();
-                ingress.releaseHistoryBefore(released + 1);
-                if (acting) {
-                    node.admin()
-                            .event(
-                                    "unarchived_history_dropped",
-                                    released,
-                                    "no snapshotter runs, and the disk has less room than output_reserve_mb");
-                }
-            }
-            return holdOnly(retention.kept(), copies, sequence -> sequence <= ownThrough);
+        if (has(NodeRole.SNAPSHOTTER)) {
+            return release.sparingReserves(retention.base(), oldestRecord)
+                    .thenCombine(
+                            holdOnly(retention.kept(), copies, sequence -> sequence <= ownThrough),
+                            (released, held) -> null);
+        }
+        if (acting) {
+            release.unarchived(retention.base());
+            return holdOnly(retention.kept(), copies, sequence -> true);
         }
 
         Set<Long> wanted =
                 new HashSet<>(sources.isStandIn() ? scarce(copies, retention.kept(), wantedCopies) : Set.of());
         scarceRounds = wanted.isEmpty() ? 0 : scarceRounds + 1;
         int patience = has(NodeRole.MATCHING) ? ROUNDS_BEFORE_A_WITNESS_STANDS_IN : ROUNDS_BEFORE_STANDING_IN;
-        boolean relieved = copies.stream()
-                .anyMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() >= newestHeld);
-        if (has(NodeRole.MATCHING) || !relieved) {
-            wanted.add(newestHeld);
-        }
+        wanted.add(newestHeld);
         // A snapshotter that the stream has left behind will need the oldest, to archive all that can still be made.
         if (copies.stream()
                 .noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() + 1 >= oldestRecord)) {
@@ -254,7 +242,7 @@ public final class SnapshotKeeper {
         }
         // The reserve is renewed only when the stream is about to leave it behind, which is rare.
         long streamStart = Math.max(retention.base(), oldestRecord - 1);
-        boolean renews = has(NodeRole.MATCHING) && streamStart > 0 && newestHeld <= streamStart && startOnOffer;
+        boolean renews = streamStart > 0 && newestHeld <= streamStart && startOnOffer;
         if (renews) {
             wanted.add(survey.newest());
         }
@@ -263,7 +251,8 @@ public final class SnapshotKeeper {
     }
 
     private CompletableFuture<Void> reviewLastState(Survey survey, long oldestRecord) {
-        return sources.runInBackground(() -> lastState.review(survey, oldestRecord));
+        return sources.inBackground(() -> lastState.review(survey, oldestRecord))
+                .thenAccept(rescue::onLastState);
     }
 
     private static Set<Long> scarce(List<Copy> copies, Set<Long> kept, int wantedCopies) {

@@ -1,15 +1,19 @@
 package meridian.replica.snapshot;
 
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.core.UnknownRulesException;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
+import meridian.platform.disk.DiskRoom;
 import meridian.protocol.OutputHandler;
 import meridian.replica.snapshot.SnapshotSources.Copy;
 
@@ -18,6 +22,7 @@ public final class SnapshotLoader {
     private final Node node;
     private final SnapshotStore store;
     private final SnapshotSources sources;
+    private volatile long streamStart;
 
     public SnapshotLoader(Node node, SnapshotStore store, SnapshotSources sources) {
         this.node = node;
@@ -32,16 +37,13 @@ public final class SnapshotLoader {
      * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it and this binary has its rules
      */
     public CompletableFuture<Core> load(OutputHandler outputs, long oldestRecord, long latestStart) {
+        streamStart = oldestRecord;
         CompletableFuture<List<Copy>> held = sources.survey().thenApply(Survey::copies);
         boolean wantsNewest = latestStart == Long.MAX_VALUE;
         return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held)
-                .thenCompose(copies -> archivesAlone(copies, oldestRecord, latestStart)
-                        ? earliest(outputs, oldestRecord).exceptionally(rulesSinceRolledBack -> Optional.empty())
+                .thenCompose(copies -> node.config().has(NodeRole.SNAPSHOTTER)
+                        ? whereAnArchiveEnds(copies, outputs, oldestRecord, latestStart)
                         : firstUsable(copies, outputs, oldestRecord, latestStart))
-                .exceptionallyCompose(unknownRules -> loadAfter(latestStart, outputs)
-                        .thenCompose(later -> later.isPresent()
-                                ? CompletableFuture.completedFuture(later)
-                                : CompletableFuture.failedFuture(unknownRules)))
                 .thenCompose(found -> found.isPresent() || oldestRecord <= 1
                         ? CompletableFuture.completedFuture(found)
                         : sources.surveyEveryReplica()
@@ -59,26 +61,35 @@ public final class SnapshotLoader {
                         outputs));
     }
 
-    /** Whether this is a snapshotter that cannot go on where its archive ends, and no other is known to have what it would skip. */
-    private boolean archivesAlone(List<Copy> copies, long oldestRecord, long latestStart) {
-        return node.config().has(NodeRole.SNAPSHOTTER)
-                && copies.stream()
-                        .filter(copy -> copy.sequence() + 1 >= oldestRecord)
-                        .noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER)
-                                || (latestStart != Long.MAX_VALUE && copy.sequence() <= latestStart));
+    /**
+     * A snapshotter goes on from its own archive, or else from another's, which it then copies. Failing both it makes all the
+     * output that the stream can still give. Another's snapshots prove nothing, since it may be replaying.
+     */
+    private CompletableFuture<Optional<Core>> whereAnArchiveEnds(
+            List<Copy> copies, OutputHandler outputs, long oldestRecord, long ownEnd) {
+        LongPredicate canContinue = end -> oldestRecord <= 1
+                || copies.stream().anyMatch(copy -> copy.sequence() + 1 >= oldestRecord && copy.sequence() <= end);
+        CompletableFuture<Long> archiveEnd = ownEnd != Long.MAX_VALUE && canContinue.test(ownEnd)
+                ? CompletableFuture.completedFuture(ownEnd)
+                : sources.archivedByOthers();
+        return archiveEnd.thenCompose(end -> (canContinue.test(end)
+                        ? firstUsable(copies, outputs, oldestRecord, end)
+                        : earliest(outputs, oldestRecord))
+                .exceptionallyCompose(unknownRules -> loadAfter(end, outputs)
+                        .thenCompose(later -> later.isPresent()
+                                ? CompletableFuture.completedFuture(later)
+                                : CompletableFuture.failedFuture(unknownRules))));
     }
 
-    /** Gives nothing if the stream reaches back to the empty venue. */
     private CompletableFuture<Optional<Core>> earliest(OutputHandler outputs, long oldestRecord) {
-        return oldestRecord <= 1
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : sources.surveyEveryReplica()
-                        .thenCompose(all -> firstGood(
-                                all.copies().stream()
-                                        .filter(copy -> copy.sequence() + 1 >= oldestRecord)
-                                        .sorted(Comparator.comparingLong(Copy::sequence))
-                                        .iterator(),
-                                outputs));
+        return sources.surveyEveryReplica()
+                .thenCompose(all -> firstGood(
+                        all.copies().stream()
+                                .filter(copy -> copy.sequence() + 1 >= oldestRecord)
+                                .sorted(Comparator.comparingLong(Copy::sequence))
+                                .iterator(),
+                        outputs))
+                .exceptionally(rulesSinceRolledBack -> Optional.empty());
     }
 
     private CompletableFuture<Optional<Core>> firstUsable(
@@ -115,10 +126,26 @@ public final class SnapshotLoader {
             return sources.inBackground(() -> SnapshotStore.read(store.file(copy.sequence()), outputs));
         }
         return sources.fetchIntoMemory(copy)
-                .thenCompose(file -> sources.inBackground(() -> {
-                    try (file) {
-                        return SnapshotStore.read(file, outputs);
-                    }
-                }));
+                .thenCompose(file -> sources.inBackground(() -> SnapshotStore.read(file, outputs))
+                        .whenComplete((core, failure) -> node.background().execute(() -> {
+                            try (file) {
+                                if (failure == null) {
+                                    keepIfNeeded(file, copy.sequence());
+                                }
+                            }
+                        })));
+    }
+
+    /** From now on this may be the last replica with the state, so it must not depend on fetching its reserve later. */
+    private void keepIfNeeded(SnapshotInMemory file, long sequence) {
+        try {
+            boolean hasOne = streamStart <= 1
+                    || LongStream.of(store.list()).anyMatch(held -> held + 1 >= streamStart && held <= sequence);
+            if (!hasOne && DiskRoom.hasRoomFor(node.config().directory(), file.size())) {
+                store.keep(file, sequence);
+            }
+        } catch (UncheckedIOException e) {
+            node.admin().event("snapshot_upkeep_failed", sequence, e.getCause().toString());
+        }
     }
 }

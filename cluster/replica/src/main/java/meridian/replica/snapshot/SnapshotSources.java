@@ -100,6 +100,16 @@ public final class SnapshotSources {
                 .orElse(CompletableFuture.completedFuture(copies));
     }
 
+    /** How far the furthest archive of another snapshotter that answers goes; 0 if none has any. */
+    CompletableFuture<Long> archivedByOthers() {
+        return node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+                .filter(peer -> peer.id() != node.config().id())
+                .map(peer -> peers.newestChunk(peer, 0, Long.MAX_VALUE)
+                        .thenApply(bounds -> bounds.length < 2 ? 0 : bounds[1])
+                        .exceptionally(silent -> 0L))
+                .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));
+    }
+
     boolean isOwn(Copy copy) {
         return copy.holder().id() == node.config().id();
     }

@@ -156,6 +156,22 @@ public final class SnapshotStore {
         });
     }
 
+    /** For a file that has been verified. */
+    void keep(SnapshotInMemory file, long sequence) {
+        Path draft = newDraft();
+        try {
+            unchecked(() -> {
+                try (OutputStream out = SharedDisk.appendInBursts(draft)) {
+                    file.writeTo(out);
+                    return null;
+                }
+            });
+            publish(draft, sequence);
+        } finally {
+            delete(draft);
+        }
+    }
+
     void publish(Path draft, long sequence) {
         rename(draft, file(sequence));
     }
@@ -166,8 +182,11 @@ public final class SnapshotStore {
         return uncertifiedFile(sequence);
     }
 
-    void publishUncertified(long sequence) {
+    void verifyUncertified(long sequence) {
         verify(uncertifiedFile(sequence));
+    }
+
+    void publishUncertified(long sequence) {
         publish(uncertifiedFile(sequence), sequence);
     }
 
@@ -203,7 +222,15 @@ public final class SnapshotStore {
 
     /** Takes a damaged file out of service. The latest such is kept for whoever wants to know what the disk did. */
     void setAside(long sequence) {
-        unchecked(() -> Files.move(file(sequence), directory.resolve("damaged"), StandardCopyOption.REPLACE_EXISTING));
+        setAside(file(sequence));
+    }
+
+    void setAsideUncertified(long sequence) {
+        setAside(uncertifiedFile(sequence));
+    }
+
+    private void setAside(Path file) {
+        unchecked(() -> Files.move(file, directory.resolve("damaged"), StandardCopyOption.REPLACE_EXISTING));
     }
 
     public void deleteDrafts() {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import meridian.core.Core;
+import java.util.function.Supplier;
 import meridian.core.snapshot.FrozenState;
 import meridian.platform.Node;
 
@@ -43,21 +43,20 @@ public final class SnapshotWriter {
      * Nothing may touch the core until the result is complete, and the writer must not be {@link #isWriting writing}. It fails
      * if the core turns out to be damaged.
      */
-    public CompletableFuture<Void> save(Core core) {
-        long sequence = core.sequence();
+    public CompletableFuture<Void> save(long sequence, Supplier<FrozenState> core) {
         long startNanos = node.clock().nanoTime();
-        return sources.inBackground(() -> copyOf(core)).thenAccept(copy -> {
+        return sources.inBackground(() -> copyOf(core, sequence)).thenAccept(copy -> {
             stoppedMillis = TimeUnit.NANOSECONDS.toMillis(node.clock().nanoTime() - startNanos);
             copy.ifPresent(state -> write(state, sequence));
         });
     }
 
     /** A core for whose copy there is no memory is sound all the same. */
-    private Optional<FrozenState> copyOf(Core core) {
+    private Optional<FrozenState> copyOf(Supplier<FrozenState> core, long sequence) {
         try {
-            return Optional.of(core.freeze());
+            return Optional.of(core.get());
         } catch (OutOfMemoryError e) {
-            node.admin().event("snapshot_failed", core.sequence(), e.toString());
+            node.admin().event("snapshot_failed", sequence, e.toString());
             return Optional.empty();
         }
     }
@@ -108,6 +107,13 @@ public final class SnapshotWriter {
         Draft draft = drafts.remove();
         kept = new Kept(
                 draft.sequence(), sources.inBackground(() -> store.keepUncertified(draft.file(), draft.sequence())));
+    }
+
+    /** Its file is gone, so another may be written. */
+    public void forgetLastState() {
+        if (kept != null && kept.file().isDone()) {
+            kept = null;
+        }
     }
 
     public void publishThrough(long certified) {

@@ -22,6 +22,14 @@ record Survey(List<Copy> copies, List<NodeConfig> silent) {
         return copies.stream().mapToLong(Copy::sequence).max().orElse(0);
     }
 
+    long newestAt(NodeConfig holder) {
+        return copies.stream()
+                .filter(copy -> copy.holder().id() == holder.id())
+                .mapToLong(Copy::sequence)
+                .max()
+                .orElse(0);
+    }
+
     /** Whether a replica with nothing could start, if the stream begins at this number. */
     boolean offersStart(long oldestRecord) {
         return newest() + 1 >= oldestRecord;

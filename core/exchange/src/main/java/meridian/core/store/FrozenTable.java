@@ -40,6 +40,15 @@ public final class FrozenTable implements Records, AutoCloseable {
         words = new long[width];
         memory = new ByteBuffer[highestRow * width / Slabs.WORDS + 1];
         slabs = new LongBuffer[memory.length];
+        try {
+            copy(table);
+        } catch (OutOfMemoryError e) {
+            close(); // No collection may come for a long time.
+            throw e;
+        }
+    }
+
+    private void copy(Table table) {
         for (int index = 0; index < memory.length; index++) {
             long[] slab = table.slabOrNull(index);
             if (slab != null) {

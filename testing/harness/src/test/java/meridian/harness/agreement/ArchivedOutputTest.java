@@ -80,7 +80,9 @@ class ArchivedOutputTest {
             }
 
             Path standInCopies = venue.directory("risk-1").resolve("snapshots");
-            venue.await("the stand-in to let go", () -> standInCopies.toFile().list().length == 0);
+            venue.await(
+                    "the stand-in to keep only its reserve",
+                    () -> standInCopies.toFile().list().length == 1);
             expectReplayFromTheArchive(venue, outcomes);
         }
     }

@@ -1,0 +1,98 @@
+package meridian.replica.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import meridian.core.Core;
+import meridian.core.DamagedStateException;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.node.LiveNode;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test plays the replica's thread, so it knows what has been done when the core may go on. */
+class SnapshotWriterTest {
+    private static final long SEQUENCE = 7;
+
+    private final BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
+    private final Core core = new Core((channel, key, number, message, offset, length) -> {});
+    private LiveNode node;
+    private SnapshotStore store;
+    private SnapshotWriter writer;
+
+    @BeforeEach
+    void start(@TempDir Path directory) {
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(NodeRole.SNAPSHOTTER, 1)
+                .build();
+        node = LiveNode.embedded(cluster, "snapshotter-1");
+        store = new SnapshotStore(node.config().directory().resolve("snapshots"));
+        writer = new SnapshotWriter(node, store, new SnapshotSources(node, store, null, replicaThread::add));
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @Test
+    void theCoreGoesOnBeforeItsCopyHasBeenWritten() throws InterruptedException {
+        CompletableFuture<Void> stop = writer.save(SEQUENCE, core::freeze);
+        runUntil(stop::isDone);
+
+        assertThat(stop).isCompleted();
+        assertThat(writer.isWriting()).isTrue();
+        assertThat(writer.hasDraft()).isFalse();
+        expectPublication();
+    }
+
+    /** A stop that fails is taken for damage, and fences the replica. */
+    @Test
+    void aWantOfMemoryForTheCopyFailsOnlyThatSnapshot() throws InterruptedException {
+        CompletableFuture<Void> stop = writer.save(SEQUENCE, () -> {
+            throw new OutOfMemoryError("Cannot reserve direct buffer memory");
+        });
+        runUntil(stop::isDone);
+
+        assertThat(stop).isCompleted();
+        assertThat(node.admin().status().get("events").toString()).contains("snapshot_failed");
+        assertThat(writer.isWriting()).isFalse();
+        writer.save(SEQUENCE, core::freeze);
+        expectPublication();
+    }
+
+    @Test
+    void damageFailsTheStop() throws InterruptedException {
+        CompletableFuture<Void> stop = writer.save(SEQUENCE, () -> {
+            throw new DamagedStateException("a row does not match its seal");
+        });
+        runUntil(stop::isDone);
+
+        assertThat(stop).isCompletedExceptionally();
+    }
+
+    private void expectPublication() throws InterruptedException {
+        runUntil(writer::hasDraft);
+        writer.publishThrough(SEQUENCE);
+        runUntil(() -> writer.published() == SEQUENCE);
+        assertThat(store.list()).containsExactly(SEQUENCE);
+    }
+
+    private void runUntil(BooleanSupplier done) throws InterruptedException {
+        while (!done.getAsBoolean()) {
+            Runnable task = replicaThread.poll(1, TimeUnit.MINUTES);
+            assertThat(task).isNotNull();
+            task.run();
+        }
+    }
+}
