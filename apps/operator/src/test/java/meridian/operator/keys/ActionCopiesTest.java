@@ -33,11 +33,12 @@ class ActionCopiesTest {
         cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 1)
                 .nodes(NodeRole.RELAY, 1)
+                .nodes(NodeRole.GATEWAY, 1)
                 .nodes(NodeRole.ORDERS, 1)
                 .withKeys()
                 .build();
         KeyMaker.makeMissing(cluster, List.of(AdminClient.operatorName()));
-        frontEnd = start("frontend-1");
+        frontEnd = start("orders-1");
         frontEnd.admin().action("drain", parameters -> Map.of());
     }
 
@@ -93,7 +94,7 @@ class ActionCopiesTest {
     private void replaceTheFrontEndsDisk() {
         frontEnd.close();
         IoUtil.delete(frontEnd.config().directory().toFile(), false);
-        frontEnd = start("frontend-1");
+        frontEnd = start("orders-1");
     }
 
     private LiveNode start(String name) {
