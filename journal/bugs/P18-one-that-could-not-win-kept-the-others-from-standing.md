@@ -16,7 +16,7 @@ Each member left the quick election to a fitter one that it heard, so it fell to
 
 ## Test
 
-`FranchiseTest.aMemberStandsAlthoughItKeepsSayingYesToOneThatCannotWin`, which fails if Ratis answers.
+`FranchiseTest.aYesToOneThatCannotWinIsNotTakenForASignOfTheLeader`, which fails if Ratis answers.
 
 ## Cost
 

@@ -78,9 +78,9 @@ class FranchiseTest {
         }
     }
 
-    /** The one that asks reaches no majority, so it asks for ever. A member forgets its leader when it stands. */
+    /** The leader falls silent. Ratis's lock keeps this member's own timer from running out, as each yes used to. */
     @Test
-    void aMemberStandsAlthoughItKeepsSayingYesToOneThatCannotWin(@TempDir Path directory) throws Exception {
+    void aYesToOneThatCannotWinIsNotTakenForASignOfTheLeader(@TempDir Path directory) throws Exception {
         ClusterConfig cluster =
                 new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
         RaftGroupId group = RaftGroupId.randomId();
@@ -92,24 +92,17 @@ class FranchiseTest {
             Franchise franchise = new Franchise(server, division);
             franchise.onOpened();
             server.appendEntries(admission(group, List.of(SELF, LEADER, 3, 4, 5)));
-            franchise.review();
             Position last = new Position(1, 0);
 
-            await("it stands", () -> {
-                assertThat(isWilling(franchise.preVote(preVote(group, LEADER, last), last, false)))
-                        .isTrue();
-                return division.getInfo().getLeaderId() == null;
-            });
+            synchronized (division) {
+                Thread.sleep(2 * RatisSettings.shortestTimerMillis(node));
+                assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, false))).as("the first to ask").isTrue();
+                assertThat(isWilling(franchise.preVote(preVote(group, 4, last), last, false))).as("the next").isTrue();
+            }
 
-            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, true)))
-                    .as("beside a leader")
-                    .isFalse();
-            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), new Position(1, 1), false)))
-                    .as("a shorter log")
-                    .isFalse();
-            assertThat(isWilling(franchise.preVote(preVote(group, 6, last), last, false)))
-                    .as("no member")
-                    .isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, true))).as("beside a leader").isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), new Position(1, 1), false))).as("a shorter log").isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 6, last), last, false))).as("no member").isFalse();
         }
     }
 
