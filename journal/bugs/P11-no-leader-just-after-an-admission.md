@@ -12,11 +12,19 @@ Not found. The logs show that the admission was in the dead leader's log, so all
 
 ## Fix
 
-None that is known to be one. A review found one state that fits: a newcomer that has the longest log and is a candidate that asks nobody. That is mended (D10), but to get there its thread had to stand still for 375 ms at one exact place, so it is probably not what happened.
+None that is known to be one. Two states would give this picture, and both are mended.
+
+- A newcomer that has the longest log and is a candidate that asks nobody (D10). To get there its thread had to stand still for 375 ms at one exact place.
+- One of the three keeps asking for pre-votes, and a second keeps saying yes and so refuses the third, which alone could win (P18). That spends no term and can last for seconds. But it needs the quick election to have passed the second one by, and a reading of Ratis 3.2.2 found no way to that but a lost request.
+
+The silent name server of P10 is not the cause. A newcomer that starts with no checkpoint is among its own first members, so Ratis never looks its name up.
+
+A member that has had no leader for 2 s now logs how it and its peers stand, which is what was missing.
 
 ## Test
 
-There is none that fails, since nothing has repeated it: not 7 such kills on real processes, nor about 120 in one JVM, most of them with random delays, lost votes and slow appends. `MemberChangeTest` and `RandomMemberChangesTest` have the scenes that are understood. If it is seen again, keep each sequencer's `/status` and threads from during the wait.
+There is none that fails, since nothing has repeated it: not 7 such kills on real processes, nor about 120 in one JVM, most of them with random delays, lost votes and slow appends. The deterministic simulation cannot help, because it has a stand-in for Ratis and no elections of this kind. `MemberChangeTest` and `RandomMemberChangesTest` have the scenes that are understood.
+The outsider's `rounds` keeps making the scene, and if nobody leads within 5 s it saves every sequencer's status and threads.
 
 ## Cost
 

@@ -139,6 +139,7 @@ public final class Consensus implements Duty {
             guard.consider(own, survey.reportsSince(openedNanos));
             backlog.review(own, survey.reportsSince(Math.max(openedNanos, nowNanos - FRESH_NANOS)));
             watch.standIfFittest(own, survey::reportsSince, nowNanos);
+            watch.logIfOverdue(own, survey::reportsSince, nowNanos);
             auditedIndex = audit.review(survey, own.membership(), nowNanos);
             links.review(own.is(Flag.LEADS), own.membership(), nowNanos);
             if (own.is(Flag.LEADS)) {

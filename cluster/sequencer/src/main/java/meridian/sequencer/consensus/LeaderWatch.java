@@ -7,6 +7,8 @@ import java.util.function.LongFunction;
 import meridian.sequencer.raft.Candidacy;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when to stand. Ratis's timer fires anywhere up to twice its timeout, and knows nothing of a closed socket.
@@ -14,6 +16,8 @@ import meridian.sequencer.rejoin.Report.Flag;
  * one candidate and no random wait. Safety does not depend on any of this.
  */
 final class LeaderWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderWatch.class);
+    private static final int OVERDUE_TIMEOUTS = 8;
     private static final long FRESH_NANOS = 100_000_000;
     /** An attempt that has not raised the term by then was declined. */
     private static final long RETRY_NANOS = 50_000_000;
@@ -31,6 +35,7 @@ final class LeaderWatch {
     private long lostNanos;
     private long stoodAfterTerm = -1;
     private long stoodNanos;
+    private boolean logged;
     private volatile boolean leaderless;
 
     LeaderWatch(Candidacy raft, long timeoutNanos, long nowNanos) {
@@ -53,6 +58,7 @@ final class LeaderWatch {
         if (lost != leaderless) {
             leaderless = lost;
             lostNanos = nowNanos;
+            logged = false;
         }
     }
 
@@ -64,6 +70,17 @@ final class LeaderWatch {
     /** Whether the loss is so recent that it pays to survey more often. */
     boolean isUrgent(long nowNanos) {
         return leaderless && nowNanos - lostNanos < 2 * timeoutNanos;
+    }
+
+    /** Once for each loss: how everybody stands is all that can explain an election that does not come. */
+    void logIfOverdue(Report own, LongFunction<List<Report>> reportsSince, long nowNanos) {
+        if (leaderless && !logged && nowNanos - lostNanos > OVERDUE_TIMEOUTS * timeoutNanos) {
+            logged = true;
+            LOG.info(
+                    "still no leader. {}; its peers: {}",
+                    own.standing(),
+                    reportsSince.apply(lostNanos).stream().map(Report::standing).toList());
+        }
     }
 
     /** @param reportsSince each peer's newest answer to a question put at or after a time */

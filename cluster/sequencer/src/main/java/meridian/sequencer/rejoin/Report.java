@@ -73,6 +73,10 @@ public record Report(
         return isVoter() && !is(Flag.DISK_STUCK);
     }
 
+    public String standing() {
+        return "sequencer " + id + " in term " + term + " at " + last + ", " + membership + ", " + flags;
+    }
+
     public byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(
                 2 * Integer.BYTES + 7 * Long.BYTES + membership.encodedBytes() + lives.encodedBytes());

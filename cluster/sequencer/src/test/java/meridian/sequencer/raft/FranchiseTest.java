@@ -96,13 +96,23 @@ class FranchiseTest {
 
             synchronized (division) {
                 Thread.sleep(2 * RatisSettings.shortestTimerMillis(node));
-                assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, false))).as("the first to ask").isTrue();
-                assertThat(isWilling(franchise.preVote(preVote(group, 4, last), last, false))).as("the next").isTrue();
+                assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, false)))
+                        .as("the first to ask")
+                        .isTrue();
+                assertThat(isWilling(franchise.preVote(preVote(group, 4, last), last, false)))
+                        .as("the next")
+                        .isTrue();
             }
 
-            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, true))).as("beside a leader").isFalse();
-            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), new Position(1, 1), false))).as("a shorter log").isFalse();
-            assertThat(isWilling(franchise.preVote(preVote(group, 6, last), last, false))).as("no member").isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), last, true)))
+                    .as("beside a leader")
+                    .isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 3, last), new Position(1, 1), false)))
+                    .as("a shorter log")
+                    .isFalse();
+            assertThat(isWilling(franchise.preVote(preVote(group, 6, last), last, false)))
+                    .as("no member")
+                    .isFalse();
         }
     }
 
