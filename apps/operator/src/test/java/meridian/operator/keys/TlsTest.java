@@ -83,6 +83,21 @@ class TlsTest {
     }
 
     @Test
+    void aClientsNetworkIsBusyOnlyUntilItsHandshakesAreOver() {
+        try (Network network = new NettyNetwork(ClusterTls.forClient(cluster))) {
+            List<Link> links = new ArrayList<>();
+            while (!network.isBusyWithHandshakes()) {
+                links.add(network.connect(server.config().serviceAddress(), Wire.SOUP, new Caller(0, 0)));
+            }
+            assertThat(links).hasSize(4);
+            while (!links.stream().allMatch(Link::isOpen) && !Thread.currentThread().isInterrupted()) {
+                network.poll(1_000_000);
+            }
+            assertThat(network.isBusyWithHandshakes()).isFalse();
+        }
+    }
+
+    @Test
     void aPeerPortAdmitsOnlyThisClustersNodes() throws IOException {
         assertThat(isEchoed(Tls.NONE, Wire.PEER)).isFalse();
         assertThat(isEchoed(ClusterTls.forClient(cluster), Wire.PEER)).isFalse();

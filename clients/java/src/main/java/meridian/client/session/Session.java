@@ -86,6 +86,11 @@ public final class Session implements Duty {
         return nextClientOrderId != 0 && !closed;
     }
 
+    /** Under TLS, for some seconds after a login: a move to another gateway would have to wait for a handshake. */
+    public boolean lacksAStandby() {
+        return keepsAStandby() && !standby.isReady();
+    }
+
     public long nextClientOrderId() {
         return nextClientOrderId;
     }
@@ -223,7 +228,7 @@ public final class Session implements Duty {
         if (connection.overdueNanos(nowNanos) <= 0 && !connection.saysToAskOthers()) {
             dismissScouts();
             if (ready && keepsAStandby()) {
-                standby.poll(connection.gateway(), nowNanos);
+                standby.poll(connection.gateway(), network, nowNanos);
             }
             return;
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import meridian.client.connection.ServerRota;
+import meridian.platform.net.ClientNetwork;
 
 /**
  * Under TLS, a scout that waits at another gateway while all is well. No machine makes the handshakes of a dead gateway's sessions within
@@ -39,14 +40,14 @@ final class Standby {
     }
 
     /** Only while the session is being served. */
-    void poll(InetSocketAddress home, long nowNanos) {
+    void poll(InetSocketAddress home, ClientNetwork network, long nowNanos) {
         if (scout != null) {
             scout.keepAlive(nowNanos);
         } else if (!resting) {
             resting = true;
             dueNanos = nowNanos + jitter.nextLong(SHORTEST_REST_NANOS, longestRestNanos);
             longestRestNanos = Math.max(longestRestNanos, USUAL_REST_NANOS);
-        } else if (nowNanos - dueNanos >= 0) {
+        } else if (nowNanos - dueNanos >= 0 && !network.isBusyWithHandshakes()) {
             List<InetSocketAddress> others = candidates(home);
             keep(dial.apply(others.get(losses % others.size())));
         }
@@ -65,6 +66,10 @@ final class Standby {
     void keep(GatewayConnection spare) {
         scout = spare;
         resting = false;
+    }
+
+    boolean isReady() {
+        return scout != null && scout.report() != Scouts.Report.NOTHING;
     }
 
     /** Null if there is none. */

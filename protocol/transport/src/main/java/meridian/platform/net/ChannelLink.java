@@ -77,7 +77,7 @@ final class ChannelLink extends FramedLink {
                     @Override
                     protected void initChannel(Channel opened) {
                         if (tls.isOn()) {
-                            opened.pipeline().addLast(tls.connectingTo(remoteAddress(), wire, Buffers.ALLOCATOR));
+                            tls.secure(opened, remoteAddress(), wire);
                         }
                         equip(opened, READ_SIZES);
                     }

@@ -18,6 +18,11 @@ public interface ClientNetwork extends AutoCloseable {
         return false;
     }
 
+    /** While it is, a connection that is not needed yet should wait, so as not to hold up those that are. */
+    default boolean isBusyWithHandshakes() {
+        return false;
+    }
+
     /** Ends the current or next wait. The one method that any thread may call. */
     void wakeUp();
 

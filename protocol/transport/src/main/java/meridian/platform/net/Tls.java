@@ -1,6 +1,5 @@
 package meridian.platform.net;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -54,13 +53,14 @@ public final class Tls {
     }
 
     /** Handshakes do their arithmetic on other threads, so that a wave of logins does not hold up orders. */
-    SslHandler connectingTo(InetSocketAddress address, Wire wire, ByteBufAllocator allocator) {
+    void secure(Channel dialling, InetSocketAddress address, Wire wire) {
         SslHandler handler = trust().connecting()
-                .newHandler(allocator, address.getHostString(), address.getPort(), ForkJoinPool.commonPool());
+                .newHandler(Buffers.ALLOCATOR, address.getHostString(), address.getPort(), ForkJoinPool.commonPool());
         if (wire != Wire.PEER) {
             handler.setHandshakeTimeoutMillis(CLIENT_HANDSHAKE_MILLIS);
+            dialling.pipeline().addLast(new ClientHello(handler.engine(), ForkJoinPool.commonPool()));
         }
-        return closingPromptly(handler);
+        dialling.pipeline().addLast(closingPromptly(handler));
     }
 
     SslContext accepting(Wire wire) {

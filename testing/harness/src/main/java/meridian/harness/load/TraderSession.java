@@ -63,6 +63,10 @@ final class TraderSession implements SessionListener {
         return connected;
     }
 
+    boolean lacksAStandby() {
+        return !failed && session.lacksAStandby();
+    }
+
     boolean hasFailed() {
         return failed;
     }
