@@ -12,7 +12,7 @@ The test was wrong: it took any rejection for a fault, although a venue that is 
 
 ## Fix
 
-`RunningVenue.churn` sends all its orders at once again, and places again those that are rejected for want of time, as a trader would. Any other rejection fails it, and the closing mass cancel must still count exactly the orders asked for. A case restarts in `finally` what it killed. The event now follows the move.
+`RunningVenue.churn` takes no rejection of any kind, and has its waves of 500. Beside it, `flood` sends the 10,000 at once again, and places again those that are rejected for want of time, as a trader would. Any other rejection fails it, and the closing mass cancel must still count exactly the orders asked for. A case restarts in `finally` what it killed. The event now follows the move.
 
 ## Test
 

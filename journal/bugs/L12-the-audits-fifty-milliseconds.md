@@ -12,10 +12,10 @@ The allowance was added to the worst of four calm stretches, one of them while t
 
 ## Fix
 
-The allowance is added to the lower median of the four. Every request is timed. One whose session moved counts from the Login Request of the connection that had its outcome. The forgery is the smallest delay that must show.
+The allowance is added to the lower median of the four. Every request is timed. It counts from when its trader made it, less only the client's own rests between connections, which the client records. The forgery is the smallest delay that must show.
 
 A first draft timed those requests from when they were first sent, and failed with waits of 115 to 156 ms, which were reported as P14. The draft was wrong, and P14 is no bug: the audit's own client rests for up to 150 ms
-before it logs in again, and the same record has waits of 144 and 113 ms in calm stretches. The present form was then held against that same record.
+before it logs in again, and the same record has waits of 144 and 113 ms in calm stretches. A second draft left out everything before the last Login Request, which was too much.
 
 ## Test
 

@@ -16,7 +16,7 @@ All but 150 ms of each stall of the session's own thread is left out of that age
 
 ## Test
 
-`BoundedWaitTest.orBecauseItsOwnThreadHasStalled`, which failed before, and `butAThreadThatKeepsStallingStillHasAWindow`.
+`BoundedWaitTest.orBecauseItsOwnThreadHasStalled`, which failed before, and `butAThreadThatKeepsStallingStillHasAWindow`. An attack with threads that stall over and over, for 100 ms to 4 s, found nothing: `MovingTest.andRefusesNoOrderToAVenueThatIsWell`.
 
 ## Cost
 

@@ -90,7 +90,8 @@ class TlsTest {
                 links.add(network.connect(server.config().serviceAddress(), Wire.SOUP, new Caller(0, 0)));
             }
             assertThat(links).hasSize(4);
-            while (!links.stream().allMatch(Link::isOpen) && !Thread.currentThread().isInterrupted()) {
+            while (!links.stream().allMatch(Link::isOpen)
+                    && !Thread.currentThread().isInterrupted()) {
                 network.poll(1_000_000);
             }
             assertThat(network.isBusyWithHandshakes()).isFalse();

@@ -113,7 +113,8 @@ public class NettyClientNetwork implements ClientNetwork {
     /** Only until it is known that there are many, since there may be thousands. */
     private void forgetOverHandshakes() {
         int underway = 0;
-        for (Iterator<FramedLink> dialled = inHandshake.iterator(); dialled.hasNext() && underway < HANDSHAKES_WHEN_BUSY; ) {
+        for (Iterator<FramedLink> dialled = inHandshake.iterator();
+                dialled.hasNext() && underway < HANDSHAKES_WHEN_BUSY; ) {
             FramedLink link = dialled.next();
             if (link.isOpen() || link.hasEnded() || System.nanoTime() - link.createdNanos() > RECENT_HANDSHAKE_NANOS) {
                 dialled.remove();

@@ -9,7 +9,6 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,11 +28,8 @@ class ClientHelloTest implements LinkHandler {
         try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 ClientNetwork network = new NettyClientNetwork(new Tls(() -> trust))) {
             network.connect((InetSocketAddress) port.getLocalSocketAddress(), Wire.SOUP, this);
-            network.poll(0);
-            try (Socket accepted = port.accept()) {
-                while (accepted.getInputStream().available() == 0 && !Thread.currentThread().isInterrupted()) {
-                    network.poll(1_000_000);
-                }
+            while (keyMakers.isEmpty() && !Thread.currentThread().isInterrupted()) {
+                network.poll(1_000_000);
             }
         }
 
@@ -50,7 +46,8 @@ class ClientHelloTest implements LinkHandler {
             }
         });
         keyMakers.clear();
-        return new JdkSslContext(jdk, true, null, IdentityCipherSuiteFilter.INSTANCE, null, ClientAuth.NONE, null, false);
+        return new JdkSslContext(
+                jdk, true, null, IdentityCipherSuiteFilter.INSTANCE, null, ClientAuth.NONE, null, false);
     }
 
     @Override

@@ -132,7 +132,8 @@ final class Traders implements Load {
 
     /** Traders come one by one to a real venue. These would all open their standbys under the first load. */
     private boolean haveStandbys() {
-        return RunClock.now() - stepNanos > STANDBYS_PATIENCE_NANOS || sessions.stream().noneMatch(TraderSession::lacksAStandby);
+        return RunClock.now() - stepNanos > STANDBYS_PATIENCE_NANOS
+                || sessions.stream().noneMatch(TraderSession::lacksAStandby);
     }
 
     /** To drain, each sends one last request: a session's responses come in order, so its outcome is behind them all. */
