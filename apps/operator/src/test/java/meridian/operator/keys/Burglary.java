@@ -77,14 +77,18 @@ abstract class Burglary {
         }
     }
 
-    /** What a batch from the stolen front end adds to the sequence, up to a note that it ends with. */
     static List<String> sessionsRecordsAfter(Consumer<Batch> inputs) {
-        int own = venue.config(STOLEN).id();
+        return sessionsRecordsAfter(STOLEN, inputs);
+    }
+
+    /** What a batch under this front end's key adds to the sequence, up to a note that it ends with. */
+    static List<String> sessionsRecordsAfter(String keyOf, Consumer<Batch> inputs) {
+        int own = venue.config(keyOf).id();
         DirectBuffer note = message(new NodeActionEncoder(), any -> {});
         List<String> records = new ArrayList<>();
         try (Past past = new Past(new Cluster(venue.config))) {
             long from = (Long) venue.node("sequencer-1").admin().status().get("sequence") + 1;
-            assertThat(submit(STOLEN, own, batch -> {
+            assertThat(submit(keyOf, own, batch -> {
                         service(batch, own, note);
                         inputs.accept(batch);
                         service(batch, own, note);
@@ -96,7 +100,7 @@ abstract class Burglary {
                     Long.MAX_VALUE,
                     () -> notes[0] < 2,
                     (sequence, time, kind, writer, payload, offset, length) -> {
-                        if (kind == RecordKind.SERVICE && writer == own) {
+                        if (kind == RecordKind.SERVICE && writer == own && Envelope.templateId(payload, offset) == NodeActionEncoder.TEMPLATE_ID) {
                             notes[0]++;
                         } else if (notes[0] == 1) {
                             records.add(kind + " " + writer);

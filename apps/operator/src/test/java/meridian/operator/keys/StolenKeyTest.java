@@ -1,5 +1,7 @@
 package meridian.operator.keys;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static meridian.operator.keys.KeyedVenue.STOLEN;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,13 +105,15 @@ class StolenKeyTest extends Burglary {
         assertThat(sequenced).containsExactly("LOGIN " + ALICE);
     }
 
-    @Test
-    void aSessionThatAnotherFrontEndHoldsCanBeNeitherUsedNorEnded() {
+    /** The second key is a copy of that of the very front end at which the operator has logged in. */
+    @ParameterizedTest
+    @ValueSource(strings = {STOLEN, "frontend-1"})
+    void aSessionThatAnotherProcessHoldsCanBeNeitherUsedNorEnded(String keyOf) {
         try (OperatorClient operator = venue.as(OPERATOR).operator()) {
             int epoch = verdict("frontend-1", OPERATOR, venue.passwords.of(OPERATOR))
                     .epoch();
 
-            List<String> sequenced = sessionsRecordsAfter(batch -> {
+            List<String> sequenced = sessionsRecordsAfter(keyOf, batch -> {
                 for (int id = 1; id < 200; id++) {
                     long orderId = id;
                     DirectBuffer deposit = message(

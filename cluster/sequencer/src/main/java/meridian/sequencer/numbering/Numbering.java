@@ -24,12 +24,10 @@ public final class Numbering {
     static final int MAX_SUBMITTERS = 8192;
 
     private static final long LOGGED_IN = 1;
-    private static final int HOLDER_SHIFT = 40;
-    private static final long BELOW_HOLDER = (1L << HOLDER_SHIFT) - 1;
     /** The holder of a login that came without a ticket, which only a cluster without keys takes. */
-    private static final int ANY_NODE = 0;
+    private static final long ANYBODY = 0;
 
-    /** By session ID: the node that holds its login, its epoch and the logged-in bit, and its highest client order ID. */
+    /** By session ID: its epoch and the logged-in bit, its highest client order ID, and the submitter that holds its login. */
     private final Table sessions;
 
     /** By submitter: its highest batch number, and the sequence number at which it was last heard. */
@@ -97,15 +95,15 @@ public final class Numbering {
         return true;
     }
 
-    /** The leader has checked that a proven login names the node that wrote it. */
-    private static int holderOf(DirectBuffer login, int offset, int length) {
+    /** The leader has checked that a proven login names the node that wrote it. Which of its submitters did is lost. */
+    private static long holderOf(DirectBuffer login, int offset, int length) {
         if (length != Envelope.HEADER_BYTES + ProvenLoginDecoder.BLOCK_LENGTH
                 || Envelope.templateId(login, offset) != ProvenLoginDecoder.TEMPLATE_ID) {
-            return ANY_NODE;
+            return ANYBODY;
         }
-        return DeskAddress.nodeId(new ProvenLoginDecoder()
+        return Batch.anySubmitterOf(DeskAddress.nodeId(new ProvenLoginDecoder()
                 .wrapAndApplyHeader(login, offset, new MessageHeaderDecoder())
-                .gatewayId());
+                .gatewayId()));
     }
 
     private void redo(RecordKind kind, int sessionId, long holder) {
@@ -113,11 +111,10 @@ public final class Numbering {
             return;
         }
         int row = sessions.find(sessionId) == Table.ABSENT ? sessions.add(sessionId) : sessions.find(sessionId);
-        long epoch = (int) (sessions.first(row) >> 1);
+        long epoch = sessions.first(row) >> 1;
         switch (kind) {
             case REQUEST -> sessions.set(row, sessions.first(row), sessions.second(row) + 1);
-            case LOGIN ->
-                sessions.set(row, holder << HOLDER_SHIFT | (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
+            case LOGIN -> sessions.set(row, (epoch + 1) << 1 | LOGGED_IN, sessions.second(row), holder);
             default -> sessions.set(row, epoch << 1, sessions.second(row));
         }
     }
@@ -161,29 +158,29 @@ public final class Numbering {
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             sessions.touch(Batch.writerId(entry, input));
         }
-        int nodeId = Batch.nodeId(entry, batch);
+        long submitter = Batch.submitter(entry, batch);
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             RecordKind kind = Batch.kind(entry, input);
             int writerId = Batch.writerId(entry, input);
-            if (admits(kind, nodeId, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
+            if (admits(kind, submitter, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
                 block.add(kind, writerId, entry, input + Batch.INPUT_HEADER_BYTES, Batch.payloadBytes(entry, input));
             }
         }
     }
 
-    private boolean admits(RecordKind kind, int nodeId, int writerId, int epoch, long clientOrderId) {
+    private boolean admits(RecordKind kind, long submitter, int writerId, int epoch, long clientOrderId) {
         return switch (kind) {
-            case REQUEST -> admitsRequest(nodeId, writerId, epoch, clientOrderId);
-            case LOGIN -> admitsLogin(clientOrderId == LoginTickets.NONE ? ANY_NODE : nodeId, writerId, epoch);
-            case LOGOUT -> admitsLogout(nodeId, writerId, epoch, clientOrderId == Batch.ONLY_IF_HELD);
+            case REQUEST -> admitsRequest(submitter, writerId, epoch, clientOrderId);
+            case LOGIN -> admitsLogin(clientOrderId == LoginTickets.NONE ? ANYBODY : submitter, writerId, epoch);
+            case LOGOUT -> admitsLogout(submitter, writerId, epoch, clientOrderId == Batch.ONLY_IF_HELD);
             case SERVICE -> true;
             case TICK -> false;
         };
     }
 
-    private boolean admitsRequest(int nodeId, int sessionId, int epoch, long clientOrderId) {
+    private boolean admitsRequest(long submitter, int sessionId, int epoch, long clientOrderId) {
         int row = sessions.find(sessionId);
-        if (!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1 || !isHeldBy(row, nodeId)) {
+        if (!isLoggedIn(row, epoch) || clientOrderId != sessions.second(row) + 1 || !isHeldBy(row, submitter)) {
             return false;
         }
         sessions.set(row, sessions.first(row), clientOrderId);
@@ -192,20 +189,20 @@ public final class Numbering {
 
     private boolean admitsLogin(long holder, int sessionId, int replacedEpoch) {
         int row = sessions.find(sessionId);
-        long epoch = row == Table.ABSENT ? 0 : (sessions.first(row) & BELOW_HOLDER) >> 1;
+        long epoch = row == Table.ABSENT ? 0 : sessions.first(row) >> 1;
         if (replacedEpoch != epoch) {
             return false;
         }
         if (row == Table.ABSENT) {
             row = sessions.add(sessionId);
         }
-        sessions.set(row, holder << HOLDER_SHIFT | (epoch + 1) << 1 | LOGGED_IN, sessions.second(row));
+        sessions.set(row, (epoch + 1) << 1 | LOGGED_IN, sessions.second(row), holder);
         return true;
     }
 
-    private boolean admitsLogout(int nodeId, int sessionId, int epoch, boolean onlyIfHeld) {
+    private boolean admitsLogout(long submitter, int sessionId, int epoch, boolean onlyIfHeld) {
         int row = sessions.find(sessionId);
-        if (!isLoggedIn(row, epoch) || (onlyIfHeld && !isHeldBy(row, nodeId))) {
+        if (!isLoggedIn(row, epoch) || (onlyIfHeld && !isHeldBy(row, submitter))) {
             return false;
         }
         sessions.set(row, (long) epoch << 1, sessions.second(row));
@@ -213,13 +210,16 @@ public final class Numbering {
     }
 
     private boolean isLoggedIn(int row, int epoch) {
-        return row != Table.ABSENT && (sessions.first(row) & BELOW_HOLDER) == ((long) epoch << 1 | LOGGED_IN);
+        return row != Table.ABSENT && sessions.first(row) == ((long) epoch << 1 | LOGGED_IN);
     }
 
-    /** Every desk hears of every login, so knowing an epoch proves nothing. */
-    private boolean isHeldBy(int row, int nodeId) {
-        long holder = sessions.first(row) >>> HOLDER_SHIFT;
-        return holder == nodeId || holder == ANY_NODE;
+    /**
+     * Every desk hears of every login, so knowing an epoch proves nothing. Nor does the node's key, which may have been copied
+     * while the node runs on. A submitter's ID is known only to itself and the sequencers.
+     */
+    private boolean isHeldBy(int row, long submitter) {
+        long holder = sessions.third(row);
+        return holder == submitter || holder == ANYBODY || holder == Batch.anySubmitterOf(Batch.nodeOf(submitter));
     }
 
     public long sequence() {

@@ -5,12 +5,12 @@ import org.agrona.BitUtil;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Rows of a key and two values in one flat array, so that a checkpoint costs one copy. A running sum of the rows'
+ * Rows of a key and three values in one flat array, so that a checkpoint costs one copy. A running sum of the rows'
  * hashes follows every change; damage behind its back shows when the sum is taken from scratch.
  */
 final class Table {
     static final int ABSENT = -1;
-    static final int CELLS_PER_ROW = 3;
+    static final int CELLS_PER_ROW = 4;
 
     /** Session IDs are small and dense. An array of them stays in the cache, where a hash table did not. */
     private static final int SMALL_KEYS = 1 << 20;
@@ -71,6 +71,10 @@ final class Table {
         return cells[row * CELLS_PER_ROW + 2];
     }
 
+    long third(int row) {
+        return cells[row * CELLS_PER_ROW + 3];
+    }
+
     /** The new row's values are 0. */
     int add(long key) {
         if (rows * CELLS_PER_ROW == cells.length) {
@@ -83,9 +87,14 @@ final class Table {
     }
 
     void set(int row, long first, long second) {
+        set(row, first, second, third(row));
+    }
+
+    void set(int row, long first, long second, long third) {
         hash -= hashOfRow(cells, row);
         cells[row * CELLS_PER_ROW + 1] = first;
         cells[row * CELLS_PER_ROW + 2] = second;
+        cells[row * CELLS_PER_ROW + 3] = third;
         hash += hashOfRow(cells, row);
     }
 
@@ -123,7 +132,7 @@ final class Table {
 
     private static long hashOfRow(long[] cells, int row) {
         int at = row * CELLS_PER_ROW;
-        return mix(mix(mix(1, cells[at]), cells[at + 1]), cells[at + 2]);
+        return mix(mix(mix(mix(1, cells[at]), cells[at + 1]), cells[at + 2]), cells[at + 3]);
     }
 
     /** Folds a value into a hash with the finaliser of SplitMix64. */

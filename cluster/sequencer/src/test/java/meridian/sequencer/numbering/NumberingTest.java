@@ -127,6 +127,18 @@ class NumberingTest {
     }
 
     @Test
+    void aLoginIsHeldByItsSubmitterAndByNoOtherOfThatNode() {
+        long desk = 5L << 54 | 111;
+        long copy = 5L << 54 | 222;
+        Input leave = new Input(LOGOUT, ALICE, 1, Batch.ONLY_IF_HELD);
+        apply(false, 0, batch(desk, 1, new Input(LOGIN, ALICE, 0, 1)));
+
+        assertThat(apply(false, 0, batch(copy, 1, request(1, 1), leave), batch(5L << 54, 1, request(1, 1), leave)))
+                .isEmpty();
+        assertThat(apply(false, 0, batch(desk, 2, request(1, 1), leave))).containsExactly("2 REQUEST 7 #1", "3 LOGOUT 7");
+    }
+
+    @Test
     void aLoginThatIsPutBackStaysWithItsFrontEnd() {
         UnsafeBuffer login = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ProvenLoginEncoder.BLOCK_LENGTH]);
         new ProvenLoginEncoder()

@@ -22,7 +22,7 @@ public final class Batch {
     public static final int INPUT_HEADER_BYTES = 19;
     public static final int MAX_BYTES = Miniature.size(32 * 1024, 2 * 1024);
 
-    /** Marks a logout that counts only if the session's login came from the same node. */
+    /** Marks a logout that counts only if the session's login came from the same submitter. */
     public static final long ONLY_IF_HELD = 1;
 
     /** A submitter's highest bits are its node's ID. */
@@ -126,6 +126,11 @@ public final class Batch {
     /** The ID of the node on which a submitter runs. */
     public static int nodeOf(long submitter) {
         return (int) (submitter >>> SUBMITTER_NODE_SHIFT);
+    }
+
+    /** No submitter of its own, but stands for all that run on this node. */
+    public static long anySubmitterOf(int nodeId) {
+        return (long) nodeId << SUBMITTER_NODE_SHIFT;
     }
 
     public static long releaseBefore(DirectBuffer buffer, int batch) {

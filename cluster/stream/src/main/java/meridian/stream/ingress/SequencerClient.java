@@ -1,5 +1,6 @@
 package meridian.stream.ingress;
 
+import java.security.SecureRandom;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
 import meridian.platform.Clock;
@@ -50,10 +51,14 @@ public final class SequencerClient implements Ingress {
     private long complainedNanos;
 
     public SequencerClient(Node node, Network network) {
-        this(
-                node,
-                network,
-                (INSTANCES.incrementAndGet() & 0x1F_FFFFL) << 32 | Integer.toUnsignedLong(node.incarnation()));
+        this(node, network, newSubmitter(node));
+    }
+
+    /** With keys it is a secret, since whoever has it and the node's key can write for the sessions that it has logged in. */
+    private static long newSubmitter(Node node) {
+        return node.cluster().keys().isPresent()
+                ? new SecureRandom().nextLong(1, FOR_ONE_MESSAGE)
+                : (INSTANCES.incrementAndGet() & 0x1F_FFFFL) << 32 | Integer.toUnsignedLong(node.incarnation());
     }
 
     /** For one message, which is sequenced once however many processes of this node submit it under the same name. */
