@@ -14,10 +14,12 @@ Those commands ask for reference data first, and places were first come, first s
 
 An operator's session is admitted beyond a port's limit. Its own limit of connections still holds.
 
+Her query then still waited behind theirs, for 2 s for each front end that they had filled, and a command gives up after 10 s. Operators' queries now have a line of their own at the replica.
+
 ## Test
 
-`StrangersTest.tradersWhoTakeEveryPlaceForQueriesLeaveRoomForAnOperator`, in the harness. `S16-traders-lock-out-the-operator` says gone.
+`StrangersTest.tradersWhoTakeEveryPlaceForQueriesLeaveRoomForAnOperator` and `anOperatorsQueryDoesNotWaitBehindThoseOfTraders`, in the harness. `S16-traders-lock-out-the-operator` says gone.
 
 ## Cost
 
-None.
+A query between nodes is 4 bytes longer.

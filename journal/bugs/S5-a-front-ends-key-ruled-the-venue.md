@@ -1,6 +1,6 @@
 # S5, K14: any node's key was good for every port and every ID, and could not be revoked
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -33,17 +33,23 @@ A review found four more ways to misuse a key, which are now shut.
 - A login that `put-back` returned to the sequence belonged to no front end, so any could use it. It now stays with the one that it names.
 - A node could tell the sequencers that it was present in any role, which is how they decide who should lead. Only its own roles now count.
 
+Two more were shut after that, and [S23](S23-a-copy-of-a-key-acted-for-the-originals-sessions.md) is a third.
+
+- Every `clearing` front end was sent every firm's reports. A replica now sends them, replays them and takes word of their delivery only on a link that has shown the firm's present password.
+  Two links may then differ, so the front end knows these messages by their numbers (`PrivateCopies`), and has a hole replayed. Putting each logon in the sequence would have
+  changed the rules and the core's state, and enciphering the reports would still have shown which firm made each trade.
+- A key could guess at the replicas without limit. After a wrong password, its checks of that session now wait in line, at 100 a second (`GuessLines`). Nothing is refused, because honest front ends pass
+  strangers' guesses on. They keep the line short (`Guesses`), and a link with far more in it is closed. Guesses spread over many sessions gain nothing, since each password is random.
+
 ## What a front end's key still allows
 
-It can act for whoever logs in through it. It is sent that session's responses until the next login elsewhere, even after a change of password. It can guess passwords at the replicas, faster than a client may.
-A limit there would let any stranger keep a session's owner out, since honest front ends pass strangers' guesses on (see F12).
-A `clearing` front end is sent every firm's reports, can use up any firm's FIX numbers, and can tell the archives that a firm has had its reports, so that they go first when space is short.
-Every replica must send a front end the same messages, so a cure needs each firm's logon in the sequence. That has not been built.
+It can act for whoever logs in through it. It is sent that session's responses until the next login elsewhere, even after a change of password.
 Any front end can cost the venue time: nothing limits its links, batches or open questions, and with many links it can have the lead moved. A replica's, relay's or sequencer's key is trusted further, as docs/deploying.md lists.
 
 ## Test
 
-`StolenKeyTest`, `StolenTicketTest`, `InputRightsTest`, `NumberingTest.aLoginThatIsPutBackStaysWithItsFrontEnd`, and `KeyChangeTest` for revocation. `S5-front-end-key-rules-the-venue` says gone.
+`KeyRightsTest` tries thirteen kinds of key with each kind of message, with every node in its own process. `DropCopyTest` has the holes, and the harness's `StrangersTest` the owner's wait.
+Also `StolenKeyTest`, `StolenTicketTest`, `InputRightsTest`, `NumberingTest.aLoginThatIsPutBackStaysWithItsFrontEnd`, and `KeyChangeTest` for revocation. `S5-front-end-key-rules-the-venue` says gone.
 
 `TlsTest.eachPortCanHaveItsOwnAddressWhichTheNodesKeyThenNames` called with the key of a node that its cluster file lacked. That node is now in the file.
 
@@ -51,8 +57,4 @@ Any front end can cost the venue time: nothing limits its links, batches or open
 
 Raft entries have format 3, and a login's verdict is 16 bytes longer. With keys a login's record is 8 bytes longer. With keys the leader copies and walks each batch once more, and each login costs two HMACs; neither was measured.
 Sequencers and gateway replicas need a file `NAME.tickets`. A node that is new to the cluster file is refused until the others have been restarted or readdressed. `replay` needs a replica's key.
-
-## Still open
-
-A stolen `clearing` front end's key reads every firm's reports without a password, and any front end's key can guess passwords at the replicas with no limit:
-`StolenTicketTest.aClearingFrontEndReadsOnlyTheFirmsThatLoggedOnThroughIt` and `StolenTicketTest.aReplicaDoesNotAnswerGuessesWithoutEnd`.
+A firm's logon has its password checked twice more. A stranger with more than a hundred new addresses every second can keep a session's first login at a front end waiting.

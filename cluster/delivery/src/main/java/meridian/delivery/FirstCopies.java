@@ -50,7 +50,7 @@ final class FirstCopies {
         return (int) index & (CAPACITY - 1);
     }
 
-    private static long digest(DirectBuffer bytes, int from, int to) {
+    static long digest(DirectBuffer bytes, int from, int to) {
         long digest = bytes.getLong(to - Long.BYTES);
         for (int word = from; word < to - Long.BYTES; word += Long.BYTES) {
             digest = Long.rotateLeft(digest * 0x9E3779B97F4A7C15L, 29) ^ bytes.getLong(word);

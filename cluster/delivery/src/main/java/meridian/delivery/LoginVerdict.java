@@ -11,6 +11,7 @@ import org.agrona.MutableDirectBuffer;
  *
  * @param current whether the replica was close behind the sequence; if not, a refusal may be out of date
  * @param holder the {@code gatewayId} of the session's order-entry login, or 0 if it is logged out
+ * @param lastResponse its number; from a replica for drop copy, that of the last message of the firm's stream
  * @param ticket lets the front end that asked replace this epoch, if the claim is admitted
  * @param passwordMark of the credential that admitted it, or 0
  */

@@ -25,12 +25,15 @@ final class Messages {
         return at + HEADER_BYTES + messages.getInt(at);
     }
 
+    static int key(DirectBuffer messages, int at) {
+        return messages.getInt(at + KEY);
+    }
+
+    static long number(DirectBuffer messages, int at) {
+        return messages.getLong(at + NUMBER);
+    }
+
     static void deliver(DirectBuffer messages, int at, MessageHandler handler) {
-        handler.onMessage(
-                messages.getInt(at + KEY),
-                messages.getLong(at + NUMBER),
-                messages,
-                at + HEADER_BYTES,
-                messages.getInt(at));
+        handler.onMessage(key(messages, at), number(messages, at), messages, at + HEADER_BYTES, messages.getInt(at));
     }
 }

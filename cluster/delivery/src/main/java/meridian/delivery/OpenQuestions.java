@@ -22,6 +22,7 @@ final class OpenQuestions {
             Asker asker,
             long askedNanos,
             boolean refused,
+            boolean standing,
             List<Source> putTo) {
         void putTo(Source source) {
             if (source.isServing() && !putTo.contains(source)) {
@@ -32,7 +33,7 @@ final class OpenQuestions {
 
         /** The replica that refused is asked again if the other takes long. */
         Open afterRefusal(long nowNanos) {
-            return new Open(id, leastSequence, topic, body, asker, nowNanos + AFTER_REFUSAL_NANOS, true, putTo);
+            return new Open(id, leastSequence, topic, body, asker, nowNanos + AFTER_REFUSAL_NANOS, true, false, putTo);
         }
 
         void withdraw() {
@@ -46,16 +47,31 @@ final class OpenQuestions {
     private long reviewedNanos;
 
     void ask(Source first, long leastSequence, int topic, DirectBuffer body, Asker asker, long nowNanos) {
-        Open question = new Open(++lastId, leastSequence, topic, body, asker, nowNanos, false, new ArrayList<>(2));
+        Open question =
+                new Open(++lastId, leastSequence, topic, body, asker, nowNanos, false, false, new ArrayList<>(2));
         open.put(question.id(), question);
         question.putTo(first);
     }
 
+    /** It stays open, and is put to each link once. */
+    void askEach(Source[] sources, long leastSequence, int topic, DirectBuffer body, Asker asker) {
+        Open question = new Open(++lastId, leastSequence, topic, body, asker, 0, false, true, new ArrayList<>(2));
+        open.put(question.id(), question);
+        for (Source source : sources) {
+            question.putTo(source);
+        }
+    }
+
     void onAnswer(Source from, Source other, Frame answer, long nowNanos) {
-        Open question = open.remove(answer.first());
+        Open question = open.get(answer.first());
         if (question == null) {
             return;
         }
+        if (question.standing()) {
+            question.asker().onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
+            return;
+        }
+        open.remove(question.id());
         question.putTo().remove(from);
         if (!question.refused()
                 && other != from
@@ -80,7 +96,9 @@ final class OpenQuestions {
             if (!question.asker().isWanted()) {
                 question.withdraw();
                 questions.remove();
-            } else if (question.putTo().isEmpty() || nowNanos - question.askedNanos() >= SECOND_OPINION_NANOS) {
+            } else if (question.standing()
+                    || question.putTo().isEmpty()
+                    || nowNanos - question.askedNanos() >= SECOND_OPINION_NANOS) {
                 for (Source source : sources) {
                     question.putTo(source);
                 }

@@ -9,6 +9,7 @@ import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** A replica's link to one thread of a front end. Its batches of output join up, and each ends where a record does. */
@@ -20,6 +21,9 @@ final class Outlet {
 
     private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
     private static final int QUESTIONS_PER_CYCLE = 64;
+
+    /** By session, the mark of the password that has been shown on this link. */
+    final Int2ObjectHashMap<Long> passwordsShown = new Int2ObjectHashMap<>();
 
     private final Outlets outlets;
     private final Link link;
@@ -50,7 +54,7 @@ final class Outlet {
         return audience;
     }
 
-    /** Every replica must give the same audience the same messages. */
+    /** Every replica must give the same audience the same messages, but for those that need a password. */
     void send(int key, long number, DirectBuffer message, int offset, int length) {
         long sequence = Envelope.sequence(message, offset);
         if (batch.length() >= LARGE_BATCH_BYTES && sequence > newestSequence) {

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
@@ -30,6 +31,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private final AutoCloseable listener;
 
     private BiPredicate<Link, Integer> mayHear = (link, audience) -> true;
+    private LongConsumer firstInCycle = nowNanos -> {};
     private boolean closed;
 
     /** @param certified the role has had all output up to this number, and none beyond */
@@ -62,14 +64,34 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         }
     }
 
+    /** Only on the links on which the session's password has been shown. */
+    public void sendPrivately(int sessionId, long number, DirectBuffer message, int offset, int length) {
+        for (int index = 0; index < all.size(); index++) {
+            if (all.get(index).passwordsShown.containsKey(sessionId)) {
+                all.get(index).send(sessionId, number, message, offset, length);
+            }
+        }
+    }
+
+    /** Each link must show it again. */
+    public void forgetPassword(int sessionId) {
+        all.forEach(outlet -> outlet.passwordsShown.remove(sessionId));
+    }
+
     private static void send(List<Outlet> to, int key, long number, DirectBuffer message, int offset, int length) {
         for (int index = 0; index < to.size(); index++) {
             to.get(index).send(key, number, message, offset, length);
         }
     }
 
+    /** Has each {@link #poll} begin with this, which is given the time. */
+    public void beginCyclesWith(LongConsumer task) {
+        firstInCycle = task;
+    }
+
     /** For after each cycle's output: takes up questions, and makes one write to each front end. */
     public int poll(long nowNanos) {
+        firstInCycle.accept(nowNanos);
         int work = 0;
         for (Runnable task; (task = posted.poll()) != null; work++) {
             task.run();

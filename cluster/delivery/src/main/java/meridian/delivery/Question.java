@@ -60,7 +60,25 @@ public final class Question {
         outlet.answer(this, answer, offset, length);
     }
 
-    void hangUp() {
+    /** The asker has shown this session's password on this link. */
+    public void notePasswordShown(int sessionId, long passwordMark) {
+        outlet.passwordsShown.put(sessionId, (Long) passwordMark);
+    }
+
+    public boolean followsPassword(int sessionId, long passwordMark) {
+        return Long.valueOf(passwordMark).equals(outlet.passwordsShown.get(sessionId));
+    }
+
+    /** For a role that has links {@linkplain Outlets#forgetPassword forget} a password when it changes. */
+    public boolean followsPassword(int sessionId) {
+        return outlet.passwordsShown.containsKey(sessionId);
+    }
+
+    public boolean sharesLinkWith(Question other) {
+        return outlet == other.outlet;
+    }
+
+    public void hangUp() {
         outlet.close();
     }
 

@@ -11,6 +11,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
 
@@ -57,6 +58,10 @@ public final class ReplicaPair {
     private final DeliveryStatus status;
     private final Source[] sources;
     private final FirstCopies firstCopies = new FirstCopies();
+
+    /** Null unless the role's streams need passwords. */
+    private final PrivateCopies privateCopies;
+
     private final OpenQuestions questions = new OpenQuestions();
 
     private volatile List<String> served = List.of();
@@ -82,6 +87,7 @@ public final class ReplicaPair {
         this.listener = listener;
         this.status = status;
         clock = node.clock();
+        privateCopies = role == NodeRole.DROPCOPY ? new PrivateCopies() : null;
         replicas = node.cluster().nodes(role);
         if (replicas.isEmpty()) {
             throw new IllegalArgumentException(node.config().name() + " needs a replica with the role " + role.label());
@@ -122,6 +128,15 @@ public final class ReplicaPair {
      */
     public void ask(int topic, DirectBuffer body, Asker asker) {
         questions.ask(foremost(), position, topic, body, asker, clock.nanoTime());
+    }
+
+    /**
+     * Puts the question to both replicas, and to each that takes the place of one, for as long as it is wanted. The asker hears
+     * every answer. This is how a stream that needs a password is had. Its messages may then come late, twice or not at all, but
+     * none is missing that is later than what each link's answer reflects.
+     */
+    public void askEach(int topic, DirectBuffer body, Asker asker) {
+        questions.askEach(sources, position, topic, body, asker);
     }
 
     public void replay(Replay wanted, Replay.Reader reader) {
@@ -200,7 +215,14 @@ public final class ReplicaPair {
         for (int at = Frame.BODY, next; at < batch.length(); at = next) {
             next = Messages.next(messages, at);
             long sequence = Envelope.sequence(messages, at + Messages.HEADER_BYTES);
-            if (sequence > before) {
+            if (privateCopies != null && Messages.key(messages, at) != Channel.ACCESS_KEY) {
+                PrivateCopies.Copy copy = privateCopies.take(messages, at, next);
+                if (copy == PrivateCopies.Copy.FIRST) {
+                    Messages.deliver(messages, at, listener);
+                } else if (copy == PrivateCopies.Copy.DIFFERENT) {
+                    status.onDifference(sequence, source.replica.name());
+                }
+            } else if (sequence > before) {
                 source.copies.add(sequence, messages, at, next);
                 Messages.deliver(messages, at, listener);
             } else if (!source.copies.matches(sequence, messages, at, next)) {

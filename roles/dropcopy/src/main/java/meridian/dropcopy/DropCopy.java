@@ -1,5 +1,7 @@
 package meridian.dropcopy;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -10,7 +12,9 @@ import meridian.delivery.Outlets;
 import meridian.delivery.topics.Notations;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.fix.ExecutionReport.Notation;
+import meridian.protocol.sbe.AccessChangingDecoder;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.RoleFactory;
@@ -18,9 +22,10 @@ import meridian.replica.serve.FrontEnds;
 import meridian.replica.serve.PacedLooks;
 import org.agrona.DirectBuffer;
 
-/** The drop copy role: supplies the clearing front ends with every firm's fills. See docs/drop-copy.md. */
+/** The drop copy role: supplies each clearing front end with the fills of the firms whose passwords it shows. See docs/drop-copy.md. */
 public final class DropCopy implements RoleFactory {
     private static final int LISTING_MICROS = 100;
+    private static final int CHANGING_SESSION = Envelope.HEADER_BYTES + AccessChangingDecoder.sessionIdEncodingOffset();
 
     @Override
     public Set<Channel> channels() {
@@ -35,6 +40,7 @@ public final class DropCopy implements RoleFactory {
                 NodeRole.DROPCOPY,
                 Channel.CLEARING,
                 question -> looks.add(question, LISTING_MICROS, DropCopy::notations, Notations::encode));
+        frontEnds.keepReplaysToPasswords();
         return new Publisher(frontEnds.outlets(), looks);
     }
 
@@ -58,7 +64,12 @@ public final class DropCopy implements RoleFactory {
         @Override
         public void onOutput(
                 Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
-            outlets.sendToAll(sessionId, number, message, offset, length);
+            if (sessionId == Channel.ACCESS_KEY) {
+                outlets.forgetPassword(message.getInt(offset + CHANGING_SESSION, LITTLE_ENDIAN));
+                outlets.sendToAll(sessionId, number, message, offset, length);
+            } else {
+                outlets.sendPrivately(sessionId, number, message, offset, length);
+            }
         }
 
         @Override

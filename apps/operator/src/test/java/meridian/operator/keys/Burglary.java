@@ -100,7 +100,9 @@ abstract class Burglary {
                     Long.MAX_VALUE,
                     () -> notes[0] < 2,
                     (sequence, time, kind, writer, payload, offset, length) -> {
-                        if (kind == RecordKind.SERVICE && writer == own && Envelope.templateId(payload, offset) == NodeActionEncoder.TEMPLATE_ID) {
+                        if (kind == RecordKind.SERVICE
+                                && writer == own
+                                && Envelope.templateId(payload, offset) == NodeActionEncoder.TEMPLATE_ID) {
                             notes[0]++;
                         } else if (notes[0] == 1) {
                             records.add(kind + " " + writer);
@@ -181,6 +183,11 @@ abstract class Burglary {
     }
 
     static void send(Thief thief, int kind, long first, long leastSequence, int topic, DirectBuffer body) {
+        DirectBuffer frame = frame(kind, first, leastSequence, topic, body);
+        thief.send(frame, frame.capacity());
+    }
+
+    static DirectBuffer frame(int kind, long first, long leastSequence, int topic, DirectBuffer body) {
         UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME_BODY + body.capacity()]);
         frame.putInt(4, kind);
         frame.putLong(8, first);
@@ -190,6 +197,6 @@ abstract class Burglary {
         CRC32C crc = new CRC32C();
         crc.update(frame.byteArray(), 4, frame.capacity() - 4);
         frame.putInt(0, (int) crc.getValue());
-        thief.send(frame, frame.capacity());
+        return frame;
     }
 }

@@ -3,6 +3,7 @@ package meridian.operator.keys;
 import static meridian.operator.keys.KeyedVenue.STOLEN;
 import static meridian.operator.keys.KeyedVenue.await;
 import static meridian.operator.venue.ExampleVenue.ALICE;
+import static meridian.operator.venue.ExampleVenue.BOB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import meridian.client.OperatorClient;
 import meridian.client.Order;
 import meridian.client.Response;
@@ -44,7 +46,12 @@ class KeyChangeTest {
 
     @Test
     void tradingGoesOnWhileANodesKeysAreRevokedAndTheAuthoritiesAreReplaced() throws Exception {
-        try (KeyedVenue venue = new KeyedVenue(directory)) {
+        List<Response> heard = new CopyOnWriteArrayList<>();
+        // This trader trusts only the old authority, so from the second step on it could not connect again.
+        try (KeyedVenue venue = new KeyedVenue(directory, 1);
+                TraderClient bob = venue.as(BOB).trader(heard::add)) {
+            List<CompletableFuture<Response.OrderAccepted>> orders = new ArrayList<>();
+            Runnable order = () -> orders.add(bob.place(Order.limit(1, Side.Buy, 59_000_00, 100_000)));
             var input = venue.config("sequencer-1").serviceAddress();
             try (Thief thief = new Thief(venue.config, STOLEN, input)) {
                 assertThat(thief.nextFrame()).isNotNull();
@@ -52,7 +59,7 @@ class KeyChangeTest {
                 Authority.loadOrCreate(venue.keys.nodeAuthority(), "", Instant.now())
                         .issue(venue.keys.node(STOLEN), STOLEN, "127.0.0.1");
                 KeyMaker.revoke(venue.config, STOLEN);
-                assertThat(thief.isHungUpOn()).isTrue();
+                assertThat(thief.isHungUpOnDuring(order)).isTrue();
             }
             assertThat(KeyMaker.makeMissing(venue.config, List.of())).isOne();
 
@@ -60,14 +67,23 @@ class KeyChangeTest {
                 assertThat(ofTheOldAuthority.nextFrame()).isNotNull();
                 AdminClient oldOperator = new AdminClient(venue.config.keys());
 
-                step(venue, () -> KeyMaker.addAuthorities(venue.config));
+                step(venue, order, () -> KeyMaker.addAuthorities(venue.config));
                 assertThatThrownBy(() -> KeyMaker.retireOldAuthorities(venue.config))
                         .isInstanceOf(OperatorException.class);
-                step(venue, () -> KeyMaker.makeMissing(venue.config, List.of()));
-                step(venue, () -> KeyMaker.retireOldAuthorities(venue.config));
+                step(venue, order, () -> KeyMaker.makeMissing(venue.config, List.of()));
+                step(venue, order, () -> KeyMaker.retireOldAuthorities(venue.config));
 
-                assertThat(ofTheOldAuthority.isHungUpOn()).isTrue();
+                assertThat(ofTheOldAuthority.isHungUpOnDuring(order)).isTrue();
                 trade(venue);
+                order.run();
+                assertThat(orders.stream()
+                                .map(each -> Venue.outcome(each).sequence())
+                                .toList())
+                        .isSorted()
+                        .doesNotHaveDuplicates();
+                assertThat(heard)
+                        .filteredOn(Response.LoggedIn.class::isInstance)
+                        .hasSize(1);
                 assertThatThrownBy(() -> oldOperator.action(venue.config("frontend-1"), "drain", Map.of()))
                         .isInstanceOf(IOException.class);
             }
@@ -79,7 +95,7 @@ class KeyChangeTest {
     @Test
     void aSessionsRequestsAreCarriedOutOnceAndInOrderWhileTheAuthoritiesAreReplaced() throws Exception {
         try (KeyedVenue venue = new KeyedVenue(directory)) {
-            step(venue, () -> KeyMaker.addAuthorities(venue.config));
+            step(venue, () -> {}, () -> KeyMaker.addAuthorities(venue.config));
             List<CompletableFuture<Response.Done>> requests = new ArrayList<>();
             try (OperatorClient operator = venue.as(1).operator();
                     Thief ofTheOldAuthority = new Thief(
@@ -108,10 +124,14 @@ class KeyChangeTest {
         }
     }
 
-    private static void step(KeyedVenue venue, Runnable change) {
+    /** New connections trade too, before and after the nodes take the step. */
+    private static void step(KeyedVenue venue, Runnable order, Runnable change) {
         change.run();
         trade(venue);
-        venue.nodes().forEach(LiveNode::readKeysAgain);
+        for (LiveNode node : venue.nodes()) {
+            order.run();
+            node.readKeysAgain();
+        }
         trade(venue);
     }
 

@@ -40,12 +40,18 @@ final class KeyedVenue implements AutoCloseable {
     private final Map<String, LiveNode> nodes = new LinkedHashMap<>();
 
     KeyedVenue(Path directory) throws IOException {
+        this(directory, 0);
+    }
+
+    /** With one replica for orders, a front end that dials it again can miss output, and then sends its clients away. */
+    KeyedVenue(Path directory, int spareGateways) throws IOException {
         String password = Credential.newPassword();
         config = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 1)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.MARKETDATA, NodeRole.DROPCOPY), 1)
                 .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 1)
+                .nodes(NodeRole.GATEWAY, spareGateways)
                 .nodes("frontend", FRONT_END, 1)
                 .nodes("stolen", FRONT_END, 1)
                 .set(Setting.GATEWAY_DESKS, 1)

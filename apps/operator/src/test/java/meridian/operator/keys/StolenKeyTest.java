@@ -1,7 +1,5 @@
 package meridian.operator.keys;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static meridian.operator.keys.KeyedVenue.STOLEN;
 import static meridian.operator.venue.ExampleVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +26,8 @@ import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What somebody can do who has taken over a front end, and has been shown no password, or one trader's. */
 class StolenKeyTest extends Burglary {

@@ -6,18 +6,26 @@ import static meridian.operator.venue.ExampleVenue.BOB;
 import static meridian.operator.venue.ExampleVenue.CLEARING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import meridian.client.OperatorClient;
+import meridian.client.Order;
+import meridian.client.TraderClient;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
+import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.Channel;
 import meridian.protocol.Credential;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.Side;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -111,9 +119,6 @@ class StolenTicketTest extends Burglary {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S5: a clearing front end needs no password for a firm's reports",
-            withExceptions = AssertionError.class)
     void aClearingFrontEndReadsOnlyTheFirmsThatLoggedOnThroughIt() {
         int own = venue.config(STOLEN).id();
         DirectBuffer reserve = message(
@@ -129,7 +134,6 @@ class StolenTicketTest extends Burglary {
     }
 
     @Test
-    @ExpectedToFail(value = "S5: a replica answers every guess of a front end", withExceptions = AssertionError.class)
     void aReplicaDoesNotAnswerGuessesWithoutEnd() {
         int guesses = 2_000;
         try (Thief thief = greet(STOLEN, venue.config("matching-1").serviceAddress(NodeRole.GATEWAY))) {
@@ -137,6 +141,79 @@ class StolenTicketTest extends Burglary {
                 send(thief, QUESTION, id, Question.LOGIN, new LoginClaim(BOB, "guess" + id).encode());
             }
             assertThat(awaitAnswer(thief, guesses)).isNull();
+        }
+    }
+
+    @Test
+    void aFirmsReportsGoOnlyOnALinkThatHasShownItsPresentPassword() {
+        int firm = 530;
+        int account = 531;
+        venue.passwords.put(account, "trader");
+        try (OperatorClient operator = venue.as(OPERATOR).operator()) {
+            Venue.outcome(operator.openSession(firm, SessionKind.Clearing, 0, false, 0, 1, Credential.of("old")));
+            Venue.outcome(operator.openAccount(account, firm, 10, 0));
+            Venue.outcome(
+                    operator.openSession(account, SessionKind.Trader, account, false, 0, 1, Credential.of("trader")));
+            Venue.outcome(operator.deposit(account, 1, 100_000_000_000L, account));
+        }
+        try (Thief thief = greet(STOLEN, venue.config("matching-1").serviceAddress(NodeRole.DROPCOPY))) {
+            assertThat(hearsOfAFill(thief, account, firm, "guess")).containsExactly(false, false);
+            assertThat(hearsOfAFill(thief, account, firm, "old")).containsExactly(true, true);
+            venue.as(OPERATOR).request(operator -> operator.changeCredential(firm, Credential.of("new")));
+            assertThat(hearsOfAFill(thief, account, firm, "old")).containsExactly(false, false);
+        }
+    }
+
+    /** Tries the password, has the account trade, and returns whether the firm's stream then comes live, and in a replay. */
+    private static List<Boolean> hearsOfAFill(Thief thief, int account, int firm, String password) {
+        long before = venue.as(OPERATOR).request(operator -> operator.blockAccount(BOB, false));
+        send(thief, QUESTION, 1, before, Question.LOGIN, new LoginClaim(firm, password).encode());
+        awaitAnswer(thief, 1);
+        try (TraderClient seller = venue.as(BOB).trader(response -> {});
+                TraderClient buyer = venue.as(account).trader(response -> {})) {
+            Venue.outcome(seller.place(Order.limit(1, Side.Sell, 60_000_00, 100_000)));
+            long after = Venue.outcome(buyer.place(Order.limit(1, Side.Buy, 60_000_00, 100_000)))
+                    .sequence();
+            send(thief, QUESTION, 2, after, Question.REPLAY, replay(firm, 1));
+        }
+        boolean live = false;
+        DirectBuffer frame;
+        while ((frame = thief.nextFrame()).getInt(4) != ANSWER) {
+            for (int at = FRAME_BODY; at < frame.capacity(); at += 16 + frame.getInt(at)) {
+                live |= frame.getInt(at + 4) != Channel.ACCESS_KEY;
+            }
+        }
+        return List.of(live, frame.capacity() > FRAME_BODY + Long.BYTES);
+    }
+
+    /** The other links of a key wait in the same line. Only the least time is checked, which a slow machine cannot spoil. */
+    @Test
+    void moreLinksBringNoMoreGuesses() {
+        List<Thief> links = Stream.generate(
+                        () -> greet(STOLEN, venue.config("risk-1").serviceAddress(NodeRole.RISK)))
+                .limit(4)
+                .toList();
+        long startNanos = System.nanoTime();
+        for (int id = 1; id <= 40; id++) {
+            for (Thief link : links) {
+                send(link, QUESTION, id, Question.LOGIN, new LoginClaim(ALICE, "guess" + id).encode());
+            }
+        }
+        links.forEach(link -> assertThat(awaitAnswer(link, 40)).isNotNull());
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+        links.forEach(Thief::close);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S23: a copy of a running front end's key hears that front end's responses",
+            withExceptions = AssertionError.class)
+    void aCopyOfAKeyReadsNoResponsesOfSessionsThatLoggedInAtTheOriginal() {
+        long after = venue.as(OPERATOR).request(operator -> operator.blockAccount(BOB, false));
+        try (Thief thief = greet("frontend-1", venue.config("matching-1").serviceAddress(NodeRole.GATEWAY))) {
+            send(thief, QUESTION, 1, after, Question.REPLAY, replay(OPERATOR, 1));
+            assertThat(awaitAnswer(thief, 1).capacity()).isEqualTo(FRAME_BODY + Long.BYTES);
         }
     }
 

@@ -10,17 +10,20 @@ import org.agrona.concurrent.UnsafeBuffer;
  * packets for the client, or nothing if the login no longer holds.
  *
  * @param accountId as in an {@code AccountQuery}; 0 for the others
+ * @param ofOperator the front end's word, which decides only where the query waits
  */
-public record Query(int templateId, long queryId, int accountId, LoginClaim claim) {
+public record Query(int templateId, long queryId, int accountId, boolean ofOperator, LoginClaim claim) {
     public static final int TOPIC = Question.FIRST_OWN_TOPIC;
 
     private static final int ACCOUNT_ID = 4;
     private static final int QUERY_ID = 8;
-    private static final int CLAIM = 16;
+    private static final int OF_OPERATOR = 16;
+    private static final int CLAIM = 20;
 
     public static Query decode(DirectBuffer body) {
         LoginClaim claim = LoginClaim.decode(new UnsafeBuffer(body, CLAIM, body.capacity() - CLAIM));
-        return new Query(body.getInt(0), body.getLong(QUERY_ID), body.getInt(ACCOUNT_ID), claim);
+        return new Query(
+                body.getInt(0), body.getLong(QUERY_ID), body.getInt(ACCOUNT_ID), body.getInt(OF_OPERATOR) != 0, claim);
     }
 
     public DirectBuffer encode() {
@@ -29,6 +32,7 @@ public record Query(int templateId, long queryId, int accountId, LoginClaim clai
         body.putInt(0, templateId);
         body.putInt(ACCOUNT_ID, accountId);
         body.putLong(QUERY_ID, queryId);
+        body.putInt(OF_OPERATOR, ofOperator ? 1 : 0);
         body.putBytes(CLAIM, login, 0, login.capacity());
         return body;
     }

@@ -33,6 +33,7 @@ public final class FrontEnds {
     private final Consumer<Question> ownTopics;
     private final Outlets outlets;
     private final PasswordChecks passwords;
+    private final GuessLines guesses = new GuessLines();
     private final UnsafeBuffer verdictBytes = new UnsafeBuffer(new byte[LoginVerdict.BYTES]);
 
     private BiPredicate<Question, Integer> mayRead = (question, key) -> true;
@@ -51,6 +52,7 @@ public final class FrontEnds {
                 replica::venueNanos,
                 this::onQuestion);
         passwords = new PasswordChecks(task -> replica.node().background().execute(task), outlets::post);
+        outlets.beginCyclesWith(guesses::poll);
     }
 
     /** For the role to send its output to, to poll after each cycle's, and to close. */
@@ -63,12 +65,18 @@ public final class FrontEnds {
         mayRead = (question, key) -> question.mayComeFrom(nodeOfKey.applyAsInt(key));
     }
 
+    /** For a role whose streams are each for those who have shown that session's password. */
+    public void keepReplaysToPasswords() {
+        mayRead = Question::followsPassword;
+    }
+
     /** The password is not hashed on the core's thread, so a stranger's guess costs the core one lookup. */
     public void check(Question question, LoginClaim claim, Consumer<LoginVerdict> then) {
+        Channel counted = channel == Channel.CLEARING ? channel : Channel.RESPONSE;
         replica.ask(
                 core -> {
                     SessionView session = core.session(claim.sessionId());
-                    return new Found(session, session == null ? 0 : core.lastNumber(Channel.RESPONSE, session.id()));
+                    return new Found(session, session == null ? 0 : core.lastNumber(counted, session.id()));
                 },
                 found -> {
                     Result password = compare(question, claim, found.session(), () -> check(question, claim, then));
@@ -80,9 +88,21 @@ public final class FrontEnds {
 
     /** @param session null if there is none; after {@code LATER} it may have changed, so it must be read again */
     public Result compare(Question question, LoginClaim claim, SessionView session, Runnable askAgain) {
-        return session == null
-                ? Result.WRONG
-                : passwords.check(session.credential(), claim.password(), question::isWanted, askAgain);
+        if (session == null) {
+            return Result.WRONG;
+        }
+        // Who has shown the password has nothing left to guess, so strangers' guesses do not hold up its later checks.
+        long mark = PasswordMark.of(session.credential());
+        if (!question.followsPassword(session.id(), mark) && !guesses.takeTurn(question, session.id(), askAgain)) {
+            return Result.LATER;
+        }
+        Result result = passwords.check(session.credential(), claim.password(), question::isWanted, askAgain);
+        if (result == Result.WRONG) {
+            guesses.onWrongPassword(question, session.id());
+        } else if (result == Result.RIGHT && !session.disabled()) {
+            question.notePasswordShown(session.id(), mark);
+        }
+        return result;
     }
 
     private LoginVerdict judge(int frontEndId, boolean authentic, Found found) {
@@ -96,10 +116,10 @@ public final class FrontEnds {
                 access,
                 replica.current(),
                 session.kind(),
-                session.accountId(),
+                authentic ? session.accountId() : 0,
                 session.epoch(),
                 session.loggedIn() ? session.gatewayId() : 0,
-                found.lastResponse(),
+                authentic ? found.lastResponse() : 0,
                 access == Access.ADMITTED
                         ? replica.node().tickets().issue(frontEndId, session.id(), session.epoch(), mark)
                         : LoginTickets.NONE,

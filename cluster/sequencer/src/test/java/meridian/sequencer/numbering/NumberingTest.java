@@ -135,7 +135,8 @@ class NumberingTest {
 
         assertThat(apply(false, 0, batch(copy, 1, request(1, 1), leave), batch(5L << 54, 1, request(1, 1), leave)))
                 .isEmpty();
-        assertThat(apply(false, 0, batch(desk, 2, request(1, 1), leave))).containsExactly("2 REQUEST 7 #1", "3 LOGOUT 7");
+        assertThat(apply(false, 0, batch(desk, 2, request(1, 1), leave)))
+                .containsExactly("2 REQUEST 7 #1", "3 LOGOUT 7");
     }
 
     @Test

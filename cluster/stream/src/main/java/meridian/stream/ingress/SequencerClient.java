@@ -1,7 +1,7 @@
 package meridian.stream.ingress;
 
-import java.security.SecureRandom;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import meridian.platform.Clock;
 import meridian.platform.LoginTickets;

@@ -56,11 +56,20 @@ final class Firm {
         stream = new SharedStream(sessionId, Firm::copy);
     }
 
+    /** A replica sends only from when it is shown the password, so a message may follow a hole, or come late to fill one. */
     void onOutput(long number, DirectBuffer message, int offset, int length) {
-        stream.append(number, message, offset, length);
+        if (number > stream.lastNumber()) {
+            stream.skipThrough(number - 1);
+            stream.append(number, message, offset, length);
+        }
         for (int index = 0; index < connections.size(); index++) {
             connections.get(index).onLive(number, message, offset);
         }
+    }
+
+    /** A replica that has just been shown the password sends what follows this number. */
+    void onSuppliedAfter(long number) {
+        stream.skipThrough(number);
     }
 
     boolean mayReserve(long nowNanos) {

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import meridian.delivery.Asker;
 import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
 import meridian.frontend.common.ClientConnection;
 import meridian.platform.net.Link;
 import meridian.protocol.fix.Fix;
@@ -39,6 +41,7 @@ final class FixSession extends ClientConnection {
     private Logon logon;
     private Firm firm;
     private ReportStream reports;
+    private Asker showing;
     private long lastReceived;
     private boolean tested;
     private boolean heardSinceLogon;
@@ -219,7 +222,35 @@ final class FixSession extends ClientConnection {
             refuse(NOT_REACHED);
         } else {
             reports = new ReportStream(this, clearing, firm, logon, Math.max(0, noted));
+            showPassword();
         }
+    }
+
+    @Override
+    protected void onAccessConfirmed() {
+        if (reports != null) {
+            showPassword();
+        }
+    }
+
+    /** A replica sends a firm's messages only on a link that has shown its password, and forgets that when access may change. */
+    private void showPassword() {
+        showing = new Asker() {
+            @Override
+            public void onAnswer(DirectBuffer answer, int offset, int length) {
+                LoginVerdict verdict = LoginVerdict.decode(answer, offset);
+                if (verdict.admits() && isWanted()) {
+                    firm.onSuppliedAfter(verdict.lastResponse());
+                    serveSoon();
+                }
+            }
+
+            @Override
+            public boolean isWanted() {
+                return showing == this && isOpen();
+            }
+        };
+        clearing.replicas().askEach(Question.LOGIN, claim().encode(), showing);
     }
 
     private void onSessionMessage(FixMessage message) {

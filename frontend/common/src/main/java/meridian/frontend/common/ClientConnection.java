@@ -10,6 +10,7 @@ import meridian.platform.Allowance;
 import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.platform.net.Newcomers;
+import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
 
@@ -86,6 +87,9 @@ public abstract class ClientConnection {
             sendAway();
         }
     }
+
+    /** The login has been checked again, and still holds. */
+    protected void onAccessConfirmed() {}
 
     /** In place of {@link #serve}, while a login is being checked. */
     protected void awaitVerdict(long nowNanos) {}
@@ -209,6 +213,11 @@ public abstract class ClientConnection {
         return ClientPort.owner(login.claim.sessionId(), login.verdict());
     }
 
+    /** Once it has logged in. */
+    protected final boolean isOperator() {
+        return login.verdict().kind() == SessionKind.Operator;
+    }
+
     protected final void onAccessLost() {
         drop(Notice.Code.TRY_AGAIN, "the password has been changed, or the session disabled");
     }
@@ -297,6 +306,9 @@ public abstract class ClientConnection {
     }
 
     final void end() {
+        if (login != null) {
+            login.endFirstCheck();
+        }
         leavePlace();
         onClosed();
     }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.delivery.DeliveryStatus;
+import meridian.delivery.Guesses;
 import meridian.delivery.LoginVerdict;
 import meridian.platform.Admin;
 import meridian.platform.Node;

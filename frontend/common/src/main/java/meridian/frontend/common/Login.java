@@ -2,6 +2,7 @@ package meridian.frontend.common;
 
 import java.util.regex.Pattern;
 import meridian.delivery.Asker;
+import meridian.delivery.Guesses;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
@@ -26,6 +27,9 @@ final class Login {
     private final Guesses.Attempt attempt;
     private State state = State.HELD;
     private Check check;
+
+    /** Whether it has one of its session's places for checks. */
+    private boolean checking;
 
     /** The first verdict. Null until then. */
     private LoginVerdict verdict;
@@ -55,12 +59,22 @@ final class Login {
 
     /** Returns whether it put a question. */
     boolean takeTurn() {
-        if (!connection.link.isOpen() || mustWait()) {
+        checking = connection.link.isOpen()
+                && !mustWait()
+                && frontEnd.port.guesses.beginCheck(attempt, frontEnd.clock().nanoTime());
+        if (checking) {
+            ask();
+        } else {
             state = State.HELD;
-            return false;
         }
-        ask();
-        return true;
+        return checking;
+    }
+
+    void endFirstCheck() {
+        if (checking) {
+            checking = false;
+            frontEnd.port.guesses.endCheck(attempt);
+        }
     }
 
     /** An answer that is on its way may be from before the change, so it no longer counts. */
@@ -71,7 +85,7 @@ final class Login {
     }
 
     private boolean mustWait() {
-        return frontEnd.port.guesses.mustWait(attempt, frontEnd.clock().nanoTime());
+        return frontEnd.port.guesses.waitNanos(attempt, frontEnd.clock().nanoTime()) > 0;
     }
 
     private void ask() {
@@ -81,9 +95,11 @@ final class Login {
     }
 
     private void decide(LoginVerdict answer) {
+        endFirstCheck();
         if (verdict != null) {
             if (answer.admits()) {
                 state = State.DECIDED;
+                connection.onAccessConfirmed();
                 connection.serveSoon();
             } else {
                 connection.onAccessLost();

@@ -48,6 +48,15 @@ public final class SharedStream {
         lastNumber = Math.max(lastNumber, number);
     }
 
+    /** For a stream that can have holes. What lies before one is let go, and can be had from a replica. */
+    public void skipThrough(long number) {
+        if (number > lastNumber) {
+            older = older.recycle();
+            newer = newer.recycle();
+            lastNumber = number;
+        }
+    }
+
     /** Negative if it is not known. */
     public long lastNumber() {
         return lastNumber;

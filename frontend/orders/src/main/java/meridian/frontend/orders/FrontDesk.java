@@ -79,7 +79,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         intake = new Intake(node, ingress, timer);
         replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
         sessions = new Sessions(
-                replicas, intake, new Logins(node, address, replicas, intake, this::justWoke, this::isFull));
+                replicas, intake, new Logins(reception, address, replicas, intake, this::justWoke, this::isFull));
         health = new Health(replicas, intake, nowNanos);
         others = new OtherFrontEnds(node, network);
         steppedNanos = nowNanos;

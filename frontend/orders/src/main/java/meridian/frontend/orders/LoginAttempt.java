@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import meridian.delivery.Asker;
+import meridian.delivery.Guesses;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
@@ -44,6 +45,10 @@ record LoginAttempt(Connection connection, LoginRequest request, int sessionId, 
 
     void tryAgain(String reason) {
         connection.close(Code.TRY_AGAIN, 0, reason);
+    }
+
+    Guesses.Attempt guess() {
+        return new Guesses.Attempt(source(), sessionId);
     }
 
     Object source() {

@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import meridian.delivery.Guesses;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Replay;
 import meridian.delivery.ReplicaPair;
@@ -21,7 +24,7 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /** Takes a Login Request through the password check, and into the sequence. */
 final class Logins {
-    /** A wrong password, and whatever follows it from that host for that session, waits this long for its verdict. */
+    /** A wrong password waits this long for its verdict. */
     private static final long PENALTY_NANOS = MILLISECONDS.toNanos(500);
 
     private static final int PENALIZED_PER_HOST = 512;
@@ -38,6 +41,7 @@ final class Logins {
     private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(30);
 
     private static final long RECHECK_NANOS = MILLISECONDS.toNanos(5);
+    private static final long CROWDED_NANOS = MILLISECONDS.toNanos(20);
     private static final long SEARCH_NANOS = MILLISECONDS.toNanos(100);
 
     /** A session that logs in often gets so many logins in each period. Only who has its password can bring that about. */
@@ -47,15 +51,25 @@ final class Logins {
 
     private record Delayed(LoginAttempt attempt, long untilNanos) {}
 
+    /** @param isFinal whether its verdict will be acted on, whatever others have failed meanwhile */
+    private record Held(LoginAttempt attempt, long untilNanos, boolean isFinal) {}
+
+    /** Of those that wait out one penalty, the oldest goes first. */
+    private static final Comparator<Held> DUE_FIRST = (one, other) -> Long.signum(
+            one.untilNanos() != other.untilNanos()
+                    ? one.untilNanos() - other.untilNanos()
+                    : one.attempt().receivedNanos() - other.attempt().receivedNanos());
+
     private final Clock clock;
     private final ReplicaPair replicas;
     private final SequencedLogins sequenced;
     private final BooleanSupplier justWoke;
     private final BooleanSupplier full;
-    private final LoginThrottle throttle = new LoginThrottle();
+    private final Guesses guesses;
+    private final HomeAddresses homes;
     private final Queue<LoginAttempt> waiting = new ArrayDeque<>();
     private final Queue<Delayed> early = new ArrayDeque<>();
-    private final Queue<Delayed> penalized = new ArrayDeque<>();
+    private final Queue<Held> penalized = new PriorityQueue<>(DUE_FIRST);
     private final Queue<Search> searches = new ArrayDeque<>();
     private final Map<Object, Integer> penalizedByHost = new HashMap<>();
     private final Int2IntCounterMap rationed = new Int2IntCounterMap(0);
@@ -65,13 +79,16 @@ final class Logins {
 
     /** @param justWoke whether this thread has been away for so long that clients may have given up on it */
     Logins(
-            Node node,
+            Reception reception,
             int deskAddress,
             ReplicaPair replicas,
             Intake intake,
             BooleanSupplier justWoke,
             BooleanSupplier full) {
+        Node node = reception.node();
         clock = node.clock();
+        guesses = reception.guesses();
+        homes = reception.homes();
         this.replicas = replicas;
         this.justWoke = justWoke;
         this.full = full;
@@ -91,10 +108,10 @@ final class Logins {
         String session = attempt.request().session();
         if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME)) {
             attempt.connection().close(Code.PROTOCOL_ERROR, 0, "the only session is " + OrderEntry.SESSION_NAME);
-        } else if (throttle.mayTry(attempt, attempt.receivedNanos())) {
+        } else if (guesses.waitNanos(attempt.guess(), clock.nanoTime()) == 0) {
             waiting.add(attempt);
         } else {
-            penalize(attempt, attempt.receivedNanos());
+            holdForAnothersFailure(attempt);
         }
     }
 
@@ -115,10 +132,11 @@ final class Logins {
             check(waiting.remove(), false);
         }
         for (; !penalized.isEmpty() && nowNanos - penalized.element().untilNanos() >= 0; work++) {
-            LoginAttempt attempt = penalized.remove().attempt();
+            Held held = penalized.remove();
+            LoginAttempt attempt = held.attempt();
             penalizedByHost.compute(attempt.source(), (host, count) -> count == 1 ? null : count - 1);
             if (health.works()) {
-                check(attempt, true);
+                check(attempt, held.isFinal());
             } else {
                 attempt.tryAgain("the venue is unavailable");
             }
@@ -129,11 +147,22 @@ final class Logins {
     private void check(LoginAttempt attempt, boolean isFinal) {
         if (isStale(attempt)) {
             attempt.tryAgain("the venue is unavailable");
-        } else if (!attempt.connection().isClosed()) {
+        } else if (attempt.connection().isClosed()) {
+            return;
+        } else if (!isFinal && guesses.waitNanos(attempt.guess(), clock.nanoTime()) > 0) {
+            holdForAnothersFailure(attempt);
+        } else if (!guesses.beginCheck(attempt.guess(), clock.nanoTime())) {
+            hold(attempt, clock.nanoTime() + CROWDED_NANOS, isFinal);
+        } else {
             checks++;
             attempt.askStanding(replicas, () -> true, standing -> {
                 checks--;
-                if (standing.verdict().admits()) {
+                guesses.endCheck(attempt.guess());
+                boolean admits = standing.verdict().admits();
+                if (!isFinal && !guesses.takeVerdict(attempt.guess(), admits, clock.nanoTime())) {
+                    holdForAnothersFailure(attempt);
+                } else if (admits) {
+                    homes.onAdmitted(attempt);
                     onAdmitted(attempt, standing);
                 } else {
                     onRefused(attempt, standing.verdict(), isFinal);
@@ -144,10 +173,14 @@ final class Logins {
 
     /** It is checked again after its penalty, since that replica may not have seen the session opened or enabled. */
     private void onRefused(LoginAttempt attempt, LoginVerdict verdict, boolean isFinal) {
-        throttle.onFailure(attempt, clock.nanoTime());
         if (!isFinal) {
-            penalize(attempt, clock.nanoTime());
-        } else if (!verdict.current()) {
+            hold(attempt, clock.nanoTime() + PENALTY_NANOS, true);
+            return;
+        }
+        if (homes.isFromHome(attempt)) {
+            guesses.onFailure(attempt.guess(), clock.nanoTime());
+        }
+        if (!verdict.current()) {
             // A client takes a refusal as final, so it must not come from a core that is older than the penalty.
             attempt.tryAgain("the venue is behind");
         } else if (verdict.access() == LoginVerdict.Access.DISABLED) {
@@ -233,14 +266,30 @@ final class Logins {
         }
     }
 
-    /** The right password is delayed like a wrong one, or the delay itself would be the answer. It is never refused. */
-    private void penalize(LoginAttempt attempt, long nowNanos) {
+    /**
+     * The right password is delayed like a wrong one, or the delay itself would be the answer. One login a second is judged, so
+     * a guesser can crowd out the others at his address. At the session's own address that would be its owner, so there every
+     * login is judged, and only delayed.
+     */
+    private void holdForAnothersFailure(LoginAttempt attempt) {
+        long nowNanos = clock.nanoTime();
+        long untilNanos = nowNanos + guesses.waitNanos(attempt.guess(), nowNanos);
+        if (homes.isFromHome(attempt)) {
+            hold(attempt, nowNanos + PENALTY_NANOS, true);
+        } else if (untilNanos + PENALTY_NANOS - attempt.receivedNanos() >= STALE_NANOS) {
+            attempt.tryAgain("too many logins have failed");
+        } else {
+            hold(attempt, untilNanos, false);
+        }
+    }
+
+    private void hold(LoginAttempt attempt, long untilNanos, boolean isFinal) {
         Object host = attempt.source();
         if (penalized.size() >= MOST_PENALIZED || penalizedByHost.getOrDefault(host, 0) >= PENALIZED_PER_HOST) {
             attempt.tryAgain("too many logins have failed");
         } else {
             penalizedByHost.merge(host, 1, Integer::sum);
-            penalized.add(new Delayed(attempt, nowNanos + PENALTY_NANOS));
+            penalized.add(new Held(attempt, untilNanos, isFinal));
         }
     }
 

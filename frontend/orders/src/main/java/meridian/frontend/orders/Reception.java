@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import meridian.delivery.DeliveryStatus;
+import meridian.delivery.Guesses;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -20,7 +21,7 @@ import meridian.protocol.DeskAddress;
 import meridian.stream.ingress.Ingress;
 
 /**
- * The little that a front end's desks have in common: its port, and one face for its operators. In all
+ * The little that a front end's desks have in common: its port, what is known of wrong passwords, and one face for its operators. In all
  * else two desks are as separate as two front ends, and a session moves between them in the same way.
  */
 final class Reception {
@@ -36,6 +37,8 @@ final class Reception {
     private final List<DeskStatus> statuses = new CopyOnWriteArrayList<>();
     private final List<OutcomeTimer> timers = new CopyOnWriteArrayList<>();
     private final DeliveryStatus delivery;
+    private final Guesses guesses = new Guesses();
+    private final HomeAddresses homes = new HomeAddresses();
 
     Reception(Node node, DeliveryStatus delivery) {
         this.delivery = delivery;
@@ -64,6 +67,14 @@ final class Reception {
 
     DeliveryStatus delivery() {
         return delivery;
+    }
+
+    Guesses guesses() {
+        return guesses;
+    }
+
+    HomeAddresses homes() {
+        return homes;
     }
 
     int deskCount() {

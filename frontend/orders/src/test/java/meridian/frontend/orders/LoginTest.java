@@ -118,7 +118,9 @@ class LoginTest {
     }
 
     @Test
-    void guessingIsSlowedDownAndLeavesNoTraceButTheOwnerStillGetsIn() {
+    void guessingFromTheOwnersAddressIsSlowedDownAndLeavesNoTraceButTheOwnerStillGetsIn() {
+        new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, PASSWORD, 0);
+        venue.runMillis(10);
         List<BareClient> guesses = new ArrayList<>();
         for (int guess = 0; guess < 100; guess++) {
             guesses.add(new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, "guess" + guess, 0));
@@ -134,16 +136,57 @@ class LoginTest {
         venue.runMillis(300);
         assertThat(guesses).allMatch(guess -> guess.rejection == 'A');
         assertThat(luckyGuess.accepted).isTrue();
-        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(2);
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(3);
+    }
+
+    @Test
+    void guessesMadeAtOnceAreAnsweredOneASecond() {
+        List<BareClient> guesses = IntStream.range(0, 100)
+                .mapToObj(guess -> new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, "guess" + guess, 0))
+                .toList();
+        venue.runMillis(900);
+
+        assertThat(guesses.stream().filter(guess -> guess.rejection == 'A').count())
+                .isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void theRightPasswordAmongManyGuessesIsNotGivenAwayAndItsOwnerGetsInElsewhere() {
+        List<BareClient> guesses = IntStream.range(0, 100)
+                .mapToObj(
+                        guess -> new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, guess == 5 ? PASSWORD : "guess", 0))
+                .toList();
+        venue.runMillis(2);
+        assertThat(loggedIn(venue, 1, ALICE, 0).accepted).isTrue();
+        venue.runMillis(3_000);
+
+        assertThat(guesses).allMatch(guess -> guess.closed && !guess.accepted);
+        assertThat(guesses).filteredOn(guess -> guess.rejection == 'A').hasSize(2);
+        assertThat(guesses.get(5).codes()).isEqualTo(guesses.get(6).codes());
+    }
+
+    @Test
+    void theRightPasswordAfterAMistakeWaitsOutTheSecond() {
+        BareClient mistake = new BareClient(venue, 1).logIn(ALICE, "mistake", 0);
+        venue.runMillis(520);
+        BareClient owner = loggedIn(venue, 1, ALICE, 0);
+        BareClient guess = new BareClient(venue, 1).logIn(ALICE, "guess", 0);
+        assertThat(mistake.rejection).isEqualTo('A');
+        assertThat(owner.accepted).isFalse();
+
+        venue.runMillis(500);
+        assertThat(owner.accepted).isTrue();
+        assertThat(guess.accepted).isFalse();
     }
 
     @Test
     @ExpectedToFail(
-            value = "F12: the port for orders delays guesses, but answers them all",
+            value = "F12: at a session's own address every guess is answered, so that its owner gets in",
             withExceptions = AssertionError.class)
-    void guessesMadeAtOnceAreAnsweredOneASecond() {
+    void guessesFromTheOwnersAddressAreAnsweredOneASecondToo() {
+        loggedIn(venue, 1, ALICE, 0);
         List<BareClient> guesses = IntStream.range(0, 100)
-                .mapToObj(guess -> new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, "guess" + guess, 0))
+                .mapToObj(guess -> new BareClient(venue, 1).logIn(ALICE, "guess" + guess, 0))
                 .toList();
         venue.runMillis(900);
 

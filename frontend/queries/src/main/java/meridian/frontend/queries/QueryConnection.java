@@ -56,7 +56,10 @@ final class QueryConnection extends SoupConnection implements Asker {
         if (!behind) {
             asking = true;
             checkedAtNanos = nowNanos;
-            replicas.ask(Query.TOPIC, new Query(templateId, query.queryId(), accountId, claim()).encode(), this);
+            replicas.ask(
+                    Query.TOPIC,
+                    new Query(templateId, query.queryId(), accountId, isOperator(), claim()).encode(),
+                    this);
         } else if (!waiting) {
             refuseAsBehind(query.queryId());
         }

@@ -32,18 +32,25 @@ public final class Queries {
     private final PacedLooks accounts;
     private final PacedLooks listings;
 
+    /** Commands ask for reference data first, and traders must not be able to hold up a halt. */
+    private final PacedLooks operators;
+
     public Queries(ReplicaContext replica) {
         accounts = new PacedLooks(replica);
         listings = new PacedLooks(replica);
+        operators = new PacedLooks(replica);
         frontEnds = new FrontEnds(replica, NodeRole.RISK, null, this::onQuestion);
     }
 
     public int poll(long nowNanos) {
-        return frontEnds.outlets().poll(nowNanos) + accounts.poll(nowNanos) + listings.poll(nowNanos);
+        return frontEnds.outlets().poll(nowNanos)
+                + accounts.poll(nowNanos)
+                + listings.poll(nowNanos)
+                + operators.poll(nowNanos);
     }
 
     public long idleNanos(long otherwise) {
-        return accounts.idleNanos(listings.idleNanos(otherwise));
+        return accounts.idleNanos(listings.idleNanos(operators.idleNanos(otherwise)));
     }
 
     public void close() {
@@ -53,7 +60,7 @@ public final class Queries {
     private void onQuestion(Question question) {
         Query query = Query.decode(question.body());
         boolean ofAccount = query.templateId() == AccountQueryDecoder.TEMPLATE_ID;
-        PacedLooks looks = ofAccount ? accounts : listings;
+        PacedLooks looks = query.ofOperator() ? operators : ofAccount ? accounts : listings;
         looks.add(question, ofAccount ? ACCOUNT_MICROS : LISTING_MICROS, core -> look(core, query), found -> {
             SessionView session = found.session();
             Result password = frontEnds.compare(question, query.claim(), session, () -> onQuestion(question));

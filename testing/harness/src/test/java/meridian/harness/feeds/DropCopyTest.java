@@ -132,6 +132,42 @@ class DropCopyTest {
         firm.expect("2 8 again 2-2");
     }
 
+    /** The first replica is slow to check the password, and the other is frozen, so the fill is sent on neither link. */
+    @Test
+    void aFillThatComesBeforeANewReplicaHasSeenThePasswordIsNotLost() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        venue.replicas.get(0).fence();
+        venue.run(5);
+        venue.replicas.get(0).lookSteps = 300;
+        venue.replicas.get(0).open();
+        venue.run(150);
+        venue.replicas.get(1).fence();
+        venue.trade(10, 11, 1, MID, 1);
+        venue.run(20);
+        venue.replicas.get(0).lookSteps = 1;
+
+        firm.expectOnlyReports("4 8 3-1");
+    }
+
+    @Test
+    void aFirmGoesOnAfterAChangeThatLeavesItsPasswordAsItWas() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        venue.changePassword(FIRM, PASSWORD);
+        venue.trade(10, 11, 1, MID, 1);
+        firm.expect("4 8 3-1");
+
+        for (int replica = 0; replica < 2; replica++) {
+            venue.replicas.get(replica).frozen = true;
+            venue.trade(10, 11, 1, MID, 1);
+            venue.run(10);
+            assertThat(firm.heard).hasSize(replica + 1);
+            venue.replicas.get(replica).frozen = false;
+            venue.run(10);
+        }
+    }
+
     @Test
     void aResendRepeatsReportsAndGapFillsSessionMessages() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});

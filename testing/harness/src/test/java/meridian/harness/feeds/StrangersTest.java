@@ -210,6 +210,40 @@ class StrangersTest {
         assertThat(luckyGuess.isAccepted()).isFalse();
     }
 
+    /** More than the replicas will judge, so that the line for this session is never empty. */
+    @Test
+    void guessesFromHundredsOfAddressesAreLimitedAndKeepTheOwnerWaitingLittle() {
+        List<Caller> guesses = new ArrayList<>();
+        for (int guess = 0; guess < 1_000; guess++) {
+            guesses.add(new Caller("10.6." + guess % 2 + "." + guess / 2 % 200).logIn(10, "guess"));
+            venue.run(4);
+        }
+        // Four seconds of two replicas, and their first bursts.
+        assertThat(guesses).filteredOn(guess -> !guess.isOpen()).hasSizeBetween(400, 870);
+
+        Caller owner = new Caller(HOME).logIn(10, PASSWORD);
+        venue.run(150);
+        assertThat(owner.isAccepted()).isTrue();
+    }
+
+    @Test
+    void anOperatorsQueryDoesNotWaitBehindThoseOfTraders() {
+        IntStream.range(100, 164).forEach(id -> venue.openTrader(id, 0, 1));
+        port = venue.listeners.get(venue.start(NodeRole.RISK, Risk::new).get(0));
+        List<Caller> traders = IntStream.range(0, 1_024)
+                .mapToObj(number -> new Caller(HOME).logIn(100 + number % 64, PASSWORD))
+                .toList();
+        Caller operator = new Caller(HOME).logIn(OPERATOR, PASSWORD);
+        venue.run(200);
+        traders.forEach(trader -> trader.ask(new ReferenceQueryEncoder()));
+        venue.run(100);
+
+        operator.ask(new ReferenceQueryEncoder());
+        venue.run(30);
+
+        assertThat(operator.messages).isPositive();
+    }
+
     @Test
     void tradersWhoTakeEveryPlaceForQueriesLeaveRoomForAnOperator() {
         IntStream.range(100, 164).forEach(id -> venue.openTrader(id, 0, 1));

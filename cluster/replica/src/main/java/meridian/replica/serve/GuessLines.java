@@ -1,0 +1,103 @@
+package meridian.replica.serve;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import meridian.delivery.Guesses;
+import meridian.delivery.Question;
+import meridian.platform.Allowance;
+
+/**
+ * Limits the guesses that one front end's key can make at one session, over however many links. After a wrong password the
+ * next ones wait in line, right or wrong, or the wait itself would be the answer. None is refused, since an honest front end
+ * passes on strangers' guesses too.
+ */
+final class GuessLines {
+    private static final long TURN_NANOS = MILLISECONDS.toNanos(10);
+    private static final long BURST_NANOS = Guesses.MOST_CHECKS * TURN_NANOS;
+
+    /** Far more than an honest front end has open for one session. */
+    private static final int MOST_WAITING_ON_A_LINK = 8 * Guesses.MOST_CHECKS;
+
+    private record Target(int frontEndId, int sessionId) {}
+
+    private record Waiting(Question question, Runnable askAgain) {}
+
+    private static final class Line {
+        final Allowance allowance;
+        final Queue<Waiting> waiting = new ArrayDeque<>();
+
+        /** These have had their turn, and are reading the session again. */
+        final Set<Question> called = new HashSet<>();
+
+        Line(long nowNanos) {
+            allowance = new Allowance(BURST_NANOS, nowNanos);
+        }
+    }
+
+    private final Map<Target, Line> lines = new LinkedHashMap<>();
+    private long nowNanos;
+    private long servedNanos;
+
+    /** Returns whether the password may be compared now. If not, {@code askAgain} runs when it may. */
+    boolean takeTurn(Question question, int sessionId, Runnable askAgain) {
+        Line line = lines.get(new Target(question.frontEndId(), sessionId));
+        if (line == null || line.called.contains(question)) {
+            return true;
+        }
+        if (line.waiting.isEmpty() && line.allowance.isLeft(nowNanos)) {
+            call(line, question);
+            return true;
+        }
+        line.waiting.removeIf(earlier -> !earlier.question().isWanted());
+        if (line.waiting.stream()
+                        .filter(earlier -> earlier.question().sharesLinkWith(question))
+                        .count()
+                >= MOST_WAITING_ON_A_LINK) {
+            question.hangUp();
+        } else {
+            line.waiting.add(new Waiting(question, askAgain));
+        }
+        return false;
+    }
+
+    void onWrongPassword(Question question, int sessionId) {
+        lines.computeIfAbsent(new Target(question.frontEndId(), sessionId), target -> new Line(nowNanos));
+    }
+
+    void poll(long cycleNanos) {
+        nowNanos = cycleNanos;
+        if (lines.isEmpty() || Math.abs(nowNanos - servedNanos) < TURN_NANOS) {
+            return;
+        }
+        servedNanos = nowNanos;
+        List<Runnable> due = new ArrayList<>();
+        lines.values().removeIf(line -> !serve(line, due));
+        due.forEach(Runnable::run);
+    }
+
+    /** Returns whether the line is still needed. It is kept until it has saved up a whole burst, which a new one starts with. */
+    private boolean serve(Line line, List<Runnable> due) {
+        line.called.removeIf(question -> !question.isWanted());
+        while (!line.waiting.isEmpty() && line.allowance.isLeft(nowNanos)) {
+            Waiting next = line.waiting.remove();
+            if (next.question().isWanted()) {
+                call(line, next.question());
+                due.add(next.askAgain());
+            }
+        }
+        return !line.waiting.isEmpty() || !line.called.isEmpty() || !line.allowance.isLeft(nowNanos - BURST_NANOS);
+    }
+
+    private void call(Line line, Question question) {
+        line.allowance.spend(TURN_NANOS, nowNanos);
+        line.called.add(question);
+    }
+}
