@@ -1,5 +1,6 @@
 package meridian.operator.keys;
 
+import meridian.stream.net.Feed;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static meridian.operator.keys.Burglary.message;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -277,10 +278,12 @@ class KeyRightsTest {
     }
 
     private static boolean await(KeyHolder.Call call, Predicate<DirectBuffer> isAnswer) throws IOException {
-        DirectBuffer frame;
-        do {
-            frame = call.next();
-        } while (!isAnswer.test(frame));
+        long startNanos = System.nanoTime();
+        while (!isAnswer.test(call.next())) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as("neither served nor hung up on")
+                    .isLessThan(Duration.ofSeconds(30));
+        }
         return true;
     }
 
@@ -289,11 +292,13 @@ class KeyRightsTest {
     }
 
     private static DirectBuffer subscription() {
-        return frame(1, 14, 5, 1);
+        UnsafeBuffer subscription = frame(1, 14, 5, 1);
+        subscription.putByte(13, (byte) Feed.BLOCKS.ordinal());
+        return subscription;
     }
 
     /** A type, and zeros but for one number. */
-    private static DirectBuffer frame(int type, int length, int at, int number) {
+    private static UnsafeBuffer frame(int type, int length, int at, int number) {
         UnsafeBuffer frame = new UnsafeBuffer(new byte[length]);
         frame.putByte(0, (byte) type);
         frame.putInt(at, number);
