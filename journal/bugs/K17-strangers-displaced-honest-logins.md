@@ -12,16 +12,23 @@ The desk did not keep newcomers by address, as the port before it does.
 
 ## Fix
 
-The oldest newcomer of the address that has the most makes way, and a client port takes 256 sockets in a poll. Strangers who share the victim's address, or who have thousands of addresses, can still displace it: nothing tells them apart before a login.
+The oldest newcomer of the address that has the most makes way, and a client port takes 256 sockets in a poll. 
+
+Strangers with an address each still displaced any firm that had two connections waiting. So each port remembers the address from which each session last logged in (`HomeAddresses`).
+Connections from those are counted apart at every stage, from the handshake on, and keep half the room (`WaitingRoom`).
+
+The rest cannot be mended at a front end. Before a login nothing but its address tells a connection from a stranger's, so whatever rule picks the one to close treats them alike.
+With room for 2,048 and a flood of F a second, they last 2,048/F seconds on average under any rule. Closing the oldest gives all of that to each. Closing one at random, or sparing some, gives
+a slow client a chance only by taking it from a prompt one. It needs something that a client can show in its handshake, such as a certificate, or a firewall that limits each address's rate.
 
 ## Test
 
-`MovingTest.strangersDisplaceOnlyThemselves`, which failed before. `strangersAtAClientsOwnAddressDoNotDisplaceIt` is expected to fail.
+`MovingTest.strangersDisplaceOnlyThemselves`, `NewcomersTest.strangersWithAnAddressEachDoNotDisplaceAKnownFirm`, and its likes in `LoginTest` and the harness's `StrangersTest`. `strangersAtAClientsOwnAddressDoNotDisplaceIt` is expected to fail.
 
 ## Cost
 
-None.
+A port keeps an address for each session.
 
 ## Still open
 
-Strangers who share a trader's address, or who have thousands of addresses, can displace its connection before it has logged in: `MovingTest.strangersAtAClientsOwnAddressDoNotDisplaceIt`.
+A flood from a trader's own address can displace its connection before it has logged in, and so can one from thousands of addresses if no session has yet logged in at that port from the trader's: `MovingTest.strangersAtAClientsOwnAddressDoNotDisplaceIt`.

@@ -1,6 +1,5 @@
 package meridian.operator.keys;
 
-import meridian.stream.net.Feed;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static meridian.operator.keys.Burglary.message;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +35,7 @@ import meridian.protocol.sbe.SnapshotMarkerEncoder;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.stream.ingress.Batch;
 import meridian.stream.ingress.IngressFrames;
+import meridian.stream.net.Feed;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;

@@ -72,7 +72,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
         listeners.add(listener);
         PortLimits limits = wire == Wire.PEER
                 ? PortLimits.forNodes(loop(), inCluster)
-                : PortLimits.forClients(loop(), handler::freePlaces);
+                : PortLimits.forClients(loop(), handler::freePlaces, handler::knows);
         int acceptsPerPoll = wire == Wire.PEER ? PortLimits.ACCEPTS_PER_POLL : PortLimits.CLIENT_ACCEPTS_PER_POLL;
         Acceptor.install(
                 listener, acceptsPerPoll, (accepted, from) -> accept(accepted, address, from, limits, wire, handler));

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * A port's connections that have yet to show who they are. Each has a place and a deadline from the moment that it is
@@ -34,14 +35,20 @@ public final class Newcomers {
     private final IntSupplier maxPlaces;
     private final boolean waitsForHandshakes;
     private final HandshakeThreads handshakes;
-    private final Groups<Group, Place> places = new Groups<>();
+    private final WaitingRoom<Group, Place> places;
 
     Newcomers(EventExecutor loop, int maxPlaces, HandshakeThreads handshakes) {
-        this(loop, () -> maxPlaces, handshakes, false);
+        this(loop, () -> maxPlaces, handshakes, false, source -> false);
     }
 
     /** @param waitsForHandshakes whether a connection that has begun its handshake gets a new and longer deadline */
-    Newcomers(EventExecutor loop, IntSupplier maxPlaces, HandshakeThreads handshakes, boolean waitsForHandshakes) {
+    Newcomers(
+            EventExecutor loop,
+            IntSupplier maxPlaces,
+            HandshakeThreads handshakes,
+            boolean waitsForHandshakes,
+            Predicate<Object> isKnown) {
+        places = new WaitingRoom<>(group -> isKnown.test(group.source()));
         this.loop = loop;
         this.waitsForHandshakes = waitsForHandshakes;
         this.maxPlaces = maxPlaces;

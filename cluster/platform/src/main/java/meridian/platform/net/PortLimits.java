@@ -49,9 +49,9 @@ final class PortLimits {
      * Once a client's link is open, it is for the role to count it and to give it a deadline for logging in. Until then it may have one
      * of the role's free places: a crowd that the role has room for must not displace itself, and come back, and do so again.
      */
-    static PortLimits forClients(EventExecutor loop, IntSupplier freePlaces) {
-        Newcomers all =
-                new Newcomers(loop, () -> CLIENT_NEWCOMERS + Math.max(0, freePlaces.getAsInt()), CLIENT_THREADS, true);
+    static PortLimits forClients(EventExecutor loop, IntSupplier freePlaces, Predicate<Object> isKnown) {
+        Newcomers all = new Newcomers(
+                loop, () -> CLIENT_NEWCOMERS + Math.max(0, freePlaces.getAsInt()), CLIENT_THREADS, true, isKnown);
         return new PortLimits(any -> false, all, all, Integer.MAX_VALUE);
     }
 

@@ -44,6 +44,22 @@ class NewcomersTest {
     }
 
     @Test
+    void strangersWithAnAddressEachDoNotDisplaceAKnownFirm() {
+        InetAddress firm = InetAddress.getLoopbackAddress();
+        PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 0, firm::equals);
+        for (int count = 0; count < 5_000; count++) {
+            port.arrive(
+                    new InetSocketAddress("10.6." + count / 250 + "." + count % 250, 0).getAddress(),
+                    () -> heard.add("flood"));
+            if (count % 10 == 0) {
+                port.arrive(firm, () -> heard.add("firm"));
+            }
+        }
+
+        assertThat(heard).containsOnly("flood");
+    }
+
+    @Test
     void anIpv6NetworkIsOneAddress() {
         arrive("2001:db8:0:1::1", "elsewhere");
         for (int count = 0; count < 100; count++) {
@@ -55,7 +71,7 @@ class NewcomersTest {
 
     @Test
     void aCrowdThatTheRoleHasRoomForDoesNotDisplaceItself() {
-        PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 16_000);
+        PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 16_000, source -> false);
         for (int count = 0; count < 16_000 + 1_024; count++) {
             port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("displaced"))
                     .reach(Stage.WAITING);
@@ -71,7 +87,7 @@ class NewcomersTest {
     @Test
     void aClientsHandshakeIsNotGivenUpForHavingWaitedItsTurn() {
         channel.freezeTime();
-        PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 0);
+        PortLimits port = PortLimits.forClients(channel.eventLoop(), () -> 0, source -> false);
         port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("silent"));
         port.arrive(InetAddress.getLoopbackAddress(), () -> heard.add("begun")).reach(Stage.WAITING);
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.Guesses;
+import meridian.delivery.HomeAddresses;
 import meridian.delivery.LoginVerdict;
 import meridian.platform.Admin;
 import meridian.platform.Node;
@@ -21,6 +22,7 @@ public final class ClientPort {
     final Wire wire;
     final DeliveryStatus delivery;
     final Guesses guesses = new Guesses();
+    final HomeAddresses homes = new HomeAddresses();
 
     private final int maxClients;
     private final int maxPerAccount;

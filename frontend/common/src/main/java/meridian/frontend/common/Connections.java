@@ -10,7 +10,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import meridian.platform.net.Groups;
+import meridian.delivery.HomeAddresses;
+import meridian.platform.net.WaitingRoom;
 import meridian.protocol.soup.Notice;
 
 /** One thread's connections. Those with something to do are served in turn; the others are only visited for their timers. */
@@ -35,8 +36,8 @@ final class Connections {
     private final Queue<ClientConnection> due = new ArrayDeque<>();
 
     // By address. Those who have asked to log in are kept apart, so that idle sockets do not displace them.
-    private final Groups<Object, ClientConnection> idle = new Groups<>();
-    private final Groups<Object, ClientConnection> claiming = new Groups<>();
+    private final WaitingRoom<Object, ClientConnection> idle;
+    private final WaitingRoom<Object, ClientConnection> claiming;
 
     /** Strangers, oldest first. A round of visits to thousands would find their timeouts late. */
     private final Set<ClientConnection> byAge = new LinkedHashSet<>();
@@ -46,7 +47,9 @@ final class Connections {
     private int roundSize;
     private int unvisited;
 
-    Connections(IntSupplier freePlaces) {
+    Connections(IntSupplier freePlaces, HomeAddresses homes) {
+        idle = new WaitingRoom<>(homes::isAnybodysHome);
+        claiming = new WaitingRoom<>(homes::isAnybodysHome);
         this.freePlaces = freePlaces;
     }
 
@@ -71,7 +74,7 @@ final class Connections {
     }
 
     /** When there are too many strangers an old one makes way, from the address that has the most, so a flood displaces only itself. */
-    private void admit(Groups<Object, ClientConnection> strangers, int most, ClientConnection connection) {
+    private void admit(WaitingRoom<Object, ClientConnection> strangers, int most, ClientConnection connection) {
         while (strangers.size() >= Math.max(LEAST_ROOM, most)) {
             ClientConnection oldest = strangers.oldestOfLargest();
             removeStranger(oldest);

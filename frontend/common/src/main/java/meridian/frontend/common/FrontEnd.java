@@ -55,7 +55,7 @@ public abstract class FrontEnd implements Duty {
     @SuppressWarnings("this-escape")
     protected FrontEnd(ClientPort port, Network network, DirectBuffer heartbeat) {
         this.port = port;
-        connections = new Connections(port::freePlacesPerThread);
+        connections = new Connections(port::freePlacesPerThread, port.homes);
         long nowNanos = clock().nanoTime();
         replicas = new ReplicaPair(port.node, network, port.role.behind(), port.add(this), port.delivery, new Output());
         watch = new SupplyWatch(
@@ -208,6 +208,11 @@ public abstract class FrontEnd implements Duty {
         @Override
         public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
             ((ClientConnection) link.attachment()).receive(frame, offset, length);
+        }
+
+        @Override
+        public boolean knows(Object source) {
+            return port.homes.isAnybodysHome(source);
         }
 
         @Override

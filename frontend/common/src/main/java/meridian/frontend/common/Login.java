@@ -111,6 +111,9 @@ final class Login {
         } else {
             state = State.DECIDED;
             verdict = answer;
+            if (answer.admits()) {
+                frontEnd.port.homes.onAdmitted(attempt);
+            }
             connection.onVerdict(answer);
             connection.serveSoon();
         }

@@ -89,6 +89,11 @@ final class ClientPackets implements LinkHandler {
     }
 
     @Override
+    public boolean knows(Object source) {
+        return connections.knows(source);
+    }
+
+    @Override
     public int freePlaces() {
         return connections.freePlaces();
     }

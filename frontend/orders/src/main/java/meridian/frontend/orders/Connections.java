@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import meridian.platform.net.Groups;
+import meridian.delivery.HomeAddresses;
 import meridian.platform.net.Link;
+import meridian.platform.net.WaitingRoom;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.collections.ArrayListUtil;
@@ -31,13 +32,14 @@ final class Connections {
     private static final int CYCLES_TO_CATCH_UP = 8;
 
     /** Those that are open and have no session yet, but for standbys. */
-    private final Groups<Object, Connection> newcomers = new Groups<>();
+    private final WaitingRoom<Object, Connection> newcomers;
     /** Those of them that have sent no Login Request. */
-    private final Groups<Object, Connection> anonymous = new Groups<>();
+    private final WaitingRoom<Object, Connection> anonymous;
 
     /** Under TLS, scouts that seldom speak. They have only places that nobody else wants. */
-    private final Groups<Object, Connection> standbys = new Groups<>();
+    private final WaitingRoom<Object, Connection> standbys;
 
+    private final HomeAddresses homes;
     private final boolean encrypted;
     private final long maxConnections;
     private final DeskStatus status;
@@ -58,8 +60,17 @@ final class Connections {
     private long touched;
 
     Connections(
-            DeskStatus status, long maxConnections, boolean encrypted, Supplier<Notice> adviceToScouts, long nowNanos) {
+            DeskStatus status,
+            long maxConnections,
+            boolean encrypted,
+            HomeAddresses homes,
+            Supplier<Notice> adviceToScouts,
+            long nowNanos) {
         this.encrypted = encrypted;
+        this.homes = homes;
+        newcomers = new WaitingRoom<>(homes::isAnybodysHome);
+        anonymous = new WaitingRoom<>(homes::isAnybodysHome);
+        standbys = new WaitingRoom<>(homes::isAnybodysHome);
         this.maxConnections = maxConnections;
         this.adviceToScouts = adviceToScouts;
         this.status = status;
@@ -89,6 +100,10 @@ final class Connections {
     /** Whether what is read now may have waited through a stall. */
     boolean areCatchingUp() {
         return cyclesSinceStall < CYCLES_TO_CATCH_UP;
+    }
+
+    boolean knows(Object source) {
+        return homes.isAnybodysHome(source);
     }
 
     int freePlaces() {

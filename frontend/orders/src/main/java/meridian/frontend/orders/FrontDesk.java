@@ -75,7 +75,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         long nowNanos = node.clock().nanoTime();
 
         maxConnections = reception.connectionsPerDesk();
-        connections = new Connections(status, maxConnections, network.isEncrypted(), this::adviceToScouts, nowNanos);
+        connections = new Connections(
+                status, maxConnections, network.isEncrypted(), reception.homes(), this::adviceToScouts, nowNanos);
         intake = new Intake(node, ingress, timer);
         replicas = new ReplicaPair(node, network, NodeRole.GATEWAY, address, reception.delivery(), this);
         sessions = new Sessions(

@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import meridian.delivery.Guesses;
+import meridian.delivery.HomeAddresses;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Replay;
 import meridian.delivery.ReplicaPair;
@@ -162,7 +163,7 @@ final class Logins {
                 if (!isFinal && !guesses.takeVerdict(attempt.guess(), admits, clock.nanoTime())) {
                     holdForAnothersFailure(attempt);
                 } else if (admits) {
-                    homes.onAdmitted(attempt);
+                    homes.onAdmitted(attempt.guess());
                     onAdmitted(attempt, standing);
                 } else {
                     onRefused(attempt, standing.verdict(), isFinal);
@@ -177,7 +178,7 @@ final class Logins {
             hold(attempt, clock.nanoTime() + PENALTY_NANOS, true);
             return;
         }
-        if (homes.isFromHome(attempt)) {
+        if (homes.isFromHome(attempt.guess())) {
             guesses.onFailure(attempt.guess(), clock.nanoTime());
         }
         if (!verdict.current()) {
@@ -274,7 +275,7 @@ final class Logins {
     private void holdForAnothersFailure(LoginAttempt attempt) {
         long nowNanos = clock.nanoTime();
         long untilNanos = nowNanos + guesses.waitNanos(attempt.guess(), nowNanos);
-        if (homes.isFromHome(attempt)) {
+        if (homes.isFromHome(attempt.guess())) {
             hold(attempt, nowNanos + PENALTY_NANOS, true);
         } else if (untilNanos + PENALTY_NANOS - attempt.receivedNanos() >= STALE_NANOS) {
             attempt.tryAgain("too many logins have failed");

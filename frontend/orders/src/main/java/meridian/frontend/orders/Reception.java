@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.Guesses;
+import meridian.delivery.HomeAddresses;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;

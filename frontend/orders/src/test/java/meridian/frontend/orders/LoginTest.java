@@ -106,6 +106,18 @@ class LoginTest {
     }
 
     @Test
+    void strangersWithAnAddressEachDoNotDisplaceAFirmThatHasLoggedInBefore() {
+        loggedIn(venue, 1, ALICE, 0);
+        List<BareClient> firm =
+                Stream.generate(() -> new BareClient(venue, 1)).limit(100).toList();
+        venue.runMillis(2);
+        IntStream.range(0, 2_500).forEach(each -> new BareClient(venue, 1, "10.6." + each / 250 + "." + each % 250));
+        venue.runMillis(200);
+
+        assertThat(firm).noneMatch(client -> client.closed);
+    }
+
+    @Test
     void strangersCannotFillAFrontEndThatHasFewPlaces() {
         SteppedVenue small = new SteppedVenue(20);
         List<BareClient> strangers =

@@ -16,4 +16,9 @@ public interface LinkHandler {
     default int freePlaces() {
         return 0;
     }
+
+    /** For a client port's handler: whether a session's password was last shown from this address. */
+    default boolean knows(Object source) {
+        return false;
+    }
 }

@@ -78,6 +78,16 @@ class StrangersTest {
     }
 
     @Test
+    void strangersWithAnAddressEachDoNotDisplaceAFirmThatHasLoggedInBefore() {
+        new Caller(HOME).logIn(10, PASSWORD);
+        venue.run(20);
+        List<Caller> firm = Stream.generate(() -> new Caller(HOME)).limit(100).toList();
+        IntStream.range(0, 5_000).forEach(each -> new Caller("10.6." + each / 250 + "." + each % 250));
+
+        assertThat(firm).allMatch(Caller::isOpen);
+    }
+
+    @Test
     void theSubscribersOfALostFrontEndDoNotDisplaceEachOther() {
         IntStream.range(100, 200).forEach(id -> venue.openTrader(id, 0, 1));
         venue.run(10);
