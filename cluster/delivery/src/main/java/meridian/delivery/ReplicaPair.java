@@ -286,7 +286,7 @@ public final class ReplicaPair {
         boolean stalled = slippedNanos > MOST_SLIP_NANOS;
         for (int place = 0; place < sources.length; place++) {
             Source source = sources[place];
-            boolean behind = source.behindNanos(nowNanos, venueNanos - BEHIND_NANOS) > BEHIND_NANOS;
+            boolean behind = source.isOverdue(source.behindNanos(nowNanos, venueNanos - BEHIND_NANOS), BEHIND_NANOS);
             boolean silent = source.silentNanos(nowNanos) > SILENT_NANOS;
             boolean twin = source.replica == kept.replica && kept.silentNanos(nowNanos) < SILENT_NANOS;
             boolean worthReplacing = source == kept

@@ -54,6 +54,7 @@ final class Source implements LinkHandler {
 
     @Override
     public void onOpen(Link opened) {
+        abreastNanos = clock.nanoTime();
         outgoing.send(link, Kind.HELLO, audience, 0, 0);
         link.flush();
     }
@@ -142,6 +143,10 @@ final class Source implements LinkHandler {
 
     long roundTripNanos(long nowNanos) {
         return Math.max(roundTripNanos, awaitsPong ? nowNanos - pingedNanos : 0);
+    }
+
+    boolean isOverdue(long waitedNanos, long patienceNanos) {
+        return link.isOverdue(waitedNanos, patienceNanos);
     }
 
     long silentNanos(long nowNanos) {

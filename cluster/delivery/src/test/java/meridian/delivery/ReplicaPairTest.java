@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,8 @@ import meridian.platform.Duty;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.protocol.Envelope;
 import meridian.simulator.Fabric;
@@ -47,6 +51,7 @@ class ReplicaPairTest {
     private SimulatedNode frontEnd;
     private ReplicaPair pair;
     private long longestWaitMillis;
+    private long handshakeMillis;
     private boolean damageNextFrame;
     private boolean sequencing = true;
 
@@ -56,7 +61,12 @@ class ReplicaPairTest {
         frontEnd = node(cluster.nodes(NodeRole.ORDERS).get(0));
         Network network = frontEnd.newNetwork();
         pair = new ReplicaPair(
-                frontEnd, network, NodeRole.GATEWAY, AUDIENCE, new DeliveryStatus(frontEnd.admin()), new Recorder());
+                frontEnd,
+                withHandshakes(network),
+                NodeRole.GATEWAY,
+                AUDIENCE,
+                new DeliveryStatus(frontEnd.admin()),
+                new Recorder());
         frontEnd.run("pair", network, nowNanos -> {
             pair.poll(nowNanos);
             return 0;
@@ -73,6 +83,16 @@ class ReplicaPairTest {
         runMillis(200);
 
         assertNothingWasNoticed();
+    }
+
+    @Test
+    void aReplicaIsReplacedAlsoWhenEveryHandshakeIsSlow() {
+        handshakeMillis = 600;
+
+        serving(0).node.process().kill();
+        runMillis(10_000);
+
+        assertThat(pair.served()).hasSize(2);
     }
 
     @Test
@@ -278,6 +298,34 @@ class ReplicaPairTest {
             throw new AssertionError(failure);
         });
         return new SimulatedNode(cluster, config, process, new Trace(scheduler), 1);
+    }
+
+    /** A replica says nothing until it is greeted, so it is enough to hold back the news that a link is open. */
+    private Network withHandshakes(Network network) {
+        return proxy(Network.class, (self, method, arguments) -> {
+            if (handshakeMillis == 0 || !method.getName().equals("connect")) {
+                return method.invoke(network, arguments);
+            }
+            long doneNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(handshakeMillis);
+            LinkHandler handler = (LinkHandler) arguments[2];
+            arguments[2] = proxy(LinkHandler.class, (slow, event, details) -> {
+                if (!event.getName().equals("onOpen")) {
+                    return event.invoke(handler, details);
+                }
+                scheduler.after(doneNanos - scheduler.nanoTime(), () -> handler.onOpen((Link) details[0]));
+                return null;
+            });
+            Object link = method.invoke(network, arguments);
+            return proxy(Link.class, (slow, call, details) -> switch (call.getName()) {
+                case "isHandshaking" -> scheduler.nanoTime() < doneNanos;
+                case "isOverdue" -> InvocationHandler.invokeDefault(slow, call, details);
+                default -> call.invoke(link, details);
+            });
+        });
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 
     private void runMillis(long millis) {

@@ -93,7 +93,7 @@ public final class Peer implements LinkHandler {
         if (link == null && nowNanos - heardNanos >= REDIAL_NANOS) {
             link = network.connect(address, Wire.PEER, this);
             heardNanos = nowNanos;
-        } else if (link != null && nowNanos - heardNanos > SILENCE_NANOS) {
+        } else if (link != null && link.isOverdue(nowNanos - heardNanos, SILENCE_NANOS)) {
             hangUp("silent");
         } else if (isOutdated()) {
             hangUp("outbid");
@@ -119,6 +119,7 @@ public final class Peer implements LinkHandler {
     @Override
     public void onOpen(Link opened) {
         if (opened == link) {
+            heardNanos = nowNanos;
             ownLife = roll.ownLife();
             PeerFrame.of(PeerFrame.Type.GREETING, ++lastCall, roll.greeting()).sendOn(link);
         }

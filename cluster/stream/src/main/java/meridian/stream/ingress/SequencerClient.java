@@ -226,7 +226,7 @@ public final class SequencerClient implements Ingress {
             if (link == null && nowNanos - dialNanos >= 0) {
                 link = network.connect(address, Wire.PEER, this);
                 heardNanos = nowNanos;
-            } else if (link != null && nowNanos - heardNanos > PATIENCE_NANOS) {
+            } else if (link != null && link.isOverdue(nowNanos - heardNanos, PATIENCE_NANOS)) {
                 hangUp(nowNanos);
             }
         }
@@ -242,7 +242,9 @@ public final class SequencerClient implements Ingress {
         }
 
         @Override
-        public void onOpen(Link opened) {}
+        public void onOpen(Link opened) {
+            heardNanos = clock.nanoTime();
+        }
 
         @Override
         public void onFrame(Link from, DirectBuffer frame, int offset, int length) {

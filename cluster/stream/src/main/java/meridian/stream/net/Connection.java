@@ -41,7 +41,7 @@ public abstract class Connection implements LinkHandler, AutoCloseable {
                 heardNanos = nowNanos;
                 link = network.connect(address, Wire.PEER, this);
             }
-        } else if (nowNanos - heardNanos > SILENCE_NANOS) {
+        } else if (link.isOverdue(nowNanos - heardNanos, SILENCE_NANOS)) {
             close();
         }
     }

@@ -143,6 +143,14 @@ final class ChannelLink extends FramedLink {
         return peerId;
     }
 
+    @Override
+    public boolean isHandshaking() {
+        SslHandler handler = channel == null ? null : channel.pipeline().get(SslHandler.class);
+        return handler != null
+                && channel.isActive()
+                && !handler.handshakeFuture().isDone();
+    }
+
     private void onSecured() {
         if (wire == Wire.PEER) {
             try {

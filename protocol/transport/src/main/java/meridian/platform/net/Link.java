@@ -10,6 +10,9 @@ public interface Link {
     /** The {@link #peerId} of a client, and of every node in a cluster without keys. */
     int UNPROVEN = 0;
 
+    /** If a partition begins within a handshake, TCP's own retries until then end no more than 1.6 s after it. */
+    long HANDSHAKE_PATIENCE_NANOS = 4_000_000_000L;
+
     /** Copies one frame into the outgoing queue, adding the wire's length prefix. Ignored unless the link is open. */
     void send(DirectBuffer frame, int offset, int length);
 
@@ -35,6 +38,19 @@ public interface Link {
     long unreadBytes();
 
     boolean isOpen();
+
+    /**
+     * Whether its dialler should stop waiting. A TLS handshake that is under way has longer: it is slow when processors
+     * are short, and giving it up wastes what both ends have spent on it, and starts another.
+     */
+    default boolean isOverdue(long silentNanos, long patienceNanos) {
+        return silentNanos > patienceNanos && (silentNanos > HANDSHAKE_PATIENCE_NANOS || !isHandshaking());
+    }
+
+    /** Whether TCP has connected, and TLS not yet. */
+    default boolean isHandshaking() {
+        return false;
+    }
 
     /** Whether it is open only because frames that came before the connection ended wait for a pause to end. */
     default boolean isEnding() {
