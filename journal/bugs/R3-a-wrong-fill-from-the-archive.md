@@ -1,6 +1,6 @@
 # R3: A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 A fill of 700 came back as 4,796 when the trader resumed, and nothing raised an alarm.
@@ -20,14 +20,20 @@ A review found that a feeds front end still passed on damage to the books that i
 - A snapshot has a CRC for each part that is sent. Either kind of damage closes the subscriber's connection with `try_again`, and the book is copied again.
 - A copy that is under way sums its levels and the feed that it keeps meanwhile. If it is damaged it starts again, and nobody is disconnected.
 
+The last place without a checksum was a link's own queue, where a slow client can keep bytes for seconds. Each batch now has a CRC, made as its packets are copied in (`BatchSeal`) and checked before every attempt
+to write it, or under TLS before it is encrypted. Damage closes the connection, with nothing sent after it, and the client resumes. The library's requests get the same cover.
+
+## Beyond the socket
+Output now has a checksum from the core to the socket. What the kernel has taken, no check of ours can reach: only the client can find damage there, so it takes a checksum in the client's protocol.
+FIX has one, and with keys every protocol has TLS's. SoupBinTCP has no field for one, and a stock client acts on each packet as it comes, so without TLS nothing that the venue sends can protect it.
+A sum in a debug packet could protect our own library, but only by holding each response until its sum has come, which is TLS made again. It was not built.
+
 ## Test
 `ArchiveFaultTest` (three cases), `ReplicaPairTest.aFrameThatIsDamagedWhileItWaitsIsNotPassedOn` and `MarketDataTest.messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain`. All failed before. The reproduction says "gone".
 `MarketDataTest` has three more tests, for a conflated book, a snapshot and a copy. All six of their cases gave a subscriber a wrong book before.
+`NettyNetworkTest` damages a packet before it is flushed, and one that waits behind a full socket. Both reached the client before, on both transports.
 
 ## Cost
 A snapshotter's core sums each message, and its background does once more. A feeds or clearing front end makes a CRC of each message when it keeps it, and once in each cycle that sends it. None of this was timed. The archive's wire has changed.
 Each publication of a conflated book reads all its levels, at most ten times a second, and each snapshot is read twice more.
-
-## Still open
-Bytes that wait for a client's socket, in the front end or in the kernel, have no checksum, so a bit that flips there reaches the client. TLS covers them from the moment that they are encrypted;
-without it, only a checksum in the clients' protocols could. `NettyNetworkTest.aPacketThatIsDamagedWhileItWaitsToBeWrittenIsNotPassedOn`
+Every byte for a client is summed twice more, and a batch once again for each write that takes only a part of it.

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @ParameterizedClass
@@ -77,20 +76,55 @@ class NettyNetworkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "R3: bytes that wait for a client's socket have no checksum",
-            withExceptions = AssertionError.class)
     void aPacketThatIsDamagedWhileItWaitsToBeWrittenIsNotPassedOn() throws ReflectiveOperationException {
         connect(Wire.SOUP, Wire.SOUP);
         server.link.send(new UnsafeBuffer("700".getBytes(StandardCharsets.US_ASCII)), 0, 3);
-        Field batch = FramedLink.class.getDeclaredField("batch");
-        batch.setAccessible(true);
-        ByteBuf waiting = (ByteBuf) batch.get(server.link);
+        ByteBuf waiting = batchOf(server.link);
         waiting.setByte(waiting.writerIndex() - 1, '4');
         server.link.flush();
 
         pollUntil(() -> client.heard.size() > 1);
         assertThat(client.heard).doesNotContain("704");
+    }
+
+    @Test
+    void norIsOneThatIsDamagedAfterTheSocketHasRefusedItNorAnyAfterIt() throws ReflectiveOperationException {
+        connect(Wire.SOUP, Wire.SOUP);
+        String filler = "x".repeat(60_000);
+        while (server.link.queuedBytes() == 0) {
+            server.say(filler);
+        }
+        server.link.send(new UnsafeBuffer("700".getBytes(StandardCharsets.US_ASCII)), 0, 3);
+        ByteBuf waiting = batchOf(server.link);
+        int lastDigit = waiting.writerIndex() - 1;
+        server.say(Collections.nCopies(10, filler).toArray(String[]::new));
+        server.say("after");
+        assertThat(batchOf(server.link)).isNotSameAs(waiting);
+
+        waiting.setByte(lastDigit, '4');
+
+        pollUntil(() ->
+                client.heard.contains("after") || (client.heard.contains("close") && server.heard.contains("close")));
+        assertThat(client.heard.stream().filter(frame -> !frame.equals(filler))).containsExactly("open", "close");
+    }
+
+    /** A FIX engine sends its Reject once, and hangs up. */
+    @Test
+    void aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst() throws IOException {
+        serverSide.listen(address, Wire.RAW, server);
+        try (Socket firm = new Socket(address.getAddress(), address.getPort())) {
+            pollUntil(() -> server.link != null);
+            firm.getOutputStream().write("rejected".getBytes(StandardCharsets.US_ASCII));
+            pollUntil(() -> server.heard.size() > 1);
+            firm.getOutputStream().write("rejected too".getBytes(StandardCharsets.US_ASCII));
+            firm.setSoLinger(true, 0);
+        }
+        for (int count = 0; count < 100; count++) {
+            server.say("a report");
+        }
+
+        pollUntil(() -> server.heard.contains("close"));
+        assertThat(server.heard).containsExactly("open", "rejected", "rejected too", "close");
     }
 
     @Test
@@ -118,6 +152,21 @@ class NettyNetworkTest {
         pollUntil(() -> !server.heard.isEmpty());
 
         assertThat(server.heard).filteredOn("open"::equals).hasSize(256);
+    }
+
+    @Test
+    void aPortForNodesAcceptsFewer() throws IOException {
+        serverSide.listen(address, Wire.PEER, server);
+        pollForAWhile();
+        for (int count = 0; count < 40; count++) {
+            try (Socket peer = new Socket(address.getAddress(), address.getPort())) {
+                peer.getOutputStream().write(new byte[Integer.BYTES]); // The greeting.
+            }
+        }
+
+        pollUntil(() -> !server.heard.isEmpty());
+
+        assertThat(server.heard).filteredOn("open"::equals).hasSize(16);
     }
 
     @Test
@@ -304,6 +353,12 @@ class NettyNetworkTest {
             waker.join();
             clientSide.poll(0);
         }
+    }
+
+    private static ByteBuf batchOf(Link link) throws ReflectiveOperationException {
+        Field batch = FramedLink.class.getDeclaredField("batch");
+        batch.setAccessible(true);
+        return (ByteBuf) batch.get(link);
     }
 
     private void connect(Wire serverWire, Wire clientWire) {

@@ -2,6 +2,7 @@ package meridian.platform.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -19,6 +20,7 @@ final class Buffers {
     private final ByteBuf[] small = new ByteBuf[SMALL_ONES_KEPT];
     private final UnsafeBuffer incomingView = new UnsafeBuffer();
     private final UnsafeBuffer outgoingView = new UnsafeBuffer();
+    private final CRC32C checksum = new CRC32C();
     private int smallCount;
     private ByteBuf forReading;
 
@@ -51,6 +53,10 @@ final class Buffers {
             forReading = ALLOCATOR.directBuffer(LARGEST_READ_BYTES);
         }
         return forReading;
+    }
+
+    CRC32C checksum() {
+        return checksum;
     }
 
     DirectBuffer incomingView() {

@@ -10,11 +10,15 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FileRegion;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.AbstractReferenceCounted;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.WritableByteChannel;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -35,6 +39,9 @@ final class ChannelLink extends FramedLink {
     private Channel channel;
     private X509Certificate peerCertificate;
     private int peerId = UNPROVEN;
+    private boolean damaged;
+    /** In every {@link WaitingBatch}, whose size Netty does not count. */
+    private long waitingBytes;
 
     ChannelLink(
             NettyClientNetwork network,
@@ -92,13 +99,44 @@ final class ChannelLink extends FramedLink {
 
     private void equip(Channel opened, RecvByteBufAllocator readSizes) {
         opened.config().setOption(ChannelOption.TCP_NODELAY, true);
+        opened.config().setAutoClose(!hearsPeerOut());
         opened.config().setAllocator(Buffers.ALLOCATOR).setRecvByteBufAllocator(readSizes);
         opened.pipeline().addLast(new Events());
     }
 
     @Override
     void queue(ByteBuf sealed) {
-        channel.write(sealed, channel.voidPromise());
+        if (wire == Wire.PEER) {
+            channel.write(sealed, channel.voidPromise());
+        } else if (!tls.isOn()) {
+            write(new WaitingBatch(sealed));
+        } else if (isSound(sealed)) {
+            write(sealed); // It is encrypted at the next flush, and the client checks it from there on.
+        } else {
+            sealed.release();
+        }
+    }
+
+    /** The void promise would close the link when a write fails. */
+    private void write(Object bytes) {
+        channel.write(bytes, hearsPeerOut() ? channel.newPromise() : channel.voidPromise());
+    }
+
+    /** A clearing firm's last words matter, so a write that fails ends only this side's half of the connection. */
+    private boolean hearsPeerOut() {
+        return accepted && wire == Wire.RAW;
+    }
+
+    private boolean isSound(ByteBuf sealed) {
+        try {
+            if (!damaged) {
+                checkSeal(sealed);
+            }
+        } catch (IOException e) {
+            damaged = true;
+            channel.eventLoop().execute(() -> end(e));
+        }
+        return !damaged;
     }
 
     @Override
@@ -109,7 +147,7 @@ final class ChannelLink extends FramedLink {
     @Override
     long sealedBytes() {
         ChannelOutboundBuffer sealed = channel == null ? null : channel.unsafe().outboundBuffer();
-        return sealed == null ? 0 : sealed.totalPendingWriteBytes();
+        return sealed == null ? 0 : sealed.totalPendingWriteBytes() + waitingBytes;
     }
 
     @Override
@@ -184,6 +222,73 @@ final class ChannelLink extends FramedLink {
     @Override
     boolean hasRetiredKey() {
         return peerCertificate != null && !tls.trust().trustsSignerOf(peerCertificate);
+    }
+
+    /** Netty writes a buffer by itself whenever the socket has room, but calls a region each time, which can check it first. */
+    private final class WaitingBatch extends AbstractReferenceCounted implements FileRegion {
+        private final ByteBuf sealed;
+
+        WaitingBatch(ByteBuf sealed) {
+            this.sealed = sealed;
+            waitingBytes += sealed.readableBytes();
+        }
+
+        @Override
+        public long transferTo(WritableByteChannel socket, long position) throws IOException {
+            checkSeal(sealed);
+            int written = socket.write(sealed.internalNioBuffer(sealed.readerIndex(), sealed.readableBytes()));
+            sealed.skipBytes(written);
+            waitingBytes -= written;
+            return written;
+        }
+
+        @Override
+        public long position() {
+            return 0;
+        }
+
+        @Override
+        public long count() {
+            return sealed.writerIndex();
+        }
+
+        @Override
+        public long transferred() {
+            return sealed.readerIndex();
+        }
+
+        @Override
+        @Deprecated
+        public long transfered() {
+            return transferred();
+        }
+
+        @Override
+        protected void deallocate() {
+            waitingBytes -= sealed.readableBytes();
+            sealed.release();
+        }
+
+        @Override
+        public FileRegion retain() {
+            return retain(1);
+        }
+
+        @Override
+        public FileRegion retain(int increment) {
+            super.retain(increment);
+            return this;
+        }
+
+        @Override
+        public FileRegion touch() {
+            return this;
+        }
+
+        @Override
+        public FileRegion touch(Object hint) {
+            return this;
+        }
     }
 
     private final class Events extends ChannelInboundHandlerAdapter {

@@ -2,6 +2,7 @@ package meridian.platform.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import org.agrona.DirectBuffer;
@@ -30,6 +31,9 @@ abstract class FramedLink implements Link {
     private final InetSocketAddress remoteAddress;
     final boolean accepted;
     private final long createdNanos = System.nanoTime();
+
+    /** Null between nodes, whose frames have checksums of their own. */
+    private final BatchSeal seal;
 
     private ByteBuf unread;
     private boolean unreadIsLent;
@@ -60,6 +64,7 @@ abstract class FramedLink implements Link {
         this.handler = handler;
         this.remoteAddress = remoteAddress;
         this.accepted = accepted;
+        seal = wire == Wire.PEER ? null : new BatchSeal(network.buffers().checksum());
     }
 
     /** Makes a newly accepted connection this link's own. */
@@ -99,15 +104,16 @@ abstract class FramedLink implements Link {
             throw new IllegalArgumentException("a " + wire + " frame cannot be " + length + " bytes long");
         }
         if (makeRoom(Framing.prefixBytes(wire) + length)) {
+            int start = batch.writerIndex();
             Framing.writePrefix(wire, batch, length);
-            append(frame, offset, length);
+            append(start, frame, offset, length);
         }
     }
 
     @Override
     public final void sendPackets(DirectBuffer packets, int offset, int length) {
         if (makeRoom(length)) {
-            append(packets, offset, length);
+            append(batch.writerIndex(), packets, offset, length);
         }
     }
 
@@ -120,19 +126,23 @@ abstract class FramedLink implements Link {
             sealBatch();
         }
         if (batch == null) {
-            batch = network.buffers().take(Math.max(lastBatchBytes, bytes));
+            batch = network.buffers().take(Math.max(lastBatchBytes, bytes + BatchSeal.BYTES));
         }
         unflushed = true;
-        batch.ensureWritable(bytes);
+        batch.ensureWritable(bytes + BatchSeal.BYTES);
         return true;
     }
 
-    private void append(DirectBuffer bytes, int offset, int length) {
+    /** @param start where the frame begins in the batch, with its prefix */
+    private void append(int start, DirectBuffer bytes, int offset, int length) {
         if (length > 0) {
             MutableDirectBuffer view = network.buffers().outgoingView();
             Framing.expose(batch, batch.writerIndex(), length, view);
             view.putBytes(0, bytes, offset, length);
             batch.writerIndex(batch.writerIndex() + length);
+        }
+        if (seal != null) {
+            seal.cover(batch, start);
         }
     }
 
@@ -140,7 +150,17 @@ abstract class FramedLink implements Link {
         ByteBuf sealed = batch;
         batch = null;
         lastBatchBytes = Math.min(LARGEST_BATCH_BYTES, sealed.writerIndex());
+        if (seal != null) {
+            seal.putOn(sealed);
+        }
         queue(sealed);
+    }
+
+    /** Throws if the batch has changed since it was filled. Neither it nor anything after it may then be written. */
+    final void checkSeal(ByteBuf sealed) throws IOException {
+        if (seal != null) {
+            seal.check(sealed);
+        }
     }
 
     @Override

@@ -187,6 +187,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
 
     /** Returns whether the buffer is now empty. */
     private boolean writeSome() throws IOException {
+        checkSeal(writing);
         int written = socket.sendAddress(writing.memoryAddress(), writing.readerIndex(), writing.writerIndex());
         sealedBytes -= written;
         return !writing.skipBytes(written).isReadable();
