@@ -21,14 +21,32 @@ A review found three faults in this, and they are mended:
 - A resend that was under way when the Reject came cancelled the repeat, although an engine ignores a copy of a number that it has used up. Now only the repeat settles the debt.
 - A repeat whose original was no longer retained stopped the firm there for ever, with a refusal that named a number which it had passed. The refusal now names the number after the repeat.
 
-What remains: if the front end dies, or the connection breaks, before a Reject has been read and sequenced, the report is not repeated. Both engines gap-fill a Reject when asked to resend it, and at the next Logon an engine that
-took the report looks the same as one that rejected it. Asking for the Reject was tried on both engines (`LostRejectTest`). The gap in the firm's own numbers tells nothing either, since heartbeats that were lost leave the same one. So no venue can give such an engine each report exactly once: it could only repeat all recent reports after every failover, and that would give every firm duplicates. Pacing a resend by TestRequests was examined and does not work: every number in
-a resend is taken, and engines queue a TestRequest with a later one. An engine with `CheckLatency=N`, as drop-copy.md now has it, does not reject for time.
+A second review found that under TLS, and on systems without epoll, a write that failed closed the connection with the firm's last Rejects unread. Such a connection is now read to its end.
+
+## Why the rest cannot be fixed
+
+If the front end dies, or the connection breaks, before a Reject has been sequenced, the report is not repeated. Take two histories, in which the venue sends report N and then loses the front end with all that the firm has sent since.
+
+1. The engine takes N. It then makes two Logons that nobody answers, or sends two heartbeats.
+2. The engine stalls, finds N too old, and sends a Reject and a Logout.
+
+In both it now expects N + 1 and has used two numbers of its own. Asked to resend those, it gap-fills them. Its session holds nothing else, so from here on it answers anything that the venue says in the same way.
+`LostRejectTest` plays both histories on both engines, and finds every field of the Logon, the ResendRequest and the gap fill equal. So the venue must act alike in both. An engine passes on a report only under a number that it has not used,
+and then always does. If N comes again, the first firm has it twice, and if it does not, the second never has it. No venue can give such an engine each report exactly once.
+
+Nor can the venue keep the second history from happening, since an engine can stall between any two messages. These were examined:
+
+- *Repeating whatever has no receipt* turns a rare loss into up to 40 s of duplicates for every firm at every failover.
+- *A gap fill after each report*, whose rejection uses up no number, would narrow the doubt to one report. But an engine that is slow over a report would take it and reject the gap fill, and so get a duplicate. It also doubles the messages.
+- *Pacing a resend by TestRequests* does not work: every number in a resend is taken, and engines queue a TestRequest with a later one.
+
+The report itself is not lost. No receipt covers it, so the archive [keeps it](../../docs/stream.md#what-is-dropped-first) for a day, and the firm, whose log has its number, can ask for it. An engine with `CheckLatency=N`, as drop-copy.md has it, does not reject for time.
 
 ## Test
 
 `StockEnginesTest.whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem` failed on both engines with the repeat taken out. Four cases in `DropCopyTest`, about SendingTime and Rejects, failed before.
 So did the review's `StockEnginesTest.whenItRejectsReportsOnBothSidesOfAReset`, on both engines, and three more cases in `DropCopyTest`.
+So did `NettyNetworkTest.aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst`.
 `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts` is expected to fail. Both reproductions say that the bug is gone.
 
 ## Cost
@@ -38,4 +56,4 @@ A report that an engine took, and whose resent copy it rejected, comes a second 
 
 ## Still open
 
-If a clearing firm's engine rejects a report, and the front end or the connection fails before the Reject is sequenced, that report is not repeated and the firm must ask for its number by hand. With `CheckLatency=N` an engine rejects nothing for being late: `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts`.
+If a clearing firm's engine rejects a report, and the front end or the connection fails before the Reject is sequenced, that report is not repeated and the firm must ask for its number by hand. No venue can tell such an engine from one that took the report, and with `CheckLatency=N` an engine rejects nothing for being late: `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts`.

@@ -9,10 +9,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import meridian.harness.feeds.StockEnginesTest.Engine;
 import meridian.platform.Clock;
 import meridian.protocol.fix.Fix;
@@ -28,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Why F3 stays open: the test plays a front end that dies with a Reject unread, and then the next one, which asks for it. */
 class LostRejectTest {
     private static final int PATIENCE_MILLIS = 40_000;
+    private static final Set<Integer> TIMES_AND_CHECKSUM = Set.of(Tag.SENDING_TIME, Tag.ORIG_SENDING_TIME, 10);
 
     private final FixWriter writer = new FixWriter(Fix.VENUE, "CLEARCO");
 
@@ -62,10 +66,53 @@ class LostRejectTest {
         }
     }
 
+    /** So whatever a venue does next, it either leaves the one without the report or gives the other a second copy. */
+    @ParameterizedTest
+    @EnumSource
+    void andLooksJustLikeOneThatHasTakenIt(Engine engine, @TempDir Path one, @TempDir Path other) throws Exception {
+        assertThat(whatTheNextFrontEndLearns(engine, one, true))
+                .isEqualTo(whatTheNextFrontEndLearns(engine, other, false));
+    }
+
+    private List<String> whatTheNextFrontEndLearns(Engine engine, Path directory, boolean rejects) throws Exception {
+        try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                StockEngine firm = engine.start(
+                        directory,
+                        List.of(new InetSocketAddress("127.0.0.1", port.getLocalPort())),
+                        1,
+                        Map.of("HeartBtInt", "30", "UseDataDictionary", "N"))) {
+            port.setSoTimeout(PATIENCE_MILLIS);
+            try (Call first = new Call(port.accept())) {
+                first.logOn(1);
+                long sentNanos = Clock.SYSTEM.epochNanos() - TimeUnit.HOURS.toNanos(rejects ? 1 : 0);
+                first.send(writer.begin(Fix.EXECUTION_REPORT, 2, sentNanos).text(Tag.EXEC_ID, "1-1"));
+                first.socket.shutdownOutput();
+                first.socket.getInputStream().readAllBytes();
+            }
+            while (true) {
+                try (Call next = new Call(port.accept())) {
+                    assertThat(next.next()).isEqualTo("Logon");
+                    // A Reject and a Logout use up two of the engine's numbers. So do two Logons that nobody answers.
+                    if (next.lastNumber >= 4) {
+                        next.accept(4);
+                        next.send(writer.begin(Fix.RESEND_REQUEST, 5, Clock.SYSTEM.epochNanos())
+                                .integer(Tag.BEGIN_SEQ_NO, 1)
+                                .integer(Tag.END_SEQ_NO, 4));
+                        assertThat(List.of(next.next(), next.next())).containsExactlyInAnyOrder("2", "SequenceReset");
+                        assertThat(firm.execIds()).hasSize(rejects ? 0 : 1);
+                        return next.everyFieldButTimes;
+                    }
+                }
+            }
+        }
+    }
+
     private final class Call implements AutoCloseable {
         private final Socket socket;
         private final Queue<String> heard = new ArrayDeque<>();
         private final FixReader reader = new FixReader(this::note);
+        private final List<String> everyFieldButTimes = new ArrayList<>();
+        private long lastNumber;
 
         Call(Socket socket) throws IOException {
             this.socket = socket;
@@ -74,6 +121,10 @@ class LostRejectTest {
 
         void logOn(long number) throws IOException {
             assertThat(next()).isEqualTo("Logon");
+            accept(number);
+        }
+
+        void accept(long number) throws IOException {
             send(writer.begin(Fix.LOGON, number, Clock.SYSTEM.epochNanos())
                     .integer(Tag.ENCRYPT_METHOD, 0)
                     .integer(Tag.HEART_BT_INT, 30));
@@ -96,6 +147,10 @@ class LostRejectTest {
         }
 
         private void note(FixMessage message) {
+            lastNumber = message.integer(Tag.MSG_SEQ_NUM);
+            IntStream.range(1, 1_000)
+                    .filter(tag -> message.has(tag) && !TIMES_AND_CHECKSUM.contains(tag))
+                    .forEach(tag -> everyFieldButTimes.add(tag + "=" + message.text(tag)));
             heard.add(
                     switch (message.type()) {
                         case Fix.LOGON -> "Logon";
