@@ -1,6 +1,6 @@
 # K20: The stream grew until the disk was full while no snapshotter ran
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Only snapshotters made snapshots and released history.
 
 ## Fix
 
-When no snapshotter has answered for five minutes and the stream is over half of `retain_mb`, the matching replicas save and copy snapshots. They drop history, by the usual rule of two copies, only once a relay or sequencer on one of their machines
+When no snapshotter has answered for five minutes and the stream is over half of `retain_mb`, the matching replicas save and copy snapshots. If `drop_unarchived_history` is set they drop history, by the usual rule of two copies, only once a relay or sequencer on one of their machines
 has less room than `output_reserve_mb`, and say `unarchived_history_dropped`. A cluster file that names no snapshotter still keeps all history.
 
 ## Test
@@ -21,7 +21,7 @@ has less room than `output_reserve_mb`, and say `unarchived_history_dropped`. A 
 
 ## Cost
 
-A witness stops for each such snapshot, and may hold eight. The output of history that is dropped is never archived, so a client that has not fetched it is told that it is gone. The alternative is a full disk under a sequencer.
+A witness stops for each such snapshot, and may hold eight. With that setting, the output of history that is dropped is never archived, so a client that has not fetched it is told that it is gone. The alternative is a full disk under a sequencer.
 A disk on a machine with no matching replica is not watched. It fills, and its node stops with nothing lost.
 
 ## Review
@@ -37,3 +37,13 @@ The new tests also showed that `/status` gave a chain value of 0 beside `certifi
 Two of these tests stopped their clients before the snapshotters came back, because a feed had once been refused. That was traced. A burst had left the subscriber behind what the miniature rings hold, at the output of record 1,478.
 It waited for an archive, as it should while one may exist. The full disks then made the witnesses drop history through record 4,155, so when both snapshotters had answered, the message was truly gone.
 The clients now run throughout. A feed may be told `gone` only of messages from records that the test has made impossible to replay, and must then get every later message. No trader or clearing firm is excused.
+
+## Why it is not the default
+
+While no snapshotter runs, the stream is the only source of responses and reports that their owners lack, and it takes only one absent trader for any stretch of it to hold some. It grows for as long as orders are taken, and a disk is finite.
+So in the end the venue must either stop taking orders or lose output ([K5](K5-undelivered-output-was-dropped-by-size.md)). Having the witnesses archive output would only put that off, since undelivered output has no bound either, and
+the oldest history, which goes first, is what they passed before they knew that they were needed. A fault may cost time but not data, so the venue stops, unless its operator has chosen otherwise.
+
+## Still open
+
+If no snapshotter runs for so long that the stream fills a disk, that disk's sequencer or relay stops until there is room, with nothing lost; `drop_unarchived_history` loses clients' output instead. No fix can avoid both: `AbsentSnapshottersTest.theStreamNeverFillsADisk`.

@@ -21,6 +21,7 @@ public enum Setting {
     SNAPSHOT_EVERY_S(600, 1, 86_400, "or after this long"),
     RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
     RETAIN_MB(65_536, 4, 1 << 30, "unless it is larger than this; history that no snapshot covers always stays"),
+    DROP_UNARCHIVED_HISTORY(0, 0, 1, "1 loses clients' output sooner than let a disk fill while no snapshotter runs"),
     OUTPUT_ARCHIVE_MB(
             4096,
             1,

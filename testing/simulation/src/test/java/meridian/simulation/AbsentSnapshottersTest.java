@@ -14,9 +14,11 @@ import meridian.platform.Setting;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While no snapshotter runs, the stream is all there is to make clients' output from. */
 class AbsentSnapshottersTest {
@@ -24,6 +26,7 @@ class AbsentSnapshottersTest {
     private Simulation simulation;
     private List<Machine> snapshotters;
     private long killedAt;
+    private boolean dropsUnarchivedHistory;
 
     static Stream<Arguments> seeds() {
         return Stream.of(Layout.values())
@@ -46,6 +49,31 @@ class AbsentSnapshottersTest {
         simulation.awaitEveryNode();
         assertThat(venue.trace.events()).doesNotContain("archive_gap");
         assertArchivesReachBackTo(killedAt);
+    }
+
+    @Test
+    void norOnceTheyAreNearlyFull() {
+        openAndKillTheSnapshotters(1, Layout.COMPACT);
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
+        runFor(40);
+        assertThat(oldestRecord()).isLessThanOrEqualTo(killedAt);
+
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> Long.MAX_VALUE));
+        snapshotters.forEach(Machine::start);
+        simulation.awaitEveryNode();
+        assertArchivesReachBackTo(killedAt);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K20: history that is the only source of output is kept",
+            withExceptions = AssertionError.class)
+    void theStreamNeverFillsADisk() {
+        openAndKillTheSnapshotters(1, Layout.COMPACT);
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
+        runFor(40);
+
+        assertThat(oldestRecord()).isGreaterThan(killedAt);
     }
 
     @ParameterizedTest
@@ -107,6 +135,7 @@ class AbsentSnapshottersTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void theStreamKeepsToItsSizeOnceTheDisksAreNearlyFull(long seed, Layout layout) {
+        dropsUnarchivedHistory = true;
         openAndKillTheSnapshotters(seed, layout);
         venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
 
@@ -127,6 +156,7 @@ class AbsentSnapshottersTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void snapshottersThatTheStreamHasLeftBehindArchiveWhatRemains(long seed, Layout layout) {
+        dropsUnarchivedHistory = true;
         openAndKillTheSnapshotters(seed, layout);
         venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
         runFor(40);
@@ -155,6 +185,7 @@ class AbsentSnapshottersTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void oneMachineThatIsShortOfRoomIsEnough(long seed, Layout layout) {
+        dropsUnarchivedHistory = true;
         openAndKillTheSnapshotters(seed, layout);
         machines(NodeRole.MATCHING).get(2).host().setFreeBytes(() -> 0);
 
@@ -177,6 +208,9 @@ class AbsentSnapshottersTest {
         venue = new Venue(seed, layout, Fabric.Tap.NONE, drawn -> {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
             settings.put(Setting.RETAIN_MB, 64L);
+            if (dropsUnarchivedHistory) {
+                settings.put(Setting.DROP_UNARCHIVED_HISTORY, 1L);
+            }
             return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
         });
         simulation = new Simulation(venue);

@@ -28,7 +28,7 @@ import meridian.stream.log.StreamSize;
  *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that snapshots safely replace.
  *   <li>A stand-in holds those that too few snapshotters hold, so that history can go on being dropped while one is away.
  *   <li>Every replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
- *       their part, but drop history only to keep a disk from filling.
+ *       their part, but drop no history unless the cluster file prefers that to a full disk.
  * </ul>
  */
 public final class SnapshotKeeper {
@@ -148,12 +148,12 @@ public final class SnapshotKeeper {
 
     /**
      * History that no snapshotter has replayed is the only source of output that clients may never have had. So a replica that
-     * acts for them gives up none while there is room, and then only as much as restores twice the reserve.
+     * acts for them gives up none, or if it is told to, only as much as restores twice the reserve.
      */
     private long unaffordableThrough() {
         long reserve = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
         long room = streamRoomBytes;
-        if (room >= reserve) {
+        if (room >= reserve || node.cluster().get(Setting.DROP_UNARCHIVED_HISTORY) == 0) {
             return 0;
         }
         long affordable = streamSize.bytesAfter(0) + room - 2 * reserve;
