@@ -7,12 +7,10 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Tells the archives, through a replica, which responses or reports have reached their owners, so that those are the first to
- * be dropped. A message that was just written to a socket may never arrive. So each round reports what had been sent by the round
- * before, on connections that are still there. A report that is lost only makes the archives keep more.
+ * Tells the archives, through a replica, which responses or reports their owners have said that they have, so that those are the
+ * first to be dropped. Each round repeats it all. A report that is lost only makes the archives keep more.
  */
 public final class DeliveryReport {
-    /** Longer than a front end bears with a silent client. */
     private static final long ROUND_NANOS = SECONDS.toNanos(20);
 
     private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
@@ -34,7 +32,9 @@ public final class DeliveryReport {
     }
 
     public static void decode(DirectBuffer body, Handler handler) {
-        for (int at = 0; at + ENTRY_BYTES <= body.capacity(); at += ENTRY_BYTES) {
+        for (int at = 0;
+                at + ENTRY_BYTES <= Math.min(body.capacity(), ENTRIES_PER_QUESTION * ENTRY_BYTES);
+                at += ENTRY_BYTES) {
             handler.onDelivered(body.getInt(at), body.getLong(at + 4), body.getLong(at + 12));
         }
     }

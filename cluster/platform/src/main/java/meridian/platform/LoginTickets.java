@@ -24,6 +24,9 @@ public final class LoginTickets {
     /** Where any process is taken for a node, there is nothing to prove. */
     public static final LoginTickets WITHOUT_KEYS = new LoginTickets(List.of());
 
+    /** No session has it, so a ticket for a firm's numbers logs nobody in. */
+    private static final int NO_EPOCH = -1;
+
     private static final String ALGORITHM = "HmacSHA256";
 
     /** The first makes tickets. While an authority is being replaced there is a second, which is honoured too. */
@@ -34,7 +37,7 @@ public final class LoginTickets {
     }
 
     public static boolean areNeededBy(NodeConfig node) {
-        return node.has(NodeRole.GATEWAY) || node.has(NodeRole.SEQUENCER);
+        return node.has(NodeRole.GATEWAY) || node.has(NodeRole.DROPCOPY) || node.has(NodeRole.SEQUENCER);
     }
 
     /** @throws IllegalArgumentException unless the file has secrets in hexadecimal, one on each line */
@@ -56,6 +59,15 @@ public final class LoginTickets {
                 || secrets.stream()
                         .anyMatch(
                                 secret -> ticket(secret, frontEndId, sessionId, replacedEpoch, passwordMark) == ticket);
+    }
+
+    /** A dropcopy replica's word that the front end has shown it this firm's password, and may reserve its numbers. */
+    public long issueForFirm(int frontEndId, int sessionId) {
+        return issue(frontEndId, sessionId, NO_EPOCH, 0);
+    }
+
+    public boolean honoursForFirm(long ticket, int frontEndId, int sessionId) {
+        return honours(ticket, frontEndId, sessionId, NO_EPOCH, 0);
     }
 
     private static long ticket(Mac secret, int frontEndId, int sessionId, int replacedEpoch, long passwordMark) {

@@ -19,6 +19,17 @@ import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
+import meridian.client.dropcopy.DropCopyClient;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import meridian.platform.Clock;
+import meridian.platform.LoginTickets;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.net.ClusterTls;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
 import meridian.protocol.Credential;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.LoginEncoder;
@@ -120,11 +131,7 @@ class StolenTicketTest extends Burglary {
 
     @Test
     void aClearingFrontEndReadsOnlyTheFirmsThatLoggedOnThroughIt() {
-        int own = venue.config(STOLEN).id();
-        DirectBuffer reserve = message(
-                new ReserveClearingNumberEncoder(),
-                number -> number.sessionId(CLEARING).token(1));
-        submit(STOLEN, own, batch -> service(batch, own, reserve));
+        reserve("frontend-1", CLEARING, firmsTicket("frontend-1", CLEARING));
         long after = venue.as(OPERATOR).request(operator -> operator.blockAccount(BOB, false));
 
         try (Thief thief = greet(STOLEN, venue.config("matching-1").serviceAddress(NodeRole.DROPCOPY))) {
@@ -215,6 +222,68 @@ class StolenTicketTest extends Burglary {
             send(thief, QUESTION, 1, after, Question.REPLAY, replay(OPERATOR, 1));
             assertThat(awaitAnswer(thief, 1).capacity()).isEqualTo(FRAME_BODY + Long.BYTES);
         }
+    }
+
+    @Test
+    void aClearingFrontEndUsesUpOnlyTheNumbersOfFirmsThatLoggedOnThroughIt() {
+        int firm = 540;
+        int other = 541;
+        for (int session : new int[] {firm, other}) {
+            venue.passwords.put(session, "secret");
+            venue.as(OPERATOR)
+                    .request(operator -> operator.openSession(
+                            session, SessionKind.Clearing, 0, false, 0, 1, Credential.of("secret")));
+        }
+
+        reserve(STOLEN, firm, LoginTickets.NONE);
+        reserve(STOLEN, firm, firmsTicket(STOLEN, other));
+        reserve(STOLEN, firm, firmsTicket("frontend-1", firm));
+
+        assertThat(numberOfLogonAnswer(firm)).isOne();
+    }
+
+    private static long numberOfLogonAnswer(int firm) {
+        try (Network network = new NettyNetwork(ClusterTls.forClient(venue.config))) {
+            DropCopyClient client = new DropCopyClient(
+                    network,
+                    Clock.SYSTEM,
+                    List.of(venue.config("frontend-1").serviceAddress(NodeRole.CLEARING)),
+                    firm,
+                    venue.passwords.of(firm),
+                    1,
+                    (number, fill, offset, length) -> {});
+            while (client.nextNumber() == 1 && !Thread.currentThread().isInterrupted()) {
+                network.poll(1_000_000);
+                client.doWork(Clock.SYSTEM.nanoTime());
+            }
+            return client.nextNumber() - 1;
+        }
+    }
+
+    private static long firmsTicket(String keyOf, int firm) {
+        long sequenced = (Long) venue.node("sequencer-1").admin().status().get("sequence");
+        try (Thief thief = greet(keyOf, venue.config("matching-1").serviceAddress(NodeRole.DROPCOPY))) {
+            send(
+                    thief,
+                    QUESTION,
+                    1,
+                    sequenced,
+                    Question.LOGIN,
+                    new LoginClaim(firm, venue.passwords.of(firm)).encode());
+            return LoginVerdict.decode(awaitAnswer(thief, 1), FRAME_BODY).ticket();
+        }
+    }
+
+    private static void reserve(String keyOf, int firm, long ticket) {
+        int node = venue.config(keyOf).id();
+        DirectBuffer reserve = message(
+                new ReserveClearingNumberEncoder(),
+                number -> number.sessionId(firm).token(1));
+        assertThat(submit(
+                        keyOf,
+                        node,
+                        batch -> batch.add(RecordKind.SERVICE, node, 0, ticket, reserve, 0, reserve.capacity())))
+                .isTrue();
     }
 
     /** Returns what the stolen front end is told when the new operator's password is shown to it. */

@@ -3,7 +3,7 @@ package meridian.replica.archive;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * For each stream, a run of numbers that a front end has sent to its owner. It is only in memory: what is not known counts as
+ * For each stream, a run of numbers that its owner has said that it has. It is only in memory: what is not known counts as
  * undelivered, and front ends repeat themselves. Any thread may call.
  */
 final class Deliveries {

@@ -1,8 +1,11 @@
 package meridian.replica.serve;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import meridian.core.Core;
 import meridian.core.view.SessionView;
 import meridian.delivery.DeliveryReport;
 import meridian.delivery.LoginClaim;
@@ -25,6 +28,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class FrontEnds {
     /** No session's ID has more digits. The index of recent output would take a wild key for damage. */
     private static final int HIGHEST_KEY = 999_999;
+
+    private record Run(int key, long from, long through) {}
 
     private record Found(SessionView session, long lastResponse) {}
 
@@ -120,11 +125,16 @@ public final class FrontEnds {
                 session.epoch(),
                 session.loggedIn() ? session.gatewayId() : 0,
                 authentic ? found.lastResponse() : 0,
-                access == Access.ADMITTED
-                        ? replica.node().tickets().issue(frontEndId, session.id(), session.epoch(), mark)
-                        : LoginTickets.NONE,
+                access == Access.ADMITTED ? ticket(frontEndId, session, mark) : LoginTickets.NONE,
                 mark,
                 session.ordersPerSecond());
+    }
+
+    private long ticket(int frontEndId, SessionView session, long passwordMark) {
+        LoginTickets tickets = replica.node().tickets();
+        return channel == Channel.CLEARING
+                ? tickets.issueForFirm(frontEndId, session.id())
+                : tickets.issue(frontEndId, session.id(), session.epoch(), passwordMark);
     }
 
     private void onQuestion(Question question) {
@@ -140,16 +150,26 @@ public final class FrontEnds {
         }
     }
 
+    /** A front end that has been taken over is believed only about its own clients, and only while they are there. */
     private void noteDelivered(Question question) {
-        if (channel != null) {
-            // A front end that has been taken over must not have other front ends' sessions' output dropped.
-            DeliveryReport.decode(question.body(), (key, from, through) -> {
-                if (key >= 0 && key <= HIGHEST_KEY && mayRead.test(question, key)) {
-                    replica.history().onDelivered(channel, key, from, through);
-                }
-            });
-        }
-        question.answer(question.body(), 0, 0);
+        List<Run> claimed = new ArrayList<>();
+        DeliveryReport.decode(question.body(), (key, from, through) -> {
+            if (channel != null && key >= 0 && key <= HIGHEST_KEY && mayRead.test(question, key)) {
+                claimed.add(new Run(key, from, through));
+            }
+        });
+        replica.ask(
+                core -> claimed.stream().filter(run -> isPossible(run, core)).toList(), runs -> {
+                    runs.forEach(run -> replica.history().onDelivered(channel, run.key(), run.from(), run.through()));
+                    question.answer(question.body(), 0, 0);
+                });
+    }
+
+    private boolean isPossible(Run run, Core core) {
+        SessionView session = core.session(run.key());
+        return session != null
+                && (channel == Channel.CLEARING || (channel == Channel.RESPONSE && session.loggedIn()))
+                && run.through() <= core.lastNumber(channel, run.key());
     }
 
     private void replay(Question question) {

@@ -133,7 +133,8 @@ public final class InputRights implements LinkHandler {
             case NodeActionDecoder.TEMPLATE_ID -> true;
             case NodeAliveDecoder.TEMPLATE_ID ->
                 writer.isReplica() || (writer.has(NodeRole.ORDERS) && standsInNoWay(input));
-            case ReserveClearingNumberDecoder.TEMPLATE_ID -> writer.has(NodeRole.CLEARING);
+            case ReserveClearingNumberDecoder.TEMPLATE_ID ->
+                writer.has(NodeRole.CLEARING) && checkReservation(writer, input);
             case LiquidateDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
             case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);
             default -> writer.isReplica();
@@ -163,6 +164,23 @@ public final class InputRights implements LinkHandler {
             Batch.voidLogin(copy, login);
             report(writer.name() + " logged session " + sessionId + " in without a good ticket");
         }
+    }
+
+    /** Returns false if it is too short. One without a good ticket is made void, like such a login. */
+    private boolean checkReservation(NodeConfig writer, int input) {
+        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + ReserveClearingNumberDecoder.BLOCK_LENGTH) {
+            return false;
+        }
+        int field = input
+                + Batch.INPUT_HEADER_BYTES
+                + Envelope.HEADER_BYTES
+                + ReserveClearingNumberDecoder.sessionIdEncodingOffset();
+        int sessionId = copy.getInt(field, ReserveClearingNumberDecoder.BYTE_ORDER);
+        if (!node.tickets().honoursForFirm(Batch.clientOrderId(copy, input), writer.id(), sessionId)) {
+            copy.putInt(field, 0); // No session has that ID.
+            report(writer.name() + " asked for a number of session " + sessionId + " without a good ticket");
+        }
+        return true;
     }
 
     private void report(String detail) {

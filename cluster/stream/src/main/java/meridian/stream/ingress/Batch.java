@@ -15,7 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * input: u16 payload length, u8 kind, i32 writer, i32 epoch, i64 client order ID, payload
  * </pre>
  *
- * In place of a client order ID, a login has its ticket, and a front end's logout has {@link #ONLY_IF_HELD}.
+ * In place of a client order ID, a login or the reservation of a clearing number has its ticket,
+ * and a front end's logout has {@link #ONLY_IF_HELD}.
  */
 public final class Batch {
     public static final int HEADER_BYTES = 28;

@@ -26,6 +26,11 @@ public interface Ingress extends AutoCloseable {
     /** A message in this node's own name, numbered once. */
     void service(DirectBuffer payload, int offset, int length);
 
+    /** The same with a replica's ticket, which a cluster with keys demands for a number in a clearing firm's stream. */
+    default void service(DirectBuffer payload, int offset, int length, long ticket) {
+        service(payload, offset, length);
+    }
+
     /** Tells the keepers of the stream that certified snapshots stand in for everything before this number. */
     void releaseHistoryBefore(long sequence);
 

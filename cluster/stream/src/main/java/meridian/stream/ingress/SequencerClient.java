@@ -106,6 +106,11 @@ public final class SequencerClient implements Ingress {
     }
 
     @Override
+    public void service(DirectBuffer payload, int offset, int length, long ticket) {
+        offer(RecordKind.SERVICE, nodeId, 0, ticket, payload, offset, length);
+    }
+
+    @Override
     public void releaseHistoryBefore(long sequence) {
         outbox.batchWithRoomFor(0).releaseHistoryBefore(sequence);
     }

@@ -34,6 +34,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Clearing extends FrontEnd {
     private static final int MAX_CLIENTS = 256;
     private static final long EVENT_INTERVAL_NANOS = SECONDS.toNanos(10);
+    /** A firm stays for weeks, and the secret behind its ticket can be replaced meanwhile. */
+    private static final long TICKET_INTERVAL_NANOS = SECONDS.toNanos(2);
+
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
     private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
@@ -50,6 +53,8 @@ public final class Clearing extends FrontEnd {
     private final AtomicLong reportsRejected = new AtomicLong();
     private final AtomicLong firmsAhead = new AtomicLong();
     private final Map<String, Long> eventAtNanos = new HashMap<>();
+    private final boolean needsTickets;
+    private long ticketsRenewedNanos;
     private long lastToken;
     private boolean awaitsNotations;
 
@@ -61,6 +66,8 @@ public final class Clearing extends FrontEnd {
         this.ingress = ingress;
         delivered = new DeliveryReport(replicas(), clock().nanoTime());
         lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
+        needsTickets = node.cluster().keys().isPresent();
+        ticketsRenewedNanos = clock().nanoTime();
         admin = node.admin();
         admin.counter("reports_rejected", "Reports that a clearing firm's engine rejected", reportsRejected::get);
         admin.counter(
@@ -99,8 +106,12 @@ public final class Clearing extends FrontEnd {
             }
         }
         if (delivered.beginRound(nowNanos)) {
-            allFirms.forEach(firm -> firm.connections.forEach(connection -> connection.report(delivered, nowNanos)));
+            allFirms.forEach(firm -> firm.connections.forEach(connection -> connection.report(delivered)));
             delivered.send();
+        }
+        if (needsTickets && nowNanos - ticketsRenewedNanos >= TICKET_INTERVAL_NANOS) {
+            ticketsRenewedNanos = nowNanos;
+            allFirms.forEach(firm -> firm.renewTicket(replicas()));
         }
         return ingress.poll(nowNanos);
     }
@@ -164,7 +175,7 @@ public final class Clearing extends FrontEnd {
 
     private void reserve(Firm firm, long token) {
         reserve.sessionId(firm.sessionId).token(token);
-        ingress.service(request, 0, request.capacity());
+        ingress.service(request, 0, request.capacity(), firm.ticket);
     }
 
     /** A firm decides how often these happen, so only some go on the timeline. */

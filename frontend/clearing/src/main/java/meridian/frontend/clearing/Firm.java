@@ -9,6 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import meridian.delivery.LoginClaim;
+import meridian.delivery.LoginVerdict;
+import meridian.delivery.Question;
+import meridian.delivery.ReplicaPair;
 import meridian.frontend.common.SharedStream;
 import meridian.platform.Allowance;
 import org.agrona.DirectBuffer;
@@ -37,6 +41,12 @@ final class Firm {
 
     /** By SenderCompID: the MsgSeqNum that an engine expected, when this front end's was too low for it. Negative if it was beyond the stream. */
     private final Map<String, Long> expectations = new HashMap<>();
+
+    /** What the sequence demands for a reservation. */
+    long ticket;
+
+    /** Of its newest Logon. Null while a renewal is on its way, and once it has been refused. */
+    private LoginClaim claim;
 
     private SharedStream stream;
 
@@ -70,6 +80,25 @@ final class Firm {
     /** A replica that has just been shown the password sends what follows this number. */
     void onSuppliedAfter(long number) {
         stream.skipThrough(number);
+    }
+
+    void onAdmitted(LoginClaim admitted, LoginVerdict verdict) {
+        claim = admitted;
+        ticket = verdict.ticket();
+    }
+
+    void renewTicket(ReplicaPair replicas) {
+        if (claim == null || (connections.isEmpty() && leaving.stream().noneMatch(FixSession::isOpen))) {
+            return;
+        }
+        LoginClaim shown = claim;
+        claim = null;
+        replicas.ask(Question.LOGIN, shown.encode(), (answer, offset, length) -> {
+            LoginVerdict verdict = LoginVerdict.decode(answer, offset);
+            if (verdict.admits() && claim == null) {
+                onAdmitted(shown, verdict);
+            }
+        });
     }
 
     boolean mayReserve(long nowNanos) {

@@ -211,6 +211,7 @@ final class FixSession extends ClientConnection {
             return;
         }
         firm = clearing.firm(claim().sessionId());
+        firm.onAdmitted(claim(), verdict);
         String whyNot = logon.fault() != null ? logon.fault() : takePlace();
         if (whyNot != null) {
             refuse(whyNot);
@@ -292,6 +293,7 @@ final class FixSession extends ClientConnection {
         boolean forItsTime = reject.has(Tag.SESSION_REJECT_REASON)
                 && reject.integer(Tag.SESSION_REJECT_REASON) == Fix.BAD_SENDING_TIME;
         hasRejected = true;
+        reports.onAnyReject();
         if (ofReport
                 && reject.has(Tag.REF_SEQ_NUM)
                 && reports.onRejected(reject.integer(Tag.REF_SEQ_NUM), forItsTime)) {
@@ -322,13 +324,9 @@ final class FixSession extends ClientConnection {
             logOut("no heartbeat");
         } else if (silentNanos > intervalNanos * 3 / 2 && !tested && reports.waitingMessages() == 0) {
             tested = true;
-            reports.enqueue(SessionMessage.testRequest());
+            reports.enqueue(SessionMessage.testRequest("ALIVE"));
         } else if (nanosSinceSent(nowNanos) >= intervalNanos && reports.waitingMessages() == 0) {
             reports.enqueue(SessionMessage.heartbeat());
         }
-    }
-
-    boolean wasHeardAfter(long thenNanos, long nowNanos) {
-        return nanosSinceHeard(nowNanos) < nowNanos - thenNanos;
     }
 }

@@ -27,9 +27,18 @@ final class Rejections {
         return originalOf.containsKey(number);
     }
 
+    /** The number that the report under this one first had. */
+    long original(long number) {
+        return isRepeat(number) ? originalOf.get(number) : number;
+    }
+
+    boolean owesNothing() {
+        return owed.isEmpty();
+    }
+
     /** Returns the number of the report that is to be repeated, or 0 if that has been asked for already. */
     long onRejected(long number) {
-        long original = isRepeat(number) ? originalOf.get(number) : number;
+        long original = original(number);
         return owed.add(original) ? original : NONE;
     }
 

@@ -28,7 +28,6 @@ final class ReportStream {
     /** So that one connection does not use up its firm's reservations. */
     private static final long RESERVATION_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final long TRANSIT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MESSAGES_PER_CYCLE = 256;
     private static final String BEFORE_RESET = "RESET";
 
@@ -40,6 +39,7 @@ final class ReportStream {
     private final FixWriter writer;
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
     private final Rejections rejections = new Rejections();
+    private final Receipts receipts = new Receipts();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ClearingFillDecoder fill = new ClearingFillDecoder();
     private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
@@ -65,11 +65,6 @@ final class ReportStream {
 
     /** The first number that the firm lacked when it logged on. */
     private long sentFrom;
-
-    // What had been sent at the last report to the archives.
-    private long sampledFrom = 1;
-    private long sampledThrough;
-    private long sampledNanos;
 
     private long resendThrough;
     private boolean hasResent;
@@ -126,6 +121,7 @@ final class ReportStream {
 
     /** New reports wait until the range has been sent again, so the client need not buffer them. 0 means no end. */
     void resend(long firstMsgSeqNum, long lastMsgSeqNum) {
+        receipts.onTrouble();
         long highestMsgSeqNum = highestSent - era.base();
         if (loggedOnInEarlierEra && !hasResent && firstMsgSeqNum < expected) {
             session.refuse("your numbers have been reset since your last Logon here: log on again");
@@ -150,6 +146,7 @@ final class ReportStream {
     }
 
     void onHeartbeat(String testRequestId) {
+        receipts.onHeartbeat(testRequestId);
         if (reset == Reset.FIRM_TESTED && testRequestId.equals(BEFORE_RESET)) {
             reset = Reset.FIRM_READY;
             session.serveSoon();
@@ -166,11 +163,15 @@ final class ReportStream {
 
     /** Returns whether a report is to be repeated for it. One that an engine cannot take at any time is repeated only once. */
     boolean onRejected(long msgSeqNum, boolean forItsTime) {
-        if (msgSeqNum < 1 || msgSeqNum > highestSent - era.base() || logon.lifelong()) {
+        if (msgSeqNum < 1 || msgSeqNum > highestSent - era.base()) {
             return false;
         }
         long number = era.base() + msgSeqNum;
         boolean hopeless = !forItsTime && rejections.isRepeat(number);
+        receipts.onRejected(rejections.original(number), hopeless || logon.lifelong());
+        if (logon.lifelong()) {
+            return false;
+        }
         clearing.onRejected(firm, msgSeqNum, hopeless);
         long original = hopeless ? 0 : rejections.onRejected(number);
         if (original != 0) {
@@ -210,16 +211,17 @@ final class ReportStream {
         return sent;
     }
 
-    /** Heartbeats may be minutes apart, so what was sent counts only once the firm has been heard from well after it. */
-    void report(DeliveryReport delivered, long nowNanos) {
-        if (resendThrough > 0 || !session.isServed()) {
-            sampledThrough = 0;
-        } else if (sampledThrough == 0 || session.wasHeardAfter(sampledNanos + TRANSIT_NANOS, nowNanos)) {
-            delivered.add(firm.sessionId, sampledFrom, sampledThrough);
-            sampledFrom = sentFrom;
-            sampledThrough = highestSent;
-            sampledNanos = nowNanos;
+    /** Reports the last receipt, and asks for the next. */
+    void report(DeliveryReport delivered) {
+        receipts.report(delivered, firm.sessionId);
+        if (receipts.isDue() && resendThrough == 0) {
+            enqueue(SessionMessage.testRequest(receipts.ask(rejections.owesNothing())));
         }
+    }
+
+    /** What the firm rejects may be the question for a receipt. */
+    void onAnyReject() {
+        receipts.onTrouble();
     }
 
     void close() {
@@ -246,6 +248,7 @@ final class ReportStream {
             highestSent = number;
         }
         sentFrom = loggedOnInEarlierEra ? highestSent + 1 : highestSent;
+        receipts.onLogon(sentFrom, highestSent);
         cursor.seek(highestSent + 1);
         long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
         if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {
@@ -313,6 +316,7 @@ final class ReportStream {
         } else {
             sendGapFill(number);
         }
+        receipts.onSent(number);
         highestSent = Math.max(highestSent, number);
         if (number == resendThrough) {
             resendThrough = 0;
@@ -353,6 +357,7 @@ final class ReportStream {
         ExecutionReport.write(fill, notation, writer);
         session.send(writer);
         hasSentReports = true;
+        receipts.onReportSent();
         return true;
     }
 

@@ -20,8 +20,8 @@ record SessionMessage(char type, Consumer<FixWriter> body) {
         return new SessionMessage(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, testRequestId));
     }
 
-    static SessionMessage testRequest() {
-        return new SessionMessage(Fix.TEST_REQUEST, body -> body.text(Tag.TEST_REQ_ID, "ALIVE"));
+    static SessionMessage testRequest(String id) {
+        return new SessionMessage(Fix.TEST_REQUEST, body -> body.text(Tag.TEST_REQ_ID, id));
     }
 
     static SessionMessage logout(String reason) {

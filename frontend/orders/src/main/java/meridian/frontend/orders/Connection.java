@@ -197,10 +197,6 @@ final class Connection {
         return !holdsAtLeast(FULL_BYTES / 2);
     }
 
-    boolean holdsNothing() {
-        return !holdsAtLeast(1);
-    }
-
     /** Only what the socket has refused counts, or one long cycle would make a busy client look like a slow one. */
     private boolean holdsAtLeast(int bytes) {
         if (!mayHoldBytes || link.queuedBytes() < bytes) {

@@ -21,8 +21,8 @@ final class ResponseCursor implements Replay.Reader {
     private final int sessionId;
     private final int epoch;
 
-    private long deliveredFrom;
-    private long sentByLastReport;
+    private long receivedFrom;
+    private long receivedThrough;
     private long next;
     private long newest;
     private long last = Long.MAX_VALUE;
@@ -47,7 +47,6 @@ final class ResponseCursor implements Replay.Reader {
         this.sessionId = sessionId;
         this.epoch = epoch;
         next = first;
-        deliveredFrom = first;
         suppliedNanos = sessions.nowNanos();
     }
 
@@ -61,16 +60,16 @@ final class ResponseCursor implements Replay.Reader {
         catchUp();
     }
 
-    /** It has asked for the first response by number, unlike one that merely starts from now. */
-    void clientHasAllBefore() {
-        deliveredFrom = 1;
+    /** A client cannot have what is yet to be sent. */
+    void onReceipt(long from, long through) {
+        if (through < next) {
+            receivedFrom = from;
+            receivedThrough = through;
+        }
     }
 
     void report(DeliveryReport delivered) {
-        if (connection.accepted() && !connection.isClosed()) {
-            delivered.add(sessionId, deliveredFrom, sentByLastReport);
-            sentByLastReport = connection.holdsNothing() ? next - 1 : sentByLastReport;
-        }
+        delivered.add(sessionId, receivedFrom, receivedThrough);
     }
 
     boolean isBehind() {

@@ -94,9 +94,6 @@ final class Sessions implements MessageHandler {
         Connection connection = attempt.connection();
         long first = attempt.firstResponse() == 0 ? number : attempt.firstResponse();
         ResponseCursor cursor = new ResponseCursor(this, connection, id, loggedIn.epoch(), first);
-        if (attempt.firstResponse() != 0) {
-            cursor.clientHasAllBefore();
-        }
         LiveSession session =
                 new LiveSession(this, connection, cursor, id, loggedIn.epoch(), loggedIn.nextClientOrderId());
         live.put(id, session);

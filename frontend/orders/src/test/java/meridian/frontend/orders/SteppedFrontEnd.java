@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.delivery.DeliveryStatus;
+import meridian.delivery.ReplicaPair;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
@@ -44,6 +46,17 @@ final class SteppedFrontEnd extends SteppedNode {
         return venue.replicas().stream()
                 .filter(replica -> names.contains(replica.config().name()))
                 .toList();
+    }
+
+    /** As a thief who has taken the process over. */
+    ReplicaPair seizeLinksToReplicas() {
+        try {
+            Field pair = FrontDesk.class.getDeclaredField("replicas");
+            pair.setAccessible(true);
+            return (ReplicaPair) pair.get(desks.keySet().iterator().next());
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     void kill() {

@@ -112,6 +112,37 @@ class DropCopyTest {
     }
 
     @Test
+    void butNothingThatAFirmWhichOnlySendsHeartbeatsHasNotRead() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.stay(41, false);
+
+        assertThat(venue.delivered).isEmpty();
+    }
+
+    @Test
+    void norWhatLiesBetweenAResendAndTheLogon() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.resend(1, 1);
+        firm.stay(41, true);
+
+        assertThat(venue.delivered.get(FIRM).get(0)).isEqualTo(3);
+    }
+
+    @Test
+    void norAReportThatItHasNeverTaken() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        firm.reject(1, 99);
+        firm.reject(2, 99);
+        firm.expect("4 8 repeat 1-1", "5 8 repeat 2-2");
+        firm.reject(5, 99);
+        firm.stay(41, true);
+
+        assertThat(venue.delivered.get(FIRM)).containsExactly(1L, 1L);
+    }
+
+    @Test
     void replicasThatFreezeOrAreRebuiltInTurnDisconnectNobody() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
@@ -585,6 +616,20 @@ class DropCopyTest {
             send(
                     Fix.REJECT,
                     body -> body.integer(Tag.REF_SEQ_NUM, rejected).integer(Tag.SESSION_REJECT_REASON, reason));
+        }
+
+        void stay(int seconds, boolean reading) {
+            venue.runUntil("the Logon", () -> sendingNanos != 0);
+            for (int second = 0; second < seconds; second++) {
+                heard.stream()
+                        .map(line -> line.split(" "))
+                        .filter(words -> reading && words.length == 3 && words[1].equals("1"))
+                        .forEach(test -> send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, test[2])));
+                assertThat(heard).doesNotContain("closed");
+                heard.clear();
+                send(Fix.HEARTBEAT, body -> {});
+                venue.run(1_000);
+            }
         }
 
         void expectOnlyReports(String... reports) {

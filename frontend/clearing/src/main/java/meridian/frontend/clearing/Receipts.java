@@ -1,0 +1,89 @@
+package meridian.frontend.clearing;
+
+import meridian.delivery.DeliveryReport;
+
+/**
+ * What one connection's firm has shown that it has. An engine takes messages in order, so its answer to a TestRequest is a receipt
+ * for all that this connection had sent before, unless it has meanwhile rejected something or asked for it again.
+ */
+final class Receipts {
+    private static final long NONE = Long.MAX_VALUE;
+
+    private record Question(String id, long from, long through, long reports, boolean owesNothing) {}
+
+    // Every number of each of these two runs has been sent.
+    private long sentFrom;
+    private long sentThrough;
+    private long resentFrom;
+    private long resentThrough = -1;
+
+    private long reports;
+    private long questions;
+    /** Null unless an answer is awaited. */
+    private Question asked;
+    /** Null until there has been an answer. */
+    private Question answered;
+    /** The oldest rejected report whose repeat the firm has not shown that it has. */
+    private long oldestRejected = NONE;
+    /** The oldest that is not repeated any more. */
+    private long oldestRefused = NONE;
+
+    void onLogon(long from, long through) {
+        sentFrom = from;
+        sentThrough = through;
+    }
+
+    void onSent(long number) {
+        if (number >= sentFrom) {
+            sentThrough = Math.max(sentThrough, number);
+            return;
+        }
+        resentFrom = number == resentThrough + 1 ? resentFrom : number;
+        resentThrough = number;
+        sentFrom = resentThrough + 1 == sentFrom ? resentFrom : sentFrom;
+    }
+
+    void onReportSent() {
+        reports++;
+    }
+
+    /** The TestRequest may have been dropped, or answered out of turn. */
+    void onTrouble() {
+        asked = null;
+    }
+
+    void onRejected(long original, boolean forGood) {
+        onTrouble();
+        oldestRejected = Math.min(oldestRejected, original);
+        oldestRefused = forGood ? Math.min(oldestRefused, original) : oldestRefused;
+    }
+
+    boolean isDue() {
+        return asked == null && (reports > (answered == null ? 0 : answered.reports()) || oldestRejected != NONE);
+    }
+
+    /**
+     * Returns the TestReqID to send next.
+     *
+     * @param owesNothing whether every repeat has been sent
+     */
+    String ask(boolean owesNothing) {
+        asked = new Question("RECEIVED-" + ++questions, sentFrom, sentThrough, reports, owesNothing);
+        return asked.id();
+    }
+
+    void onHeartbeat(String testRequestId) {
+        if (asked != null && asked.id().equals(testRequestId)) {
+            answered = asked;
+            asked = null;
+            oldestRejected = answered.owesNothing() ? NONE : oldestRejected;
+        }
+    }
+
+    void report(DeliveryReport delivered, int sessionId) {
+        if (answered != null) {
+            long firstLacking = Math.min(oldestRejected, oldestRefused);
+            delivered.add(sessionId, answered.from(), Math.min(answered.through(), firstLacking - 1));
+        }
+    }
+}
