@@ -1,5 +1,6 @@
 package meridian.stream.log;
 
+import java.util.Optional;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.File;
@@ -34,14 +35,28 @@ public final class ArchiveRebuild implements AutoCloseable {
         this.directory = directory;
         this.firstSequence = firstSequence;
         this.mostBytes = mostBytes;
-        successor = Segment.read(directory, successorsFirst)
-                .orElseThrow(() -> new IOException("the next file's header is damaged too"));
+        successor = successor(directory, successorsFirst);
         draft = directory.resolve("rebuild.partial");
         nextSequence = firstSequence;
         // The log may be on the same disk, and halts its node when that is full.
         File disk = directory.toFile();
         if (disk.getTotalSpace() > 0 && disk.getUsableSpace() < 3 * mostBytes) {
             throw new IOException("its disk is short of room");
+        }
+    }
+
+    /** No reader needs a header, so damage to one is never mended. The first block has the same digest. */
+    private static Segment successor(Path directory, long firstSequence) throws IOException {
+        Optional<Segment> header = Segment.read(directory, firstSequence);
+        if (header.isPresent()) {
+            return header.get();
+        }
+        try (SegmentReader reader = new SegmentReader(directory)) {
+            Block first = new Block();
+            if (reader.read(firstSequence, first) != SegmentReader.Result.FOUND) {
+                throw new IOException("the start of the next file is damaged too");
+            }
+            return new Segment(firstSequence, first.previousDigest());
         }
     }
 

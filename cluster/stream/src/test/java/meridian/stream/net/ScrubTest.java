@@ -161,6 +161,29 @@ class ScrubTest {
         assertThat(archive(0)).isDirectoryNotContaining("glob:**.partial");
     }
 
+    @Test
+    void aDamagedHeaderDoesNotKeepTheFileBeforeItFromBeingMended() throws IOException {
+        List<Path> files = Disks.segmentsIn(archive(0));
+        byte[] sound = Files.readAllBytes(files.get(0));
+        Disks.flipBit(files.get(0), 500_000);
+        Disks.flipBit(files.get(1), 14);
+        runMinutes(31);
+
+        assertThat(files.get(0)).hasBinaryContent(sound);
+    }
+
+    @Test
+    void neighboursThatAreBothEmptiedAreMendedInTurn() throws IOException {
+        archiveMore();
+        List<Path> files = Disks.segmentsIn(archive(0));
+        Disks.cutTo(files.get(0), 0);
+        Disks.cutTo(files.get(1), 0);
+        runMinutes(41);
+
+        assertThat(SegmentReader.replay(archive(0), 1, RECORDS, new History.Checker(1)))
+                .isEqualTo(SegmentReader.replay(archive(1), 1, RECORDS, new History.Checker(1)));
+    }
+
     private void archiveMore() {
         for (StreamLog log : logs) {
             History.extend(log, RECORDS + History.BLOCK_RECORDS, 150_000);
