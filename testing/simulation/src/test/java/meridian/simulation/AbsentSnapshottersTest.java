@@ -1,5 +1,6 @@
 package meridian.simulation;
 
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,29 @@ class AbsentSnapshottersTest {
         runFor(40);
 
         assertThat(oldestRecord()).isGreaterThan(killedAt);
+    }
+
+    /** What it has replayed is published only once it is certified, and is thrown away if it dies before that. */
+    @Test
+    void aSnapshotterReleasesNoHistoryWhoseOutputItsDeathWouldLose() {
+        openAndKillTheSnapshotters(1, Layout.COMPACT);
+        runFor(40);
+        List<Machine> away = new ArrayList<>(machines(NodeRole.MATCHING));
+        away.remove(0);
+        away.forEach(machine -> machine.process().kill());
+        machines(NodeRole.RELAY).forEach(relay -> relay.process().kill()); // With the last attestations.
+        runFor(1);
+        machines(NodeRole.RELAY).forEach(Machine::start);
+        snapshotters.forEach(Machine::start);
+        runFor(15);
+        assertThat(oldestRecord()).isLessThanOrEqualTo(killedAt);
+
+        snapshotters.forEach(machine -> machine.process().kill());
+        runFor(1);
+        away.forEach(Machine::start);
+        snapshotters.forEach(Machine::start);
+        simulation.awaitEveryNode();
+        assertArchivesReachBackTo(killedAt);
     }
 
     @ParameterizedTest
