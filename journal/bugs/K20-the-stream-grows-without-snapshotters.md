@@ -36,7 +36,7 @@ The new tests also showed that `/status` gave a chain value of 0 beside `certifi
 
 Two of these tests stopped their clients before the snapshotters came back, because a feed had once been refused. That was traced. A burst had left the subscriber behind what the miniature rings hold, at the output of record 1,478.
 It waited for an archive, as it should while one may exist. The full disks then made the witnesses drop history through record 4,155, so when both snapshotters had answered, the message was truly gone.
-The clients now run throughout. A feed may be told `gone` only of messages from records that the test has made impossible to replay, and must then get every later message. No trader or clearing firm is excused.
+The clients now run throughout. A feed may be told `gone` only of messages from records that the test has made impossible to replay, and must then get every later message. A trader is excused in the same way only where `drop_unarchived_history` is set: one was seen to wait for a response of record 1,025 while history was dropped through 3,249. No clearing firm is excused.
 
 ## Why it is not the default
 

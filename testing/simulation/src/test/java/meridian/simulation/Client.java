@@ -67,6 +67,10 @@ final class Client implements SessionListener {
         session.close();
     }
 
+    boolean hasQuit() {
+        return hasQuit;
+    }
+
     int sessionId() {
         return sessionId;
     }
@@ -147,8 +151,11 @@ final class Client implements SessionListener {
 
     @Override
     public void onFailed(String reason) {
+        boolean needsWhatIsLost = reason.equals("response " + (lastResponse + 1) + " is no longer retained")
+                && oracle.isLost(Channel.RESPONSE, sessionId, lastResponse + 1);
         oracle.demand(
-                oracle.accessLostAt(sessionId) != Long.MAX_VALUE, () -> "session " + sessionId + " gave up: " + reason);
+                oracle.accessLostAt(sessionId) != Long.MAX_VALUE || needsWhatIsLost,
+                () -> "session " + sessionId + " gave up: " + reason);
         trace.saw("access_lost");
         hasQuit = true;
     }

@@ -124,7 +124,7 @@ final class Clients implements Duty {
     }
 
     void sendOneOrderEach() {
-        traders.forEach(trader -> trader.send(order()));
+        traders.stream().filter(trader -> !trader.hasQuit()).forEach(trader -> trader.send(order()));
     }
 
     Optional<String> whatTheyAwait() {

@@ -1,6 +1,5 @@
 package meridian.stream.log;
 
-import java.util.Optional;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.File;
@@ -12,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
 
