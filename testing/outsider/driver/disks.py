@@ -2,8 +2,11 @@
 
 import contextlib
 import time
+from datetime import datetime, timezone
 
-from acts import a_server, act, machine_of
+from acts import a_server, act, machine_of, run_wild
+from cluster import await_that
+from operations import insist
 
 # Lost disks
 
@@ -25,6 +28,45 @@ def witnesses_wiped_in_turn(trial, cluster, network):
         cluster.kill([witness])
         witness.wipe()
         cluster.await_ready(cluster.mend())
+
+
+@act()
+def every_snapshot_lost(trial, cluster, network):
+    """One witness's memory is all that is left. If it asks for an operator, docs/runbooks/lost-quorum.md is followed."""
+    survivor = trial.random.choice(cluster("matching"))
+    lost = [node for node in cluster("matching", "risk") if node is not survivor]
+
+    def undecided():
+        statuses = cluster.statuses(lost + [survivor]).values()
+        return not all(status.get("ready") for status in statuses) and not asks() and [status.get("not_ready") for status in statuses]
+
+    def asks():
+        return "waiting for an operator" in str(survivor.status().get("not_ready"))
+
+    with trial.window("outage"), trial.window("deaf"):
+        cluster.kill(lost)
+        for node in lost:
+            node.wipe()
+        cluster.mend()
+        await_that("the replicas to recover, or to ask for an operator", undecided)
+        if asks():
+            insist(trial, "accept-state", survivor, "--reason", "every snapshot is lost")
+        trial.recover()
+
+
+@act()
+def unsynced_copy_loses_power(trial, cluster, network):
+    """With disks=ext4. A follower runs on an old copy of its disk that nobody synced, so the power cut damages files that it never wrote."""
+    cluster.pause([victim := trial.random.choice(cluster.followers())])
+    victim.copy_disk()
+    cluster.mend()
+    trial.hold(2)
+    cluster.kill([victim])
+    victim.restore_old_disk(synced=False)
+    trial.tainted.add(victim)
+    cluster.await_ready(cluster.mend())
+    with trial.outage():
+        cluster.cut_power(cluster("sequencer"))
 
 
 @act("damage")
@@ -78,16 +120,21 @@ def all_disks_full(trial, cluster, network):
         trial.recover()
 
 
+def log_time():
+    return datetime.now(timezone.utc).isoformat(timespec="milliseconds")[:23]
+
+
 @act("full-disks")
 def leaders_disk_fails(trial, cluster, network):
     """Every read and write fails under the running nodes, and what was not fsynced is gone when the disks come back."""
     with may_exit(cluster, victims := [node for node in machine_of(cluster, cluster.leader()) if node.disk.image]):
         trial.say("fail", *victims)
-        trial.tainted.update(victims)
+        since = log_time()
         for disk in (disks := {node.disk for node in victims}):
             disk.lose_power()
         trial.hold(6)
         cluster.kill(victims, restarting=False)
+        trial.failed_disks.append((victims, since, log_time()))
         for disk in disks:
             disk.remount()
 
@@ -163,3 +210,47 @@ def archive_damaged(trial, cluster, network):
     trial.tainted.update(cluster("risk"))
     flip(trial, cluster.nodes["risk-a"], "output/*", files=10)
     trial.hold()
+
+
+# All of it at once
+
+
+@act()
+def wild_with_damage(trial, cluster, network):
+    """With disks=ext4. Between wild's faults, disks fill, stall and rot, links lose packets, a clock is wrong and one witness's memory is corrupted."""
+    random, witness, bad_clock = trial.random, trial.random.choice(cluster("matching")), trial.random.choice(cluster("sequencer"))
+    on_disks = [node for node in cluster() if node.disk.image]
+
+    def tell(node, fault):
+        if node.process and not node.paused:
+            with contextlib.suppress(OSError):
+                node.post(fault, 1)
+
+    def harm(may_lose_its_disk):
+        dice = random.randrange(12)
+        if dice < 2:
+            tell(random.choice(cluster("sequencer")), f"fault/stall?ms={random.choice([300, 1200, 4000])}")
+        elif dice < 4:
+            trial.say("fill", victim := random.choice(on_disks))
+            victim.disk.fill()
+        elif dice == 4:
+            tell(bad_clock, f"fault/clock?offset_s={random.choice([-86400, 3600, 30 * 86400])}")
+        elif dice == 5:
+            trial.suspects.add(witness)
+            tell(witness, f"fault/corrupt?seed={random.randrange(10**6)}")
+        elif dice == 6:
+            trial.say("lose packets of", victim := random.choice(cluster()))
+            network.lose([victim], cluster(), 30)
+        elif dice == 7:
+            flip(trial, may_lose_its_disk, "raft/**/log_*", files=1)
+        elif dice == 8:
+            flip(trial, cluster.nodes["risk-a"], "snapshots/*", "output/*", files=2)
+
+    trial.tainted.update(cluster("risk"))
+    with trial.window("outage"), trial.window("deaf"), may_exit(cluster, on_disks):
+        run_wild(trial, cluster, network, harm)
+        tell(bad_clock, "fault/clock?offset_s=0")
+        # Rot must be found before the next act picks another sequencer to lose its disk.
+        for node in trial.tainted.intersection(cluster("sequencer")):
+            cluster.kill([node])
+            trial.recover(cluster.mend())

@@ -94,6 +94,7 @@ def change_members(trial, fault=lambda leader: None, keep_leader=True, before=la
             break
         time.sleep(0.005)
     fault(leader)
+    trial.say("the sequencers say", cluster.statuses(cluster("sequencer")))
     cluster.mend()
     end_change(trial, wanted, changing.result().returncode == 0)
 
@@ -238,6 +239,43 @@ def wild_with_changes(trial, cluster, network):
         if not swapping.result():
             insist(trial, "witness", *swap)
         trial.recover()
+
+# Machines that are replaced, and come back
+
+
+def replace_machine(trial, letter, meanwhile):
+    """As docs/runbooks/replacing-a-machine.md says, except that the old machine had only frozen. Front ends keep their addresses."""
+    cluster = trial.cluster
+    nodes = [node for node in cluster.machine(letter) if not node.name.startswith(("orders", "feeds"))]
+    cluster.pause(nodes)
+    old_selves = cluster.move(nodes)
+    insist(trial, "readdress", "--down", names(nodes))
+    cluster.await_ready(cluster.mend())
+    trial.hold(2)
+    trial.twins.update(nodes)
+    trial.say("the old machine wakes")
+    cluster.resume(old_selves)
+    trial.hold(10)
+    meanwhile(nodes)
+    trial.hold()
+    cluster.kill(old_selves)
+
+
+@act("twins")
+def old_machine_comes_back(trial, cluster, network):
+    replace_machine(trial, cluster.leader().name[-1], lambda nodes: None)
+
+
+@act("twins")
+def old_machine_comes_back_as_a_sequencer_dies(trial, cluster, network):
+    """Every peer has the new address, so the replacement must count."""
+    letter = trial.random.choice([node for node in cluster("sequencer") if node not in trial.twins]).name[-1]
+
+    def kill_another(nodes):
+        leader = cluster.leader()
+        cluster.kill([leader if leader not in nodes else cluster.followers()[0]])
+
+    replace_machine(trial, letter, kill_another)
 
 # Tools that say whether a node can be spared
 
