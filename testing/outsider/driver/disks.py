@@ -31,8 +31,17 @@ def witnesses_wiped_in_turn(trial, cluster, network):
 
 
 @act()
+def all_replicas_but_one_wiped(trial, cluster, network):
+    leave_one_witness(trial, cluster, with_its_snapshots=True)
+
+
+@act()
 def every_snapshot_lost(trial, cluster, network):
     """One witness's memory is all that is left. If it asks for an operator, docs/runbooks/lost-quorum.md is followed."""
+    leave_one_witness(trial, cluster, with_its_snapshots=False)
+
+
+def leave_one_witness(trial, cluster, with_its_snapshots):
     survivor = trial.random.choice(cluster("matching"))
     lost = [node for node in cluster("matching", "risk") if node is not survivor]
 
@@ -47,9 +56,13 @@ def every_snapshot_lost(trial, cluster, network):
         cluster.kill(lost)
         for node in lost:
             node.wipe()
+        if not with_its_snapshots:
+            trial.tainted.add(survivor)
+            for path in survivor.directory.glob("snapshots/*"):
+                path.unlink(missing_ok=True)
         cluster.mend()
         await_that("the replicas to recover, or to ask for an operator", undecided)
-        if asks():
+        if asks() and not with_its_snapshots:
             insist(trial, "accept-state", survivor, "--reason", "every snapshot is lost")
         trial.recover()
 
