@@ -46,7 +46,7 @@ The report itself is not lost. No receipt covers it, so the archive [keeps it](.
 
 `StockEnginesTest.whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem` failed on both engines with the repeat taken out. Four cases in `DropCopyTest`, about SendingTime and Rejects, failed before.
 So did the review's `StockEnginesTest.whenItRejectsReportsOnBothSidesOfAReset`, on both engines, and three more cases in `DropCopyTest`.
-So did `NettyNetworkTest.aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst`.
+So did `NettyNetworkTest.aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst`, and its twin in `TlsLinkTest`.
 `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts` is expected to fail. Both reproductions say that the bug is gone.
 
 ## Cost

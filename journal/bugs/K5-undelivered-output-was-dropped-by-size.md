@@ -33,6 +33,7 @@ A second review closed the rest.
 `itOutlastsMoreUncertifiedOutputThanTheArchiveHolds`, `whileItIsUncertifiedItStillRaisesTheAlertAndMakesWayOnAFullDisk` and `norDoesWhatTheSocketHasNotTaken` failed before the review's changes.
 Before the second review's changes these failed: `DeliveryReportTest`'s cases for unread responses, a login that starts from now and forged reports; three in `DropCopyTest`, from `butNothingThatAFirmWhichOnlySendsHeartbeatsHasNotRead` on;
 and `AbsentSnapshottersTest.norOnceTheyAreNearlyFull`.
+`StockEnginesTest.itsAnswerToATestRequestIsAReceipt` shows that both engines give receipts as they are.
 
 ## Cost
 A full archive reads each chunk once more, and a snapshotter's disk can hold more than `output_archive_mb`. The last 10 to 40 s of every connection count as undelivered, and so does everything for a client that sends no receipts, so on a large venue with a full archive the alert will often

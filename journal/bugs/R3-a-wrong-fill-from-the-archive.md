@@ -31,7 +31,7 @@ A sum in a debug packet could protect our own library, but only by holding each 
 ## Test
 `ArchiveFaultTest` (three cases), `ReplicaPairTest.aFrameThatIsDamagedWhileItWaitsIsNotPassedOn` and `MarketDataTest.messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain`. All failed before. The reproduction says "gone".
 `MarketDataTest` has three more tests, for a conflated book, a snapshot and a copy. All six of their cases gave a subscriber a wrong book before.
-`NettyNetworkTest` damages a packet before it is flushed, and one that waits behind a full socket. Both reached the client before, on both transports.
+`NettyNetworkTest` damages a packet before it is flushed, and one that waits behind a full socket. Both reached the client before, on both transports, and so did `TlsLinkTest`'s.
 
 ## Cost
 A snapshotter's core sums each message, and its background does once more. A feeds or clearing front end makes a CRC of each message when it keeps it, and once in each cycle that sends it. None of this was timed. The archive's wire has changed.
