@@ -155,7 +155,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
                 unanswered.add(call);
                 newestSent = call.handled();
                 // The call may have waited for room through a whole outage.
-                Envelope.stampObservation(call.request(), 0, call.length(), session.venueNanosAt(call.madeNanos()));
+                Envelope.stampObservation(call.request(), 0, call.length(), session.observedAt(call.madeNanos()));
                 session.send(call.request(), 0, call.length());
             }
         }

@@ -27,13 +27,13 @@ final class Request {
     }
 
     /** Fills in the client order ID, and a deadline or a time of observation of 0. */
-    void stamp(long id, long nowNanos, long venueNanos) {
+    void stamp(long id, long nowNanos, VenueTime venueTime) {
         clientOrderId = id;
         madeNanos = nowNanos;
         packet.putLong(1 + Envelope.REQUEST_ID_OFFSET, id, LITTLE_ENDIAN);
-        Envelope.stampObservation(packet, 1, packetBytes - 1, venueNanos);
+        Envelope.stampObservation(packet, 1, packetBytes - 1, venueTime.ofObservation(nowNanos, nowNanos));
         if (Envelope.lacksDeadline(packet, 1, packetBytes - 1)) {
-            Envelope.setDeadline(packet, 1, venueNanos + OrderEntry.ORDER_LIFETIME_NANOS);
+            Envelope.setDeadline(packet, 1, venueTime.at(nowNanos) + OrderEntry.ORDER_LIFETIME_NANOS);
         }
     }
 }

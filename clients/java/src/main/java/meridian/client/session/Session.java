@@ -142,7 +142,7 @@ public final class Session implements Duty {
             quietNanos = Math.min(quietNanos, nowNanos - cycleNanos);
         }
         Request made = pool.copyOf(request, offset, length);
-        made.stamp(nextClientOrderId, nowNanos, venueTime.at(nowNanos));
+        made.stamp(nextClientOrderId, nowNanos, venueTime);
         boolean fitsWindow = unanswered.add(made);
         listener.onRequest(made.packet, 1, length, nowNanos);
         if (ready && fitsWindow) {
@@ -151,9 +151,9 @@ public final class Session implements Duty {
         return nextClientOrderId++;
     }
 
-    /** The best estimate of venue time at that moment of the local clock. There is one once it {@link #canSend}. */
-    public long venueNanosAt(long localNanos) {
-        return venueTime.at(localNanos);
+    /** The {@code observedAt} for a price that was seen at that moment of the local clock. There is one once it {@link #canSend}. */
+    public long observedAt(long seenNanos) {
+        return venueTime.ofObservation(seenNanos, clock.nanoTime());
     }
 
     /** Sends a copy of an earlier request, which the venue will drop. Does nothing if that is yet to be sent. */

@@ -52,7 +52,7 @@ class UnansweredTest {
 
     private boolean make() {
         Request request = pool.copyOf(message, 0, Envelope.MIN_REQUEST_BYTES);
-        request.stamp(nextId++, 0, 0);
+        request.stamp(nextId++, 0, new VenueTime());
         return unanswered.add(request);
     }
 

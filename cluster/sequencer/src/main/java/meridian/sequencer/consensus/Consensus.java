@@ -88,8 +88,8 @@ public final class Consensus implements Duty {
         audit = new Audit(node.config().id(), fingerprints);
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
-        leadership = new Leadership(node, raft, guard, survey, links);
         time = new Timekeeper(node);
+        leadership = new Leadership(node, raft, guard, survey, links, time.venueClock());
         relays = new RelayCheck(node, network, applier.checkpoints());
         intake = new Intake(
                 leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);

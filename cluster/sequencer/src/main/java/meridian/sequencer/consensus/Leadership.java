@@ -1,5 +1,6 @@
 package meridian.sequencer.consensus;
 
+import meridian.sequencer.intake.VenueClock;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,6 +37,7 @@ public final class Leadership implements ReplicatedLog {
     private final RejoinGuard guard;
     private final Survey survey;
     private final LinkWatch links;
+    private final VenueClock venueClock;
     private final MemberChanges members;
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
@@ -46,7 +48,8 @@ public final class Leadership implements ReplicatedLog {
     private long reviewedTerm;
     private long leadsSinceNanos;
 
-    Leadership(Node node, RaftMember raft, RejoinGuard guard, Survey survey, LinkWatch links) {
+    Leadership(Node node, RaftMember raft, RejoinGuard guard, Survey survey, LinkWatch links, VenueClock venueClock) {
+        this.venueClock = venueClock;
         this.node = node;
         this.raft = raft;
         this.guard = guard;
@@ -60,7 +63,7 @@ public final class Leadership implements ReplicatedLog {
     public long leadingTerm() {
         RatisServer ratis = raft.server();
         long term = ratis == null || handingOver.get() ? NOT_LEADING : ratis.readyLeaderTerm();
-        return term != NOT_LEADING && guard.isTrusted() ? term : NOT_LEADING;
+        return term != NOT_LEADING && guard.isTrusted() && venueClock.isSet() ? term : NOT_LEADING;
     }
 
     @Override

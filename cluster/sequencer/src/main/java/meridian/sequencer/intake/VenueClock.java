@@ -37,6 +37,7 @@ public final class VenueClock {
 
     private volatile long offsetNanos;
     private volatile Basis basis = Basis.OWN_CLOCK;
+    private volatile boolean heardMajority;
     private boolean outageNoted;
     private volatile long ownErrorNanos;
     private volatile long refusedStepNanos;
@@ -52,6 +53,11 @@ public final class VenueClock {
 
     public Basis basis() {
         return basis;
+    }
+
+    /** Until then it may have missed a whole outage, and a stamp would make the prices from before that look new. */
+    public boolean isSet() {
+        return heardMajority || basis == Basis.AGREEMENT;
     }
 
     /** An entry has been stamped with this time, so it is no earlier now. */
@@ -97,6 +103,7 @@ public final class VenueClock {
             offsetNanos += outageNoted ? Math.min(passedNanos, UNMEASURED_OUTAGE_NANOS) : 0;
         }
         ownErrorNanos = ownOffsetNanos - offsetNanos;
+        heardMajority |= offsets.length >= majority;
     }
 
     private void stepTo(long agreedOffsetNanos) {

@@ -1,9 +1,9 @@
 package meridian.sequencer.intake;
 
+import meridian.protocol.soup.OrderEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueClockTest {
     private static final long HOUR = 3_600_000_000_000L;
@@ -91,17 +91,27 @@ class VenueClockTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M1: a price sent a minute into an outage that venue time does not measure looks new",
-            withExceptions = AssertionError.class)
     void aPriceSentDuringAnOutageTooLongToBelieveIsOldAfterIt() {
         VenueClock clock = new VenueClock(RIGHT);
         clock.onStamped(RIGHT - 2 * DAY);
 
         clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
 
-        // The core takes a price that is within 5 s of venue time, and a feed may have sent one at any time until then.
-        assertThat(clock.timeNanos(0)).isGreaterThanOrEqualTo(RIGHT - 5 * SECOND);
+        // The core takes a price that is within 5 s of venue time, and UnmeasuredOutageTest shows the latest time that a feed gives one.
+        long latestObservation = RIGHT - 2 * DAY + OrderEntry.LONGEST_GUESS_NANOS;
+        assertThat(clock.timeNanos(0)).isGreaterThan(latestObservation + 5 * SECOND);
+    }
+
+    @Test
+    void nothingIsStampedAfterARestartUntilTheOutageHasBeenAllowedFor() {
+        VenueClock clock = new VenueClock(RIGHT);
+        clock.onStamped(RIGHT - 2 * DAY);
+        clock.adjust(RIGHT, new long[] {}, 3);
+        assertThat(clock.isSet()).isFalse();
+
+        clock.adjust(RIGHT, new long[] {RIGHT + HOUR}, 3);
+
+        assertThat(clock.isSet()).isTrue();
     }
 
     private static VenueClock agreed() {

@@ -10,7 +10,9 @@ import org.agrona.DirectBuffer;
 
 /** One epoch of a session, from its sequenced login to the end of its connection. */
 final class LiveSession {
-    private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(60);
+    /** A client counts no more than 50 s beyond this when it stamps a price, and may have been idle since. */
+    private static final long TIME_NOTICE_NANOS = SECONDS.toNanos(45);
+
     private static final int FREE_COPIES = 4_096;
 
     private final Sessions sessions;

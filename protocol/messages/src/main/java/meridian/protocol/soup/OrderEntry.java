@@ -1,6 +1,7 @@
 package meridian.protocol.soup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** What gateways and their clients agree on beyond SoupBinTCP itself. See docs/protocol.md. */
 public final class OrderEntry {
@@ -18,6 +19,12 @@ public final class OrderEntry {
 
     /** Under TLS a scout is kept while it sends heartbeats, and this often is enough. */
     public static final long STANDBY_HEARTBEAT_NANOS = MILLISECONDS.toNanos(5_000);
+
+    /**
+     * A price's {@code observedAt} is at most this far beyond the newest venue time that its sender has heard. Venue time moves on by only a minute
+     * for an outage that it cannot measure, and a price from any moment of that must still be too old afterwards.
+     */
+    public static final long LONGEST_GUESS_NANOS = SECONDS.toNanos(50);
 
     private OrderEntry() {}
 }
