@@ -1,6 +1,6 @@
-# C2: Risk replicas fall over 2 s behind in a falling market, and then liquidate nothing
+# C2: Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -8,23 +8,30 @@ Status: open.
 
 ## Cause
 
-Saving a snapshot was one cause (R15). Beyond that, a risk replica applies every record and takes its looks on one thread, and nothing slows the sequence for its sake. While it is behind it
-proposes nothing.
+Saving a snapshot was one cause (R15). Beyond that, a risk replica applies every record and takes its looks on one thread, and nothing slows the sequence for its sake. While it was behind it
+proposed nothing.
 
 ## Fix
 
-None yet. Two are left to try, and both need runs at full size on an idle machine. Front ends could count the faster risk replica's lag when they admit orders, which bounds it by construction. Or a replica that is
-a little behind could go on proposing, since the core judges each proposal afresh; but its looks would then slow its catching up.
+It now goes on, since the core judges each proposal afresh. It ranks at a quarter of its pace, because rankings would take most from its catching up. After a second behind it takes the worst for granted:
+it names counterparties for every account below maintenance, for the whole position, and adds spares, since those whom it sees may have gone.
+
+The lag itself has no bound. That needs front ends to count it when they admit orders, and they do not hear from risk replicas. It has not been tried.
+
+Four things were tried for 5,000 accounts on either side, with no bids and 3 s of lag. Spares cut the loss from $4,329 to about a dollar, and stayed. Waiting longer before a repeat ($424), guessing the next liquidation
+count ($457) and a second message of spares ($0.72) did not end it. In a fall of 1% a second an account goes from half of its margin to nothing in 2.5 s, so with more lag than that any second try is too late.
 
 ## Test
 
-`KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` is expected to fail. It shows what the lag costs, and not the lag itself. The workload has not been run again.
+`KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
+The workload has not been run since.
 
 ## Cost
 
-None.
+A replica that is behind spends up to a fifth of its core's thread on looks, so it catches up more slowly. Its choice of counterparties is as old as its lag, and its spares are in no order of merit.
+Traders below maintenance may get more `Liquidated` notices with a quantity of 0.
 
 ## Still open
 
-In a falling market at full load the risk replicas can fall over 2 s behind, and they liquidate nothing until they have caught up, which can cost the insurance fund money:
-`KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind`.
+Nothing bounds how far the risk replicas fall behind in a falling market at full load. They go on liquidating, but more than 2 s behind, a fall of 1% a second can cost the insurance fund money:
+`KeepingUpTest.orOlderThanHalfOfThatWithNoBids` and `KeepingUpTest.orOlderThanTheFallTakesToUseUpAMargin`.

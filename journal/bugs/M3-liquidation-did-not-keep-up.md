@@ -23,14 +23,17 @@ for one account follow each other at once. The rate is 32,000 a second, and noth
 
 A review found that one account with many positions was still outrun in a fall of 1% a second with no bids. Its positions were proposed one at a time, each after the last one's result, and a ranking was
 begun only once it was urgent. With 400 positions on a venue that had 1.2 million, the fund lost $12,470; with 8 positions, each against 60,000 holders, it lost $17,576. Now all the positions that must go whole
-are proposed together, and a ranking is begun as soon as the book cannot help. A ranking still visits every position, so far beyond 4 million of them it will come too late.
+are proposed together, and a ranking is begun as soon as the book cannot help.
+
+A ranking visits every position, so with far more than 4 million it came too late, and dust could bring that about. After each second of a pass, the sides that still wait are now ranked among the richest accounts alone, in a time that does not depend on the number
+of positions. On such a venue those accounts are deleveraged first, whatever their scores.
 
 Nothing is liquidated on a halted or stale book. That stays, since there is no price to do it at, and the move across it is a gap.
 
 ## Test
 
 `KeepingUpTest` runs the real liquidators on a simulated clock, in falls of 1% a second with 60,000 accounts or 400 books, and insists that the fund pays nothing. Each of its six tests failed before, M7's in
-two timings of four. The review's two, `norDoesOneAccountWithAPositionOnEach` and `norOneThatFacesEverybodyOnSeveralBooks`, failed before its changes. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
+two timings of four. The review's two, `norDoesOneAccountWithAPositionOnEach` and `norOneThatFacesEverybodyOnSeveralBooks`, failed before its changes. `norDoesDustThatMakesARankingOutlastTheMargin` failed before the ranking of the richest. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
 
 Two tests changed. `RiskTest.aWaveIsPacedAndCompleted` pinned the old rate, and checks the new one in every 10 ms. In `LiquidatorTest.aHolderThatMovesItsPositionIsFoundAgain` the holder now dodges the first
 proposal, since that is the one that names it.

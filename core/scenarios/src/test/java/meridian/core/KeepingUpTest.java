@@ -6,6 +6,7 @@ import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import meridian.core.fixture.Crowd;
@@ -97,6 +98,26 @@ class KeepingUpTest {
         expectNoLoss();
     }
 
+    /** A replica that is behind ranks at a quarter of its pace, so to it these are as six million positions. */
+    @Test
+    void norDoesDustThatMakesARankingOutlastTheMargin() {
+        list(400);
+        for (int pair = 0; pair < 1_900; pair++) {
+            int buyer = open(1_000);
+            int seller = open(1_000);
+            IntStream.rangeClosed(1, 400).forEach(book -> venue.trade(buyer, seller, book, 1, MARK));
+        }
+        int dealer = open(WHALE_DOLLARS / 10 + 10);
+        int last = open(WHALE_DOLLARS);
+        IntStream.rangeClosed(1, 400)
+                .forEach(book -> venue.trade(dealer, last, book, quantity(WHALE_DOLLARS / 400), MARK));
+        risk.fallBehind();
+
+        fall(400, 14, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
     @Test
     void norOneThatFacesEverybodyOnSeveralBooks() {
         int books = 8;
@@ -149,17 +170,7 @@ class KeepingUpTest {
     void sixtyThousandAccountsDoNotOutrunIt(int longs, int shorts, int bidsFromSecond, int replicas) {
         risk = new RiskReplicas(core, send, replicas);
         list(1);
-        int[] buyers = IntStream.range(0, longs)
-                .map(each -> open(WHALE_DOLLARS / longs / 10))
-                .toArray();
-        int[] sellers = IntStream.range(0, shorts)
-                .map(each -> open(WHALE_DOLLARS / shorts))
-                .toArray();
-        int trades = Math.max(longs, shorts);
-        for (int each = 0; each < trades; each++) {
-            venue.trade(buyers[each % longs], sellers[each % shorts], BOOK, quantity(WHALE_DOLLARS / trades), MARK);
-            assertThat(venue.rejection()).isNull();
-        }
+        trade(longs, shorts);
 
         fall(1, 18, bidsFromSecond, millis -> {});
 
@@ -178,9 +189,6 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "C2: nothing keeps a risk replica close behind, and one that is not proposes nothing",
-            withExceptions = AssertionError.class)
     void liquidationGoesOnWhileTheRiskReplicasAreBehind() {
         list(1);
         leveragedLong(BOOK, WHALE_DOLLARS, hedge);
@@ -189,6 +197,51 @@ class KeepingUpTest {
         fall(1, 12, 0, millis -> {});
 
         expectNoLoss();
+    }
+
+    @ParameterizedTest(name = "{0} longs, {1} shorts, bids from second {2}, {3} ms behind")
+    @CsvSource({"1, 1, 0, 4000", "1, 1, 99, 4000", "5000, 5000, 99, 2000", "30000, 30000, 99, 1000"})
+    void evenIfAllThatTheySeeIsSecondsOld(int longs, int shorts, int bidsFromSecond, int behindMillis) throws IOException {
+        list(1);
+        trade(longs, shorts);
+        risk.fallBehind(venue, behindMillis);
+
+        fall(1, 20, bidsFromSecond, millis -> {});
+
+        expectNoLoss();
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: nothing bounds a risk replica's lag", withExceptions = AssertionError.class)
+    void orOlderThanTheFallTakesToUseUpAMargin() throws IOException {
+        list(1);
+        trade(1, 1);
+        risk.fallBehind(venue, 8_000);
+
+        fall(1, 16, 0, millis -> {});
+
+        expectNoLoss();
+    }
+
+    /** A proposal whose counterparties have gone falls short, and the next comes a whole lag later. */
+    @Test
+    @ExpectedToFail(value = "C2: nothing bounds a risk replica's lag", withExceptions = AssertionError.class)
+    void orOlderThanHalfOfThatWithNoBids() throws IOException {
+        evenIfAllThatTheySeeIsSecondsOld(5_000, 5_000, 99, 3_000);
+    }
+
+    private void trade(int longs, int shorts) {
+        int[] buyers = IntStream.range(0, longs)
+                .map(each -> open(WHALE_DOLLARS / longs / 10))
+                .toArray();
+        int[] sellers = IntStream.range(0, shorts)
+                .map(each -> open(WHALE_DOLLARS / shorts))
+                .toArray();
+        int trades = Math.max(longs, shorts);
+        for (int each = 0; each < trades; each++) {
+            venue.trade(buyers[each % longs], sellers[each % shorts], BOOK, quantity(WHALE_DOLLARS / trades), MARK);
+            assertThat(venue.rejection()).isNull();
+        }
     }
 
     /** By 1% a second. The bids are for everything, at the mark. */

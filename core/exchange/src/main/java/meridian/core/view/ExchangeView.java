@@ -161,6 +161,11 @@ public abstract class ExchangeView {
         return state.books.crosses(perpetual, side, perpetual.markPrice() + Sides.signed(side, reach));
     }
 
+    /** The account's balance in the margin asset. Unlike its {@link #margin}, that takes no look at its positions. */
+    public final long collateral(int accountId) {
+        return state.balances.balance(accountId, Assets.MARGIN_ASSET);
+    }
+
     public final long positionSize(int accountId, int instrumentId) {
         return findPosition(accountId, instrumentId) ? position.size() : 0;
     }

@@ -7,8 +7,9 @@ import meridian.core.view.MarginView;
  * How an account stands that is below its maintenance margin.
  *
  * @param urgent whether it is below half of that, and so may be deleveraged, and could soon cost the fund money
+ * @param outOfDate whether the replica has been behind for so long that the venue may have changed much since
  */
-record Distress(int accountId, MarginView margin, boolean urgent) {
+record Distress(int accountId, MarginView margin, boolean urgent, boolean outOfDate) {
     /** Null if the account is healthy. For a look. */
     static Distress of(Core core, int accountId) {
         if (!core.belowMaintenance(accountId)) {
@@ -19,7 +20,14 @@ record Distress(int accountId, MarginView margin, boolean urgent) {
         for (int id = core.nextPosition(accountId, 0); id != 0; id = core.nextPosition(accountId, id)) {
             positions++;
         }
-        return new Distress(accountId, margin, margin.equity() < (margin.maintenance() + positions + 1) / 2);
+        return new Distress(accountId, margin, margin.equity() < (margin.maintenance() + positions + 1) / 2, false);
+    }
+
+    /** For a replica that is behind, and cannot know how far the account has fallen since. The core closes no more than it must. */
+    Distress atWorst() {
+        MarginView bankrupt = new MarginView(
+                Math.min(-1, margin.equity()), margin.initial(), margin.maintenance(), margin.free(), margin.gross());
+        return new Distress(accountId, bankrupt, true, true);
     }
 
     /** About how much of a position of this value must be closed for the equity to come to this margin. */

@@ -18,9 +18,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <p>It reads the core only through looks: in each step one slice of the {@link Scan}, one of a ranking, and a few accounts. Their
  * answers are certified, which matters because the core cannot check the ranking of counterparties.
+ *
+ * <p>It goes on while its replica is behind, since in a falling market every replica may be.
  */
 public final class Liquidator {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** A replica that is behind needs its core's thread for catching up, and rankings are what takes most of it. */
+    private static final int STEPS_PER_RANKING_WHILE_BEHIND = 4;
+    /** Until then, what it sees is too recent for an account to have gone from its maintenance margin to half of that. */
+    private static final long LONG_BEHIND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int REVIEWS_PER_STEP = 128;
     /** Being looked at, or waiting for their proposal's turn. */
@@ -53,6 +59,8 @@ public final class Liquidator {
     private final AtomicLong proposed = new AtomicLong();
     private final AtomicLong distressedCount = new AtomicLong();
     private long stepAtNanos;
+    private long currentAtNanos;
+    private long stepsBehind;
     private long scanRestsUntilNanos;
     private int underReview;
     private int messagesLeft;
@@ -70,19 +78,19 @@ public final class Liquidator {
         scan = new Scan(nowNanos);
         deleveraging = new DeleveragingQueues(looks);
         stepAtNanos = nowNanos;
+        currentAtNanos = nowNanos;
         scanRestsUntilNanos = nowNanos;
     }
 
     /** Returns the proposals sent. Looking does not count as work, so that an idle replica sleeps between steps. */
     public int poll(long nowNanos) {
-        if (!proposer.current()) {
-            return 0;
-        }
+        boolean current = proposer.current();
+        currentAtNanos = current ? nowNanos : currentAtNanos;
         if (nowNanos - stepAtNanos >= STEP_NANOS) {
             stepAtNanos = nowNanos;
             messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
             if (looks.hasRoom()) {
-                step(nowNanos);
+                step(current, nowNanos);
             }
             distressedCount.lazySet(distressed());
         }
@@ -94,12 +102,14 @@ public final class Liquidator {
         return distressed() == 0 ? Math.max(STEP_NANOS, scanRestsUntilNanos - stepAtNanos) : STEP_NANOS;
     }
 
-    private void step(long nowNanos) {
+    private void step(boolean current, long nowNanos) {
         if (nowNanos - scanRestsUntilNanos >= 0) {
             boolean anyDistressed = distressed() > 0;
             looks.ask(core -> scan.next(core, nowNanos, anyDistressed), this::onSlice);
         }
-        deleveraging.step(nowNanos);
+        if (current || ++stepsBehind % STEPS_PER_RANKING_WHILE_BEHIND == 0) {
+            deleveraging.step(nowNanos);
+        }
         if (proposer.hasRoom()) {
             beginReviews(nowNanos);
         }
@@ -130,17 +140,21 @@ public final class Liquidator {
             underReview += accounts.size();
             int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / underReview);
             accounts.forEach(account -> account.beginReview(nowNanos, share));
+            boolean longBehind = nowNanos - currentAtNanos > LONG_BEHIND_NANOS;
             looks.ask(
                     core -> accounts.stream()
-                            .map(account -> review(core, account, nowNanos))
+                            .map(account -> review(core, account, longBehind, nowNanos))
                             .toList(),
                     reviews -> reviews.forEach(this::onReview));
         }
     }
 
-    private static Review review(Core core, DistressedAccount account, long nowNanos) {
+    private static Review review(Core core, DistressedAccount account, boolean longBehind, long nowNanos) {
         Distress distress = Distress.of(core, account.id());
-        return new Review(account, distress, distress == null ? List.of() : account.review(core, distress, nowNanos));
+        if (distress == null) {
+            return new Review(account, null, List.of());
+        }
+        return new Review(account, distress, account.review(core, longBehind ? distress.atWorst() : distress, nowNanos));
     }
 
     private void onReview(Review review) {
