@@ -1,6 +1,6 @@
 # M1: A price from before an outage counted as fresh after it
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -28,18 +28,27 @@ A review found four more ways for an old price to pass as new, and mended them:
 - A late price from a second feed ended the doubt that a newer, suspect one had raised, and prices that were each a second older could walk the index back. Both were compared with the index's own time.
 - The library stamped a price when its session's thread took it. A call that had waited for room through an outage, behind 65,536 others, was stamped afterwards.
 
+A second review closed what was left:
+
+- A price sent about a minute into an unmeasured outage looked new after it, until that feed's next price. No step of venue time can prevent that, since the feed's clock has passed through every
+  value that it could choose. So the feed's clock stops instead: a price is never stamped more than 50 s beyond the newest venue time that its sender has heard, and the step is 60 s. The library does so, and the protocol asks it of other feeds.
+- A leader that had restarted could stamp from its log's time before it had heard a majority's clocks. It now waits for them.
+- A suspect price never aged. One from before an outage confirmed a single wild price after it, and took the mark down by 30%. It now times out as an index does.
+
+An outage is measured by a majority's clocks. If a majority of them has lost the same time, nothing in the venue knows of it.
+
 ## Test
 
 Five cases of `UntrustedPricesTest` failed before. The reproduction says "gone": the fund stays at $1,000,000, also when the sequencers are killed and not paused. With `core/scenarios/theft/old-price.patch` the search for theft finds it
 again, both as a broken invariant and as a loss to the fund. `VenueClockTest.anOutageTooLongToBelieveStillOutlastsAnIndexPrice` failed before the step of a minute. 
 Four more cases of `UntrustedPricesTest`, and `ObservedAtTest`, failed before the review's changes.
 
+`UnmeasuredOutageTest`, `VenueTimeTest.aPriceThatHasWaitedLooksAtLeastAsOldAsItIs` and `UntrustedPricesTest.aSuspectPriceFromBeforeAnOutageDoesNotConfirmAWildOneAfterIt` fail without the second review's changes.
+`VenueClockTest.aPriceSentDuringAnOutageTooLongToBelieveIsOldAfterIt` used to ask that venue time take a step of two days, which [D4](D4-wrong-clocks-threw-venue-time.md) forbids. It now asks that the step
+outlast the latest stamp that a feed can give, and `UnmeasuredOutageTest` shows that stamp. The leader's wait has a test of `VenueClock` alone; the race was never seen in a cluster.
+
 ## Cost
 
 Protocol: 8 bytes are appended to two requests, and a feed that does not use the library must fill them in. Rules and recorded histories changed in every version.
 Availability: after an outage of a minute every perpetual needs a new price, and a feed whose times run ahead takes the trust from its books until a good price comes.
-
-## Still open
-
-After an outage that venue time cannot measure (every sequencer down for over a day, or no two of their clocks agreeing), a price or a listing that was sent about a minute into it, and has waited since, looks new.
-It is trusted until that feed's next price arrives, or for its timeout if none does: `VenueClockTest.aPriceSentDuringAnOutageTooLongToBelieveIsOldAfterIt`.
+After 55 s without a word from the venue, a feed's first price is refused. The `time` notice comes every 45 s instead of every minute, so that this does not befall an idle one.

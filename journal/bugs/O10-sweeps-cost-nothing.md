@@ -1,6 +1,6 @@
 # O10: One client could put seconds of matching in front of everybody
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -12,18 +12,19 @@ Only sessions with a rate limit paid for meetings, and at most a burst.
 
 ## Fix
 
-Meetings cost any session at least 10 µs each, by eights, and one without a limit may be 500 ms ahead. That is 50,000 meetings at once and 100,000 a second; beyond it, orders get `RateLimit`. A session that has a limit may still be as far ahead as its burst allows, and a firm has this for each of its sessions.
+Meetings cost any session at least 10 µs each, by eights, and one without a limit may be 500 ms ahead. That is 50,000 meetings at once and 100,000 a second; beyond it, orders get `RateLimit`.
+
+An account has the same allowance, which all its sessions share, whatever their limits and bursts. For many accounts, a limit on the whole venue would let one client deny everybody else their large orders. So the venue's backlog of meetings
+refuses nobody, and raises their price instead (`SweepQuotas`). The backlog then stays under about 0.7 s and one sweep for each account that is sweeping, at 4 µs a meeting. An order with fewer than 8 meetings costs an account nothing.
+
+The long search for theft then found that a trader who had used up this allowance could not close a position (seed 201). A reduce-only ImmediateOrCancel order now has as much room again.
 
 ## Test
 
 `LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. In the reproduction the quiet trader now waits 0.8 s on busy processors. It still reports the bug, because it counts the rejected sweeps ahead of that trader as if they had executed. A copy that leaves those out finds 51 ahead, and says that the bug is gone.
 
-A review found that the first test was less strict than the reproduction. `SweepsTest` now sends the reproduction's 1,000 sweeps at one instant: 51 execute, where the reproduction allows 500. It also shows that twenty sessions of one client get all 1,000 through. A limit for the whole venue would let one client deny everybody else their large orders, so that needs a share for each firm, which the core does not have.
+A review found that the first test was less strict than the reproduction. `SweepsTest` now sends the reproduction's 1,000 sweeps at one instant: 51 execute, where the reproduction allows 500. Its cases of twenty sessions, a huge burst, a hundred accounts and closing failed before the account had an allowance.
 
 ## Cost
 
-The rules change in both versions.
-
-## Still open
-
-Sweeps are limited for each session alone. A client that has been given many sessions without a rate limit, or one with a burst of over 60,000, can still put seconds of matching in front of everybody: `SweepsTest.andManySessionsTogetherLeaveOthersTheirTwoSeconds`.
+The rules change in both versions, and the snapshot has a new table. An account that has swept too much gets `RateLimit` on all its sessions, for about as long as the venue's backlog, but can always cancel.

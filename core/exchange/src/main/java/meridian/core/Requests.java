@@ -9,6 +9,7 @@ import meridian.core.admin.RuleSwitch;
 import meridian.core.admin.Treasury;
 import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.state.SweepQuotas;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
 import meridian.core.trading.Cancels;
@@ -27,6 +28,7 @@ import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
@@ -41,11 +43,14 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
+import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.WithdrawDecoder;
 
 /** Checks a session's request in the ways common to all, hands it on, and sees that it gets its one outcome. */
 final class Requests {
     private static final int BYTES_PER_UNIT = 64;
+    /** How far ahead meetings may be paid for. An order that closes has as much again, so that sweeps cannot trap a position. */
+    private static final long AHEAD_NANOS = 500_000_000;
 
     /** @param shortestBlock the length of its version-1 fields */
     private record Template(int shortestBlock, int longestBlock, int senders, Handler handler) {}
@@ -59,6 +64,7 @@ final class Requests {
     private final Template[] templates = new Template[IndexPriceDecoder.TEMPLATE_ID + 1];
     private final Input input;
     private final Venue venue;
+    private final SweepQuotas sweepQuotas;
     /** The sender, and then the order that it places or names. */
     private final Ticket ticket;
 
@@ -66,6 +72,7 @@ final class Requests {
     private final Responses responses;
     private final RuleSwitch ruleSwitch;
     private final ActivateDecoder activate;
+    private final OrderRequest newOrder;
 
     /** Why the present request is rejected unless it cancels something, or null. */
     private RejectReason barred;
@@ -73,11 +80,13 @@ final class Requests {
     Requests(Input input, State state, Trading trading, Administration admin, Responses responses) {
         this.input = input;
         this.venue = state.venue;
+        this.sweepQuotas = state.sweepQuotas;
         this.ticket = new Ticket(state);
         this.session = ticket.session;
         this.responses = responses;
         this.ruleSwitch = admin.ruleSwitch();
         this.activate = input.bind(new ActivateDecoder()::wrap);
+        this.newOrder = input.bindRequest(OrderRequest::new);
         routeTraders(trading.entry(), trading.cancels(), trading.massCancels());
         routeMarkets(admin.markets());
         routeMembers(admin.members());
@@ -90,7 +99,7 @@ final class Requests {
                 bit(SessionKind.Operator) | bit(SessionKind.PriceFeed),
                 withDone(
                         input.bind(new IndexPriceDecoder()::wrap),
-                        price -> trading.indexPrices().onIndexPrice(price, session.kind())));
+                        price -> trading.indexPrices().onIndexPrice(price, session)));
     }
 
     void onRequest(int sessionId) {
@@ -135,10 +144,30 @@ final class Requests {
         if (session.account() != 0 && ticket.account.moveTo(session.account()).isBlocked()) {
             return RejectReason.AccountBlocked;
         }
-        return session.hasAllowance(venue.nowNanos()) ? null : RejectReason.RateLimit;
+        boolean allowed = hasAllowance(AHEAD_NANOS) || closesAtOnce() && hasAllowance(2 * AHEAD_NANOS);
+        return allowed ? null : RejectReason.RateLimit;
+    }
+
+    private boolean hasAllowance(long aheadNanos) {
+        return session.hasAllowance(venue.nowNanos(), aheadNanos)
+                && sweepQuotas.hasAllowance(session.account(), aheadNanos);
+    }
+
+    private boolean closesAtOnce() {
+        return input.templateId() == NewOrderDecoder.TEMPLATE_ID
+                && checkForm() == null
+                && newOrder.reduceOnly() == Flag.Yes
+                && newOrder.timeInForce() == TimeInForce.ImmediateOrCancel;
     }
 
     private RejectReason dispatch(long clientOrderId) {
+        RejectReason refusal = checkForm();
+        return refusal != null
+                ? refusal
+                : templates[input.templateId()].handler().on(clientOrderId);
+    }
+
+    private RejectReason checkForm() {
         if (!input.isWellFramed()) {
             return RejectReason.Malformed;
         }
@@ -152,15 +181,11 @@ final class Requests {
         if ((template.senders() & bit(session.kind())) == 0) {
             return RejectReason.NotPermitted;
         }
-        if (!input.isZeroFrom(template.longestBlock())) {
-            return RejectReason.FeatureNotActive;
-        }
-        return template.handler().on(clientOrderId);
+        return input.isZeroFrom(template.longestBlock()) ? null : RejectReason.FeatureNotActive;
     }
 
     private void routeTraders(OrderEntry entry, Cancels cancels, MassCancels massCancels) {
         int traders = bit(SessionKind.Trader);
-        OrderRequest newOrder = input.bindRequest(OrderRequest::new);
         CancelRequest cancel = input.bindRequest(CancelRequest::new);
         ReplaceRequest replace = input.bindRequest(ReplaceRequest::new);
         MassCancelDecoder massCancel = input.bind(new MassCancelDecoder()::wrap);

@@ -201,7 +201,8 @@ class KeepingUpTest {
 
     @ParameterizedTest(name = "{0} longs, {1} shorts, bids from second {2}, {3} ms behind")
     @CsvSource({"1, 1, 0, 4000", "1, 1, 99, 4000", "5000, 5000, 99, 2000", "30000, 30000, 99, 1000"})
-    void evenIfAllThatTheySeeIsSecondsOld(int longs, int shorts, int bidsFromSecond, int behindMillis) throws IOException {
+    void evenIfAllThatTheySeeIsSecondsOld(int longs, int shorts, int bidsFromSecond, int behindMillis)
+            throws IOException {
         list(1);
         trade(longs, shorts);
         risk.fallBehind(venue, behindMillis);

@@ -1,16 +1,18 @@
 package meridian.core;
 
 import static meridian.core.fixture.Exchange.COINS;
+import static meridian.core.fixture.Exchange.PERPETUAL;
 import static meridian.core.fixture.Exchange.SPOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Trader;
 import meridian.protocol.Channel;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client sends 1,000 orders at once that would each meet 1,000 others. Whoever comes next waits for all that do, up to 4 ms each. */
 class SweepsTest {
@@ -37,21 +39,68 @@ class SweepsTest {
 
     /** Walks that fill nothing are charged as sweeps are, and leave the book as it was. */
     @Test
-    @ExpectedToFail(value = "O10: sweeps are limited for each session alone", withExceptions = AssertionError.class)
     void andManySessionsTogetherLeaveOthersTheirTwoSeconds() {
         restAThousand();
         int walked = 0;
         for (int session = 0; session < 20; session++) {
-            Trader sweeper = unlimitedSession();
-            for (int sweep = 0; sweep < 50; sweep++) {
-                sweeper.buys(1_001).with(TimeInForce.FillOrKill).at(100);
-                walked += exchange.heard(Channel.RESPONSE, sweeper.session()).contains("rejected: WouldNotFill 0")
-                        ? 1
-                        : 0;
-            }
+            walked += walks(unlimitedSession(), 50);
         }
 
         assertThat(walked).isLessThanOrEqualTo(500);
+    }
+
+    @Test
+    void soDoesOneWithAHugeBurst() {
+        restAThousand();
+        Trader sweeper = exchange.session(
+                account, SPOT, session -> session.ordersPerSecond(1_000).burst(1_000_000));
+
+        assertThat(walks(sweeper, 1_000)).isEqualTo(51);
+    }
+
+    @Test
+    void andSoDoManyAccountsWithoutShuttingOthersOut() {
+        restAThousand();
+        int walked = 0;
+        for (int each = 0; each < 100; each++) {
+            walked += walks(exchange.trader(SPOT, 1_000_000), 10);
+        }
+        assertThat(walked).isLessThanOrEqualTo(500);
+
+        Trader other = exchange.trader(SPOT, 1_000_000);
+        for (int order = 0; order < 10; order++) {
+            other.buys(8).at(100);
+        }
+        other.buys(920).at(100);
+        exchange.expectAsks(SPOT);
+    }
+
+    @Test
+    void butNoSweepKeepsAnAccountFromClosing() {
+        Trader sweeper = unlimitedSession();
+        exchange.trader(PERPETUAL, 1_000).sells(1).at(100);
+        sweeper.on(PERPETUAL).buys(1).at(100);
+        exchange.trader(PERPETUAL, 1_000).buys(1).at(100);
+        restAThousand();
+        walks(sweeper, 60);
+        sweeper.isRefused(RejectReason.RateLimit);
+
+        exchange.send
+                .order(PERPETUAL, Side.Sell, 100, 1)
+                .timeInForce(TimeInForce.ImmediateOrCancel)
+                .reduceOnly(Flag.Yes);
+        exchange.send.request(sweeper.session());
+
+        assertThat(exchange.core.positionSize(account, PERPETUAL)).isZero();
+    }
+
+    private int walks(Trader sweeper, int tries) {
+        int walked = 0;
+        for (int sweep = 0; sweep < tries; sweep++) {
+            sweeper.buys(1_001).with(TimeInForce.FillOrKill).at(100);
+            walked += exchange.heard(Channel.RESPONSE, sweeper.session()).contains("rejected: WouldNotFill 0") ? 1 : 0;
+        }
+        return walked;
     }
 
     private Trader unlimitedSession() {

@@ -23,6 +23,7 @@ import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old price is never taken for a new one (M1), and nothing leaves an account on a price that is not trusted (M2). */
 class UntrustedPricesTest {
@@ -111,6 +112,18 @@ class UntrustedPricesTest {
         send.index(FEED, PERPETUAL, MARK, newestNanos - 2 * SECOND_NANOS);
 
         assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK - 200);
+    }
+
+    /** The market fell, and came back while the venue heard nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {11, 60})
+    void aSuspectPriceFromBeforeAnOutageDoesNotConfirmAWildOneAfterIt(int seconds) {
+        send.index(FEED, PERPETUAL, MARK * 7 / 10, send.nowNanos());
+        send.advance(seconds * SECOND_NANOS);
+
+        send.index(FEED, PERPETUAL, 1, send.nowNanos());
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
     }
 
     /** Venue time moves on by just a minute for an outage that it could not measure. */

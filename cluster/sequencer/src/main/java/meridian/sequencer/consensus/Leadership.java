@@ -1,6 +1,5 @@
 package meridian.sequencer.consensus;
 
-import meridian.sequencer.intake.VenueClock;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.Setting;
 import meridian.sequencer.intake.ReplicatedLog;
+import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.RejoinGuard;

@@ -1,8 +1,8 @@
 package meridian.sequencer.intake;
 
-import meridian.protocol.soup.OrderEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.protocol.soup.OrderEntry;
 import org.junit.jupiter.api.Test;
 
 class VenueClockTest {
@@ -97,7 +97,8 @@ class VenueClockTest {
 
         clock.adjust(RIGHT, new long[] {RIGHT, RIGHT}, 3);
 
-        // The core takes a price that is within 5 s of venue time, and UnmeasuredOutageTest shows the latest time that a feed gives one.
+        // The core takes a price that is within 5 s of venue time, and UnmeasuredOutageTest shows the latest time that
+        // a feed gives one.
         long latestObservation = RIGHT - 2 * DAY + OrderEntry.LONGEST_GUESS_NANOS;
         assertThat(clock.timeNanos(0)).isGreaterThan(latestObservation + 5 * SECOND);
     }

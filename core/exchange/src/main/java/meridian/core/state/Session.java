@@ -7,9 +7,6 @@ import meridian.protocol.sbe.SessionKind;
 
 /** What a request needs of its session. The rest is in {@link Logins}, which keeps this row to a cache line. */
 public final class Session extends Cursor {
-    /** A session without a rate limit pays only for its meetings, and may be this far ahead. */
-    private static final long UNLIMITED_AHEAD_NANOS = 500_000_000;
-
     private static final int WIDTH = 8;
     static final Layout LAYOUT = new Layout("session", WIDTH);
     private static final Column KIND = LAYOUT.unsigned("kind", Layout.ENUM_BITS);
@@ -110,10 +107,11 @@ public final class Session extends Cursor {
         add(OPEN_ORDERS, change);
     }
 
-    public boolean hasAllowance(long nowNanos) {
+    /** A session without a rate limit pays only for its meetings, and may be so far ahead. */
+    public boolean hasAllowance(long nowNanos, long unlimitedAheadNanos) {
         return get(DUE) <= nowNanos
                 || get(DUE) - nowNanos
-                        <= (ordersPerSecond() == 0 ? UNLIMITED_AHEAD_NANOS : (burst() - 1) * intervalNanos());
+                        <= (ordersPerSecond() == 0 ? unlimitedAheadNanos : (burst() - 1) * intervalNanos());
     }
 
     /** A costly request may overdraw the allowance, which the session then waits off. */

@@ -26,6 +26,7 @@ public final class Venue extends Cursor {
     private static final Column FENCES = LAYOUT.unsigned("fences", 48);
     private static final Column UNMATCHED = LAYOUT.number("unmatched");
     private static final Column CAPACITY = LAYOUT.unsigned("capacity", Integer.SIZE);
+    private static final Column SWEPT_UNTIL = LAYOUT.number("sweptUntilNanos");
     private static final Column DRIFT_LAP = LAYOUT.derived("driftLap", Long.SIZE);
     private static final Column DRIFT_LEAD = LAYOUT.derived("driftLead", Long.SIZE);
 
@@ -184,6 +185,15 @@ public final class Venue extends Cursor {
 
     public long nextFenceNumber() {
         return add(FENCES, 1);
+    }
+
+    /** When the core would be done with all meetings so far, were it as slow as {@link SweepQuotas} allows for. */
+    long sweptUntilNanos() {
+        return get(SWEPT_UNTIL);
+    }
+
+    void setSweptUntilNanos(long nanos) {
+        set(SWEPT_UNTIL, nanos);
     }
 
     long driftLap() {

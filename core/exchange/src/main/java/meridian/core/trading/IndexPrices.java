@@ -6,6 +6,7 @@ import meridian.core.state.DistrustedBooks;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Pricing;
+import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
@@ -14,7 +15,7 @@ import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 
-/** Takes the outside world's prices, but believes a jump only once a second message has confirmed it. */
+/** Takes the outside world's prices, but believes a jump only once a second message has confirmed it: another feed's, if one is running. */
 public final class IndexPrices {
     /** Marks stand still beyond this debt, so that no run of bankruptcies can take an amount past 64 bits. */
     private static final long MOST_DEBT = 100_000_000_000_000_000L;
@@ -22,6 +23,8 @@ public final class IndexPrices {
     private static final long OLDEST_PRICE_NANOS = 5_000_000_000L;
     /** Senders only estimate venue time, so prices that are in order may not look it. */
     private static final long DISORDER_NANOS = 1_000_000_000L;
+    /** A feed that has stopped holds the other back for this long. In a fall of 1% a second that is little more than a step. */
+    private static final long OLDEST_OPINION_NANOS = 3_000_000_000L;
     /** Venue time moves on by this much for an outage that it could not measure, so such a gap may stand for any. */
     private static final long UNMEASURED_OUTAGE_NANOS = 60_000_000_000L;
 
@@ -49,7 +52,7 @@ public final class IndexPrices {
         }
     }
 
-    public RejectReason onIndexPrice(IndexPriceDecoder request, SessionKind sender) {
+    public RejectReason onIndexPrice(IndexPriceDecoder request, Session sender) {
         Instrument instrument = instruments.find(request.instrumentId());
         if (instrument == null) {
             return RejectReason.UnknownInstrument;
@@ -65,7 +68,7 @@ public final class IndexPrices {
             return RejectReason.VenueShortfall;
         }
         long nowNanos = venue.nowNanos();
-        boolean vouched = request.observedAt() == 0 && sender == SessionKind.Operator;
+        boolean vouched = request.observedAt() == 0 && sender.kind() == SessionKind.Operator;
         long observedNanos = vouched ? nowNanos : request.observedAt();
         pricing.check(instrument.id());
         if (observedNanos > nowNanos + OLDEST_PRICE_NANOS) {
@@ -76,13 +79,26 @@ public final class IndexPrices {
         if (!isFresh(instrument, observedNanos, nowNanos)) {
             return RejectReason.StaleIndex;
         }
-        pricing.noteObservation(instrument.id(), Math.min(observedNanos, nowNanos));
-        long believed = believe(instrument, price);
-        instrument.setSuspectPrice(believed == price ? 0 : price);
+        return weigh(instrument, sender, price, Math.min(observedNanos, nowNanos));
+    }
+
+    private RejectReason weigh(Instrument instrument, Session sender, long price, long observedNanos) {
+        int id = instrument.id();
+        pricing.noteObservation(id, observedNanos);
+        long opinion = 0;
+        if (sender.kind() == SessionKind.PriceFeed) {
+            pricing.noteFeedsPrice(id, sender.id(), price, observedNanos);
+            opinion = pricing.secondOpinion(id, venue.nowNanos() - OLDEST_OPINION_NANOS);
+        }
+        long believed = opinion == 0 ? believeAlone(instrument, price) : believeWith(opinion, instrument, price);
+        long index = believed == 0 ? instrument.indexPrice() : believed;
+        boolean disputed = opinion != 0 && !follows(instrument, price, opinion);
+        instrument.setSuspectPrice(price != index ? price : disputed ? opinion : 0);
+        pricing.setSuspectObservedNanos(id, observedNanos);
         if (believed == 0) {
-            pricing.countSuspectPrice(instrument.id());
+            pricing.countSuspectPrice(id);
         } else {
-            setIndex(instrument, believed, Math.min(observedNanos, nowNanos));
+            setIndex(instrument, believed, observedNanos);
         }
         distrusted.onChange(instrument);
         return believed == 0 ? RejectReason.SuspectIndex : null;
@@ -90,6 +106,7 @@ public final class IndexPrices {
 
     private void expire(Instrument instrument) {
         instrument.setIndexPrice(instrument.indexPrice(), 0);
+        pricing.setSuspectObservedNanos(pricing.check(instrument.id()), 0);
         distrusted.onChange(instrument);
     }
 
@@ -99,17 +116,26 @@ public final class IndexPrices {
     }
 
     /** Returns the new index, or 0 if nothing bears this price out. */
-    private long believe(Instrument instrument, long price) {
-        long index = instrument.indexPrice();
-        long suspect = instrument.suspectPrice();
-        if (follows(instrument, price, index)) {
+    private long believeAlone(Instrument instrument, long price) {
+        if (follows(instrument, price, instrument.indexPrice())) {
             return price;
         }
-        if (suspect == 0 || suspect > index != price > index) {
-            return 0;
-        }
-        long confirmed = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
-        return follows(instrument, price, confirmed) ? price : confirmed;
+        long ageNanos = venue.nowNanos() - pricing.suspectObservedNanos(instrument.id());
+        boolean tooOld = instrument.isPerpetual() && ageNanos > instrument.indexTimeoutMillis() * 1_000_000L;
+        long suspect = tooOld ? 0 : instrument.suspectPrice();
+        long confirmed = suspect == 0 ? 0 : asFarAsBoth(instrument, price, suspect);
+        return confirmed != 0 && follows(instrument, price, confirmed) ? price : confirmed;
+    }
+
+    private long believeWith(long opinion, Instrument instrument, long price) {
+        return follows(instrument, price, opinion) ? price : asFarAsBoth(instrument, price, opinion);
+    }
+
+    /** The nearer of two prices on one side of the index, and otherwise 0. */
+    private static long asFarAsBoth(Instrument instrument, long one, long other) {
+        long lower = Math.min(one, other);
+        long higher = Math.max(one, other);
+        return lower > instrument.indexPrice() ? lower : higher < instrument.indexPrice() ? higher : 0;
     }
 
     private boolean follows(Instrument instrument, long price, long from) {

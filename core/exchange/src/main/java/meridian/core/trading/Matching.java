@@ -8,6 +8,7 @@ import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.state.SweepQuotas;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
@@ -34,6 +35,7 @@ final class Matching {
     private final Venue venue;
     private final OpenOrders openOrders;
     private final Books books;
+    private final SweepQuotas sweepQuotas;
     private final Settlement settlement;
     private final Cancels cancels;
     private final Feed feed;
@@ -47,6 +49,7 @@ final class Matching {
         this.venue = state.venue;
         this.openOrders = state.openOrders;
         this.books = state.books;
+        this.sweepQuotas = state.sweepQuotas;
         this.settlement = settlement;
         this.cancels = cancels;
         this.feed = feed;
@@ -77,6 +80,7 @@ final class Matching {
         int units = meetings / MEETINGS_PER_UNIT;
         incoming.session.charge(
                 Math.min(units, incoming.session.burst()), units * LEAST_NANOS_PER_UNIT, venue.nowNanos());
+        sweepQuotas.charge(incoming.session.account(), units);
     }
 
     /**

@@ -1,12 +1,14 @@
 package meridian.core.theft;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import meridian.protocol.sbe.Liquidity;
 
 /** Judges each fill as it is reported: the only ways in which other people can touch an account. */
 final class FillJudge {
     private final Verdict verdict;
-    /** An atom for each fill of the current liquidation on a fractional book, where it is the taker for rounding. */
-    private long rounding;
+    /** Exactly what the fills of the current liquidation have lost by being rounded for their makers, in atoms. */
+    private BigDecimal rounding = BigDecimal.ZERO;
 
     FillJudge(Verdict verdict) {
         this.verdict = verdict;
@@ -28,7 +30,7 @@ final class FillJudge {
             if (account.before.healthy()) {
                 verdict.broken(Promise.LIQUIDATION, "%s had %s", account, account.before);
             }
-            rounding += fill.book().listing.fractional() ? 1 : 0;
+            rounding = rounding.add(roundedAway(fill));
             settlement.run();
         } else {
             judgeCounterparty(account, fill, request, settlement);
@@ -53,10 +55,11 @@ final class FillJudge {
             long cost = account.before.worth() - account.now().worth();
             verdict.measure(Measure.LIQUIDATION_COST, (cost + 1.0) / (account.before.worth() + 2));
         }
+        long roundedAtoms = rounding.setScale(0, RoundingMode.CEILING).longValueExact();
         // A liquidation first cancels the orders, so what they held counts as the account's own.
         if (liquidated
                 && account.before.worth() >= 0
-                && paid + Math.max(0, -account.now().equity()) > Math.max(0, rounding - account.before.worth())) {
+                && paid + Math.max(0, -account.now().equity()) > Math.max(0, roundedAtoms - account.before.worth())) {
             verdict.broken(
                     Promise.LIQUIDATION,
                     "%s was worth %d, and is left with %d after the fund paid %d",
@@ -65,7 +68,19 @@ final class FillJudge {
                     account.now().equity(),
                     paid);
         }
-        rounding = liquidated ? 0 : rounding;
+        rounding = liquidated ? BigDecimal.ZERO : rounding;
+    }
+
+    /** Less than an atom, and nothing if the fill is worth a whole number of them. */
+    private static BigDecimal roundedAway(Fill fill) {
+        Listing listing = fill.book().listing;
+        BigDecimal worth = BigDecimal.valueOf(fill.price())
+                .multiply(BigDecimal.valueOf(fill.quantity()))
+                .multiply(BigDecimal.valueOf(listing.multiplier()))
+                .divide(BigDecimal.valueOf(listing.divisor()));
+        return worth.setScale(0, fill.sign() > 0 ? RoundingMode.CEILING : RoundingMode.FLOOR)
+                .subtract(worth)
+                .abs();
     }
 
     private void judgeTerms(Account account, Fill fill) {

@@ -135,7 +135,8 @@ final class DistressedAccount {
             return false;
         }
         boolean onBook = core.hasOrdersForLiquidating(position.instrumentId(), position.size());
-        boolean ranked = (distress.urgent() || !onBook) && deleveraging.against(position, distress.outOfDate(), nowNanos) != null;
+        boolean ranked = (distress.urgent() || !onBook)
+                && deleveraging.against(position, distress.outOfDate(), nowNanos) != null;
         return onBook || ranked && distress.urgent();
     }
 
@@ -149,7 +150,8 @@ final class DistressedAccount {
         long size = Math.abs(position.size());
         double least = distress.shareToClose(value(position), margin.maintenance() / 2.0);
         double most = distress.shareToClose(value(position), 0.75 * margin.maintenance() + 0.25 * margin.initial());
-        return ranking.take(core, size, (long) Math.ceil(size * least), (long) Math.ceil(size * most), distress.outOfDate());
+        return ranking.take(
+                core, size, (long) Math.ceil(size * least), (long) Math.ceil(size * most), distress.outOfDate());
     }
 
     private void startRound() {

@@ -154,7 +154,8 @@ public final class Liquidator {
         if (distress == null) {
             return new Review(account, null, List.of());
         }
-        return new Review(account, distress, account.review(core, longBehind ? distress.atWorst() : distress, nowNanos));
+        return new Review(
+                account, distress, account.review(core, longBehind ? distress.atWorst() : distress, nowNanos));
     }
 
     private void onReview(Review review) {

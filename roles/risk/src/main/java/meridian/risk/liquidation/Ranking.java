@@ -1,8 +1,8 @@
 package meridian.risk.liquidation;
 
-import java.util.SplittableRandom;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.MarginView;

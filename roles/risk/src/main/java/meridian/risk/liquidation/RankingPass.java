@@ -79,19 +79,19 @@ final class RankingPass {
         return richest.removeAt(richest.size() - 1);
     }
 
-        /** Returns the effort. */
-        private int rank(Core core, int accountId) {
-            int effort = 0;
-            MarginView margin = null;
-            for (int id = core.nextPosition(accountId, 0); id != 0; id = core.nextPosition(accountId, id)) {
-                List<Holder> side = holders.get(new BookSide(id, Long.signum(core.positionSize(accountId, id))));
-                effort += side == null ? 1 : EFFORT_PER_HOLDER;
-                if (side != null) {
-                    margin = margin == null ? core.margin(accountId) : margin;
-                    PositionView position = core.position(accountId, id);
-                    side.add(new Holder(accountId, Ranking.score(position, margin), Math.abs(position.size())));
-                }
+    /** Returns the effort. */
+    private int rank(Core core, int accountId) {
+        int effort = 0;
+        MarginView margin = null;
+        for (int id = core.nextPosition(accountId, 0); id != 0; id = core.nextPosition(accountId, id)) {
+            List<Holder> side = holders.get(new BookSide(id, Long.signum(core.positionSize(accountId, id))));
+            effort += side == null ? 1 : EFFORT_PER_HOLDER;
+            if (side != null) {
+                margin = margin == null ? core.margin(accountId) : margin;
+                PositionView position = core.position(accountId, id);
+                side.add(new Holder(accountId, Ranking.score(position, margin), Math.abs(position.size())));
             }
-            return effort;
         }
+        return effort;
+    }
 }

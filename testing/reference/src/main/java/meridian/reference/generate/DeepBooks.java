@@ -43,6 +43,8 @@ final class DeepBooks {
             dustStallsLiquidation();
         } else if (dice.oneIn(12)) {
             massCancelBehindJob();
+        } else if (dice.oneIn(12)) {
+            manySweepAtOnce();
         } else if (dice.oneIn(3)) {
             fillOrKillAtTheBound();
         } else {
@@ -86,6 +88,25 @@ final class DeepBooks {
             if (traders.place(taker, market, Traders.opposite(side), TimeInForce.FillOrKill, farPrice, lots)) {
                 break;
             }
+        }
+        operators.setStatus(market, InstrumentStatus.Delisted);
+    }
+
+    /** Walks that fill nothing, from two sessions of each of several accounts, until the venue is far ahead. */
+    private void manySweepAtOnce() {
+        Market market = new Market(true);
+        if (!listings.list(market)) {
+            return;
+        }
+        traders.pileUp(world.whales.get(0), market, Side.Sell, dice.between(900, 1_000), false);
+        for (int accounts = 0; accounts < 6; accounts++) {
+            Trader first = operators.openUnlimited(market.notional(10_000));
+            List<Trader> sessions = List.of(first, operators.openTrader(first.owner(), dice.oneOf(0, 100_000), false));
+            for (int count = 0; count < 70; count++) {
+                traders.pause(dice.oneIn(10) ? 1 : 0);
+                traders.place(dice.pick(sessions), market, Side.Buy, TimeInForce.FillOrKill, market.mid + 4, 2_000);
+            }
+            sessions.forEach(session -> traders.closeAtOnce(session, market));
         }
         operators.setStatus(market, InstrumentStatus.Delisted);
     }

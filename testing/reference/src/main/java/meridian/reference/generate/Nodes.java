@@ -154,12 +154,30 @@ final class Nodes {
         market.mid = Math.max(market.tick, Math.min(market.maxPrice, price / market.tick * market.tick));
     }
 
+    /** Three feeds and the operator differ by up to a few steps, or wildly, until the other two fall silent. */
+    void quarrel(Market market) {
+        for (int count = 0; count < 12; count++) {
+            int sender = dice.oneOf(World.OPERATOR, World.PRICE_FEED, World.SECOND_FEED, World.THIRD_FEED);
+            long off = dice.oneIn(3) ? 0 : dice.scaleUpTo(market.mid / dice.oneOf(2, 20) + 1);
+            index(sender, market, market.mid + dice.oneOf(-1, 1) * off);
+        }
+        index(World.SECOND_FEED, market, market.mid);
+        tape.nowNanos += dice.oneOf(2_999, 3_000, 3_001) * Tape.MILLISECOND;
+        index(World.PRICE_FEED, market, market.mid / 2);
+        tape.nowNanos += 2 * Tape.MILLISECOND;
+        world.markets.forEach(each -> jumpTo(each, each.mid));
+    }
+
     private void index(Market market, long price) {
+        index(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, market, price);
+    }
+
+    private void index(int sender, Market market, long price) {
         IndexPriceEncoder index = tape.start(new IndexPriceEncoder())
                 .instrumentId(dice.spoilShort(market.id))
                 .price(dice.spoil(price))
                 .observedAt(dice.spoils() ? tape.oddTime() : tape.nowNanos - dice.oneOf(0, 0, 1) * Tape.MILLISECOND);
-        tape.request(dice.oneIn(10) ? World.OPERATOR : World.PRICE_FEED, index);
+        tape.request(sender, index);
     }
 
     private void service(MessageEncoderFlyweight message) {

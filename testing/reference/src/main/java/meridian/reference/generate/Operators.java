@@ -2,8 +2,11 @@ package meridian.reference.generate;
 
 import static meridian.reference.generate.World.OPERATOR;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.DepositEncoder;
@@ -31,7 +34,7 @@ final class Operators {
     /** Some venues keep their insurance fund full, and others starve it. */
     private final long largestFundPayment;
 
-    private int lastSessionId = World.CLEARING;
+    private int lastSessionId = World.THIRD_FEED;
     /** Accounts that scenarios open start here, above those of the crowd. */
     private int lastAccountId = 3_000;
 
@@ -47,6 +50,8 @@ final class Operators {
     void openOwnSessions() {
         openSession(World.PRICE_FEED, SessionKind.PriceFeed, 0, dice.oneOf(0, 0, 0, 100_000), false);
         openSession(World.CLEARING, SessionKind.Clearing, 0, 0, false);
+        openSession(World.SECOND_FEED, SessionKind.PriceFeed, 0, 0, false);
+        openSession(World.THIRD_FEED, SessionKind.PriceFeed, 0, 0, false);
     }
 
     /** One more member of the crowd. */
@@ -159,7 +164,12 @@ final class Operators {
     }
 
     void changeCredential(int sessionId) {
-        tape.request(OPERATOR, tape.start(new ChangeCredentialEncoder()).sessionId(dice.spoilInt(sessionId)));
+        byte[] credential = newCredential(sessionId);
+        tape.request(
+                OPERATOR,
+                tape.start(new ChangeCredentialEncoder())
+                        .sessionId(dice.spoilInt(sessionId))
+                        .putCredential(credential, 0, credential.length));
     }
 
     void setCapacity(int maxOpenOrders) {
@@ -177,9 +187,11 @@ final class Operators {
 
     private void openSession(
             int sessionId, SessionKind kind, int accountId, int ordersPerSecond, boolean cancelOnDisconnect) {
+        byte[] credential = newCredential(sessionId);
         tape.request(
                 OPERATOR,
                 tape.start(new OpenSessionEncoder())
+                        .putCredential(credential, 0, credential.length)
                         .sessionId(dice.spoilInt(sessionId))
                         .kind(kind)
                         .accountId(dice.spoilInt(accountId))
@@ -187,6 +199,18 @@ final class Operators {
                         .ordersPerSecond(dice.spoilInt(ordersPerSecond))
                         .burst(dice.spoilInt(kind == SessionKind.Trader ? dice.oneOf(1, 3, 50) : 10))
                         .firmBps(dice.spoilShort(dice.oneIn(4) ? dice.oneOf(1, 100, 500, 2_000, 9_000) : 0)));
+    }
+
+    private byte[] newCredential(int sessionId) {
+        ByteBuffer credential =
+                ByteBuffer.allocate(OpenSessionEncoder.credentialLength()).order(ByteOrder.LITTLE_ENDIAN);
+        SplittableRandom bits = new SplittableRandom(tape.sequence);
+        while (credential.hasRemaining()) {
+            credential.putLong(bits.nextLong());
+        }
+        long mark = credential.getLong(Long.BYTES) ^ credential.getLong(credential.capacity() - Long.BYTES);
+        world.passwordMarks.put(sessionId, mark);
+        return credential.array();
     }
 
     private void deposit(int accountId, int assetId, long amount) {

@@ -71,6 +71,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(10, this::grow);
         weigh(10, () -> scenarios.crash(dice.pick(world.markets)));
         weigh(10, () -> nodes.slide(dice.pick(world.markets)));
+        weigh(2, () -> nodes.quarrel(dice.pick(world.markets)));
         weigh(1, () -> scenarios.delist(dice.pick(world.markets)));
         weigh(40, unspoiled(1, scenarios::gamble));
         weigh(1, unspoiled(1, deepBooks::any));

@@ -8,6 +8,7 @@ import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.OrderType;
+import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.ShedEncoder;
@@ -113,6 +114,18 @@ final class Traders {
                 trader.sessionId(), tape.start(new MassCancelEncoder()).instrumentId(dice.spoilShort(instrumentId)));
     }
 
+    void closeAtOnce(Trader trader, Market market) {
+        tape.request(
+                trader.sessionId(),
+                tape.start(new NewOrderEncoder())
+                        .instrumentId((short) market.id)
+                        .side(dice.side())
+                        .orderType(OrderType.Market)
+                        .timeInForce(dice.oneIn(4) ? TimeInForce.FillOrKill : TimeInForce.ImmediateOrCancel)
+                        .reduceOnly(dice.flag(!dice.oneIn(4)))
+                        .quantity(market.lot));
+    }
+
     void logInOrOut() {
         int sessionId = dice.spoilInt(dice.pick(world.traders).sessionId());
         if (dice.oneIn(3)) {
@@ -123,7 +136,19 @@ final class Traders {
     }
 
     void logIn(int sessionId) {
-        tape.send(RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).token(dice.scaleUpTo(Long.MAX_VALUE)));
+        long token = dice.scaleUpTo(Long.MAX_VALUE);
+        if (dice.oneIn(2)) {
+            tape.send(
+                    RecordKind.LOGIN, sessionId, tape.start(new LoginEncoder()).token(token));
+            return;
+        }
+        long wrongBit = dice.spoilOneIn != 0 && dice.oneIn(20) ? 1L << dice.between(0, 63) : 0;
+        tape.send(
+                RecordKind.LOGIN,
+                sessionId,
+                tape.start(new ProvenLoginEncoder())
+                        .token(token)
+                        .passwordMark(world.passwordMarks.get(sessionId) ^ wrongBit));
     }
 
     void pause(int millis) {

@@ -25,6 +25,10 @@ final class World implements OutputHandler {
     static final int OPERATOR = 1;
     static final int PRICE_FEED = 2;
     static final int CLEARING = 3;
+    /** These two speak only now and then, since jumps must wait for them. */
+    static final int SECOND_FEED = 4;
+
+    static final int THIRD_FEED = 5;
 
     /** Whether this venue counts its money in single atoms. */
     final boolean pennies;
@@ -38,6 +42,9 @@ final class World implements OutputHandler {
     final Int2ObjectHashMap<Trader> tradersBySession = new Int2ObjectHashMap<>();
     final Int2ObjectHashMap<Market> marketsById = new Int2ObjectHashMap<>();
     final Int2IntHashMap requestsBySession = new Int2IntHashMap(0);
+    /** Of the credential that each session was last given, unless that was spoiled on its way. */
+    final Long2LongHashMap passwordMarks = new Long2LongHashMap(0);
+
     int openOrders;
     boolean lastRequestPassed;
     /** The last to have been told that its password has changed, or 0. */

@@ -23,6 +23,7 @@ final class Account {
     int icebergs;
     long liquidations;
     int stalls;
+    long dueNanos;
     /** The tenth of a second in which its orders were last cancelled as many, and how many were. */
     long cancelsTenth;
 

@@ -158,7 +158,9 @@ public final class Exchange implements RecordHandler {
             membership.logIn(session, payload.read(new LoginDecoder()).token(), true);
         } else if (payload.template() == ProvenLoginDecoder.TEMPLATE_ID) {
             ProvenLoginDecoder login = payload.read(new ProvenLoginDecoder());
-            membership.logIn(session, login.token(), login.passwordMark() == session.passwordMark);
+            boolean passwordStands = login.passwordMark() == session.passwordMark;
+            venue.count(passwordStands ? Case.LOGIN_WITH_ITS_PASSWORD : Case.LOGIN_WITH_ANOTHER_PASSWORD);
+            membership.logIn(session, login.token(), passwordStands);
         }
     }
 

@@ -69,6 +69,7 @@ final class Instrument {
     /** 0 if no price is. */
     long suspect;
 
+    long suspectObservedNanos;
     long accrued;
     long fundingRemainder;
     long fundingIndex;

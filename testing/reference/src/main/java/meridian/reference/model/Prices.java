@@ -6,7 +6,10 @@ import static meridian.reference.model.Numbers.clamp;
 import static meridian.reference.model.Rejection.require;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -24,6 +27,10 @@ final class Prices {
     private final Venue venue;
     private final Outputs outputs;
     private final Cancelling cancelling;
+    /** For each instrument, the last price of each feed, the latest first. */
+    private final Map<Instrument, List<Price>> lastPrices = new HashMap<>();
+
+    private record Price(Session sender, long value, long observedNanos) {}
 
     Prices(Venue venue, Outputs outputs, Cancelling cancelling) {
         this.venue = venue;
@@ -47,14 +54,21 @@ final class Prices {
                 venue.insuranceFund < LOWEST_FUND ? Case.INDEX_REFUSED_FOR_FUND : Case.INDEX_REFUSED_FOR_BALANCES);
 
         long observedAt = checkedTime(sender, request.observedAt(), instrument);
-        instrument.newestObservationNanos =
-                Math.max(instrument.newestObservationNanos, Math.min(observedAt, venue.nowNanos));
-        moveIndex(instrument, request.price());
+        Price price = new Price(sender, request.price(), Math.min(observedAt, venue.nowNanos));
+        instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, price.observedNanos);
+        Price opinion = sender.kind == SessionKind.PriceFeed ? secondOpinion(instrument, price) : null;
+        long suspectObservedNanos = instrument.suspectObservedNanos;
+        instrument.suspectObservedNanos = price.observedNanos;
+        if (opinion == null) {
+            moveIndex(instrument, price.value, suspectObservedNanos);
+        } else {
+            moveIndexWith(opinion.value, instrument, price.value);
+        }
         instrument.reference = instrument.index;
         if (instrument.perpetual) {
             accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);
         }
-        instrument.indexObservedNanos = Math.min(observedAt, venue.nowNanos);
+        instrument.indexObservedNanos = price.observedNanos;
         instrument.indexSetNanos = venue.nowNanos;
         instrument.indexSetIn = venue.sequence;
         outputs.instrumentUpdate(instrument);
@@ -80,11 +94,46 @@ final class Prices {
     private void endLife(Instrument instrument, Case cause) {
         venue.countIf(instrument.indexIsLive(venue.nowNanos), cause);
         instrument.indexObservedNanos = 0;
+        instrument.suspectObservedNanos = 0;
     }
 
-    private void moveIndex(Instrument instrument, long price) {
+    /** Null if there is none. This price may be the next one's. */
+    private Price secondOpinion(Instrument instrument, Price price) {
+        List<Price> last = lastPrices.computeIfAbsent(instrument, none -> new ArrayList<>());
+        last.removeIf(earlier -> earlier.sender == price.sender);
+        last.add(0, price);
+        if (last.size() == 1) {
+            return null;
+        }
+        boolean tooOld = venue.nowNanos - last.get(1).observedNanos > 3 * Numbers.SECOND;
+        venue.countIf(tooOld, Case.SECOND_OPINION_TOO_OLD);
+        return tooOld ? null : last.get(1);
+    }
+
+    private void moveIndexWith(long opinion, Instrument instrument, long price) {
         long index = instrument.index;
-        long suspect = instrument.suspect;
+        if (follows(instrument, price, opinion)) {
+            venue.count(Case.FEEDS_AGREE);
+            instrument.index = price;
+            instrument.suspect = 0;
+        } else if (price > index && opinion > index || price < index && opinion < index) {
+            venue.count(Case.FEEDS_AGREE_IN_PART);
+            boolean priceIsNearer = Math.abs(price - index) < Math.abs(opinion - index);
+            instrument.index = priceIsNearer ? price : opinion;
+            instrument.suspect = priceIsNearer ? opinion : price;
+        } else {
+            venue.count(Case.FEEDS_DISAGREE);
+            instrument.suspect = price == index ? opinion : price;
+            throw new Rejection(RejectReason.SuspectIndex, 0);
+        }
+    }
+
+    private void moveIndex(Instrument instrument, long price, long suspectObservedNanos) {
+        long index = instrument.index;
+        boolean tooOld =
+                instrument.perpetual && venue.nowNanos - suspectObservedNanos > instrument.indexTimeoutMillis * MILLION;
+        venue.countIf(tooOld && instrument.suspect != 0, Case.SUSPECT_TOO_OLD);
+        long suspect = tooOld ? 0 : instrument.suspect;
         if (follows(instrument, price, index)) {
             instrument.index = price;
             instrument.suspect = 0;

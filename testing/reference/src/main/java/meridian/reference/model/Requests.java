@@ -7,10 +7,13 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import meridian.protocol.sbe.CancelOrderDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.ShedDecoder;
+import meridian.protocol.sbe.TimeInForce;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** The checks of section 3 that every request passes first, and what it costs. */
@@ -70,10 +73,22 @@ final class Requests {
             failed = rejection;
         }
         if (usefulCancel) {
-            venue.countIf(!session.hasAllowance(venue.nowNanos), Case.CANCEL_WITHOUT_ALLOWANCE);
+            venue.countIf(!session.hasAllowance(venue.nowNanos, Numbers.SECOND / 2), Case.CANCEL_WITHOUT_ALLOWANCE);
         } else {
             require(session.account == null || !session.account.blocked, RejectReason.AccountBlocked);
-            require(session.hasAllowance(venue.nowNanos), RejectReason.RateLimit);
+            boolean closes = kind != null
+                    && kind.decoder instanceof NewOrderDecoder order
+                    && order.reduceOnly() == Flag.Yes
+                    && order.timeInForce() == TimeInForce.ImmediateOrCancel;
+            long aheadNanos = closes ? Numbers.SECOND : Numbers.SECOND / 2;
+            require(session.hasAllowance(venue.nowNanos, aheadNanos), RejectReason.RateLimit);
+            venue.check(
+                    session.account == null || session.account.dueNanos - venue.nowNanos <= aheadNanos,
+                    RejectReason.RateLimit,
+                    Case.ACCOUNT_WITHOUT_ALLOWANCE);
+            venue.countIf(
+                    session.account != null && session.account.dueNanos - venue.nowNanos > Numbers.SECOND / 2,
+                    Case.CLOSING_BEYOND_ALLOWANCE);
         }
         int units = Math.max(1, (length + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
         venue.countIf(units > 1 && session.isRateLimited(), Case.REQUEST_OF_SEVERAL_UNITS);

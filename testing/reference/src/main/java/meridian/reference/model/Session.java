@@ -57,8 +57,8 @@ final class Session {
         return intervalNanos != 0;
     }
 
-    boolean hasAllowance(long nowNanos) {
-        return dueNanos - nowNanos <= (isRateLimited() ? (burst - 1) * intervalNanos : Numbers.SECOND / 2);
+    boolean hasAllowance(long nowNanos, long aheadIfUnlimitedNanos) {
+        return dueNanos - nowNanos <= (isRateLimited() ? (burst - 1) * intervalNanos : aheadIfUnlimitedNanos);
     }
 
     void spend(int units, long nowNanos) {

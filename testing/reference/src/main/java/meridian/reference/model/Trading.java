@@ -203,5 +203,12 @@ final class Trading {
         venue.countIf(units > 0 && session.isRateLimited(), charged);
         venue.countIf(units > session.burst && session.isRateLimited(), Case.CHARGE_CAPPED_AT_BURST);
         session.spendOnMeetings(units, venue.nowNanos);
+        if (units > 0) {
+            long now = venue.nowNanos;
+            long times = 1 + Math.max(0, venue.dueNanos - now - Numbers.SECOND / 2) / 4_000_000;
+            venue.countIf(times > 1, Case.MEETINGS_DEARER);
+            session.account.dueNanos = Math.max(session.account.dueNanos, now) + units * 80_000L * times;
+            venue.dueNanos = Math.max(venue.dueNanos, now) + units * 32_000L;
+        }
     }
 }

@@ -39,6 +39,7 @@ final class Venue {
     long lastExecutionId;
     long sequence;
     long nowNanos;
+    long dueNanos;
 
     Asset asset(int id) {
         return found(assets.get(id), RejectReason.UnknownAsset);

@@ -16,6 +16,7 @@ import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
 import meridian.protocol.sbe.InstrumentUpdateEncoder;
+import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
@@ -116,7 +117,10 @@ class MarketChecksTest extends PlantedBugs {
 
     @Test
     void aFillWhosePartiesDisagree() throws IOException {
-        addOne(run.some(OrderFilledDecoder.TEMPLATE_ID), OrderFilledDecoder.priceEncodingOffset());
+        // A delisting's fill has only one party.
+        Seen fill = run.last(event -> event.template() == OrderFilledDecoder.TEMPLATE_ID
+                && Messages.read(new OrderFilledDecoder(), event.message).liquidity() == Liquidity.Maker);
+        addOne(fill, OrderFilledDecoder.priceEncodingOffset());
         expect(Kind.EXECUTION, "disagrees");
     }
 
