@@ -18,6 +18,8 @@ After the last, nearly every open link is one that an old key made. Ending them 
 ## Test
 
 `KeyChangeTest.aNewAuthorityMakesEveryKeyAgain` and `tradingGoesOnWhileANodesKeysAreRevokedAndTheAuthoritiesAreReplaced`. `S10-new-authority-makes-no-keys` says gone.
+In the second of those tests, a trader that trusts only the old authority keeps one connection through the revocation and all three steps, and has every one of a stream of orders accepted.
+That needs two gateway replicas, as any venue has that is to survive the loss of one. With one, the desk misses output while it dials again, and sends its clients away. The test fails if all links are ended at once. New connections trade at each step too.
 The three steps were also taken on 12 processes with simulated traders. No front end missed output or sent a client away, and the last step caused one election.
 
 ## Cost

@@ -20,6 +20,8 @@ Reading is not shut. A replica must send two links of one desk the same response
 The login's token was the place for a secret, but clients and other desks see it, and it has only 32 bits to spare. Showing each password on each link, as clearing front ends do,
 would have a desk show thousands before a new replica was of any use, within the half second that it waits for one.
 
+By reading, a copy can also announce itself so often that gateway replicas never see the original's announcement. They then take the original for dead and log its sessions out. The event `twin` does not tell of that.
+
 ## Test
 
 `StolenKeyTest.aSessionThatAnotherProcessHoldsCanBeNeitherUsedNorEnded` and `NumberingTest.aLoginIsHeldByItsSubmitterAndByNoOtherOfThatNode`. There is no reproduction.

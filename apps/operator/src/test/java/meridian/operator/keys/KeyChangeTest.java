@@ -50,8 +50,9 @@ class KeyChangeTest {
         // This trader trusts only the old authority, so from the second step on it could not connect again.
         try (KeyedVenue venue = new KeyedVenue(directory, 1);
                 TraderClient bob = venue.as(BOB).trader(heard::add)) {
-            List<CompletableFuture<Response.OrderAccepted>> orders = new ArrayList<>();
-            Runnable order = () -> orders.add(bob.place(Order.limit(1, Side.Buy, 59_000_00, 100_000)));
+            List<Long> orders = new ArrayList<>();
+            Runnable order = () -> orders.add(Venue.outcome(bob.place(Order.limit(1, Side.Buy, 59_000_00, 100_000)))
+                    .sequence());
             var input = venue.config("sequencer-1").serviceAddress();
             try (Thief thief = new Thief(venue.config, STOLEN, input)) {
                 assertThat(thief.nextFrame()).isNotNull();
@@ -76,11 +77,13 @@ class KeyChangeTest {
                 assertThat(ofTheOldAuthority.isHungUpOnDuring(order)).isTrue();
                 trade(venue);
                 order.run();
-                assertThat(orders.stream()
-                                .map(each -> Venue.outcome(each).sequence())
-                                .toList())
-                        .isSorted()
-                        .doesNotHaveDuplicates();
+                assertThat(orders).isSorted().doesNotHaveDuplicates();
+                await(
+                        "each order once",
+                        () -> heard.stream()
+                                        .filter(Response.OrderAccepted.class::isInstance)
+                                        .count()
+                                == orders.size());
                 assertThat(heard)
                         .filteredOn(Response.LoggedIn.class::isInstance)
                         .hasSize(1);

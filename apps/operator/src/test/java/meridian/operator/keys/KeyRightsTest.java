@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,7 @@ class KeyRightsTest {
             input: end a login of its own               | witness front-end
             input: end anybody's login                  | witness
             admin: read what is confidential            | sequencer relay witness risk operator monitor namesake
+            admin: hand a note back                     | sequencer relay witness risk
             admin: a view                               | operator namesake
             admin: an action                            | operator namesake
             """;
@@ -200,6 +202,8 @@ class KeyRightsTest {
         input("input: end anybody's login", (batch, id) -> add(batch, RecordKind.LOGOUT, 0, NOTHING));
 
         admin("admin: read what is confidential", "GET /status", "keys_revoked");
+        String copy = HexFormat.of().formatHex(note.byteArray());
+        admin("admin: hand a note back", "POST /peer/take-action-back?note=" + copy, "HTTP/1.1 200");
         admin("admin: a view", "GET /view/processor-time", "HTTP/1.1 200");
         admin("admin: an action", "POST /admin/drain?on=false", "HTTP/1.1 200");
     }

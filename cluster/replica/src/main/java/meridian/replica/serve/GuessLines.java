@@ -69,7 +69,10 @@ final class GuessLines {
     }
 
     void onWrongPassword(Question question, int sessionId) {
-        lines.computeIfAbsent(new Target(question.frontEndId(), sessionId), target -> new Line(nowNanos));
+        Line line = new Line(nowNanos);
+        if (lines.putIfAbsent(new Target(question.frontEndId(), sessionId), line) == null) {
+            call(line, question);
+        }
     }
 
     void poll(long cycleNanos) {
