@@ -4,24 +4,46 @@ Status: partly fixed.
 
 ## How it showed
 
-With 11,000 to 16,000 sessions, the loss of a front end gave waits of 2.3 to 11 s.
+With 11,000 to 16,000 sessions, the loss of a front end gave waits of 2.3 to 11 s. On full processors they reached 48 s with 6,000, and in one act clients lost 62,000 connections before their handshakes had ended.
 
 ## Cause
 
-Handshakes were abandoned and made again. Besides, a machine makes about 5,000 a second, and fewer in a front end that has just started.
+A machine makes about 5,000 handshakes a second, so no failover that needs 16,000 can be in time. Besides, the longer handshakes took, the more were thrown away and made again:
+
+1. Clients gave them up ([O3](O3-clients-gave-up-their-scouts.md)).
+2. A desk had 1,024 places for them, and allowed 5 s. A larger crowd displaced itself, and each that was displaced dialled again at once.
+3. Finished ones were closed: a scout after 5 s, a login after 2 s, and everybody without a session whenever the desk stalled for 600 ms.
+4. A desk opened its own scouts only in trouble, when they waited among the clients' handshakes. It took their silence for a reason to set every client scouting, or to close all its connections.
+5. The library made each handshake's first keys on the thread that serves its sessions.
+
+The fourth came with [O2's fix](O2-front-ends-guessed-whose-the-trouble-was.md), and the others were in c2afe8e. The runs below show no regression, but they are one each, on a machine that was far from idle.
 
 ## Fix
 
-The first cause is gone with [O3](O3-clients-gave-up-their-scouts.md), so a move takes about as long as its handshakes do. The second remains: a killed front end with more sessions than the others can greet in about 1.5 s, or a frozen one in about 1 s, still breaks the limit. That needs each client to keep a second connection that has made its handshake, and front ends to have the files for it.
+Under TLS a session keeps a *standby*: a scout at another front end, which stays in a free place for as long as it sends heartbeats. It moves by logging in there, so a failover needs no handshake. Standbys are opened a few at a time, and desks keep their own scouts in the same way.
+
+Handshakes may use all of a port's free places, and have 30 s. A login is kept for as long while its client sends heartbeats. A stall refuses only logins. Further scouts are opened ever more slowly, and the library's first keys are made on another thread. Subscribers' handshakes are not given up either.
 
 ## Test
 
-`MovingTest.everybodyMovesInTimeHoweverLongTheQueueForHandshakes` is expected to fail. The reproduction needs 24 processors, and was not run again.
+`HandshakesTest`, two cases of `NewcomersTest`, and `ClientHelloTest`, which were all seen to fail without their fixes. The first has the case that was expected to fail, on a venue that now says that it has TLS. The change to subscribers has no test.
+
+`bench --tls --gateways 3` paused a front end for 4 s under 1,500 sessions, on six processors that were shared with other work:
+
+| | Load average | Worst wait | Shed |
+|---|---|---|---|
+| c2afe8e | 174 | 12.5 s | 2,829 |
+| b9f29601, before standbys | 197 | 11.7 s | 2,128 |
+| With standbys | 110 | 1.16 s | 0 |
+
+Two runs with 6,000 sessions failed on those processors, which made under 150 handshakes a second, so most standbys were still missing when the faults came. The first, with waits of 55 s, showed the fifth cause. In the second they reached 21 s, and the load was itself 12 s late.
+The reproduction needs 24 processors and a client with standbys, and was not run again.
 
 ## Cost
 
-That of O3.
+Under TLS, twice the connections: front ends need two places for each session, and `bench --tls` starts eight of them for 60,000 sessions instead of five. It also waits for the standbys before it trades.
+A standby shows no password, so strangers can now hold a front end's free places, with a handshake and a heartbeat every 15 s for each. They are the first to make way, by address. Protocol: scouts and logins are kept for longer, and the advice to clients is new.
 
 ## Still open
 
-Under TLS, the sessions of a lost front end wait over 2 s if they are more than the others can greet in about a second, which is some thousands. On full processors the handshakes feed on themselves, and waits have reached 48 s: `MovingTest.everybodyMovesInTimeHoweverLongTheQueueForHandshakes`.
+Under TLS, a crowd without standbys still waits its turn for handshakes, which takes over 2 s beyond some thousands. That is subscribers, clients other than the Java library, sessions for which the front ends have no second place, and those that moved in the last 20 s: `HandshakesTest.evenFromTheFrontEndThatItHasJustMovedTo`.

@@ -13,6 +13,7 @@ import meridian.protocol.soup.Soup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under TLS every dial is a handshake. A failover needs none, and no trouble makes anybody throw one away and make it again. */
 class HandshakesTest {
@@ -26,6 +27,23 @@ class HandshakesTest {
         LibraryClient alice = new LibraryClient(venue, ALICE);
         venue.runMillis(10_000);
         alice.uplink.handshakeMillis = QUEUE_MILLIS;
+        alice.frontEnd().kill();
+        alice.order();
+        venue.runMillis(2_000);
+
+        assertThat(alice.outcomes()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "P3: for some seconds after a move, a session has no standby",
+            withExceptions = AssertionError.class)
+    void evenFromTheFrontEndThatItHasJustMovedTo() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.runMillis(10_000);
+        alice.uplink.handshakeMillis = QUEUE_MILLIS;
+        alice.frontEnd().kill();
+        venue.runMillis(1_000);
         alice.frontEnd().kill();
         alice.order();
         venue.runMillis(2_000);
