@@ -27,6 +27,9 @@ public abstract class ReplicaConnection implements Duty {
     /** A connection that is silent for this long is given up even with nowhere better to go, since only it may be dead. */
     private static final long DEAD_NANOS = SECONDS.toNanos(5);
 
+    /** What a stall of this thread counts for. If it began the wait afresh, a thread that keeps stalling would never leave a dead server. */
+    private static final long SILENCE_PER_STALL_NANOS = MILLISECONDS.toNanos(150);
+
     private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(900);
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(10);
     private static final String SILENT = "the replica is silent";
@@ -103,7 +106,7 @@ public abstract class ReplicaConnection implements Duty {
     public final int doWork(long nowNanos) {
         // If this process has not been listening, the silence says nothing about the replica.
         if (nowNanos - cycleAtNanos > patienceNanos() / 2) {
-            heardAtNanos = nowNanos;
+            heardAtNanos += nowNanos - cycleAtNanos - SILENCE_PER_STALL_NANOS;
         }
         cycleAtNanos = nowNanos;
         if (link == null) {

@@ -111,6 +111,19 @@ class MovingTest {
         assertThat(venue.nanoTime() - frozenNanos).isLessThan(1_000_000_000L);
     }
 
+    /** A thread that dials for thousands of subscribers at once stalls by doing so. */
+    @Test
+    void andIsLeftEvenByAClientWhoseOwnThreadKeepsStalling() {
+        venue.clients.remove(client);
+        first.frozen = true;
+        for (int stalls = 0; stalls < 8; stalls++) {
+            client.doWork(venue.nanoTime());
+            venue.run(400);
+        }
+
+        assertThat(client.replica()).isNotEqualTo(first.address());
+    }
+
     @Test
     void aPauseOfAllFrontEndsMovesNobody() {
         venue.frontEnds.forEach(frontEnd -> frontEnd.frozen = true);
