@@ -180,6 +180,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [190](190-checking-the-second-design.md) The promises under faults, with front ends and shared replicas
 - [191](191-the-evidence-for-the-first-design.md) The evidence for the first design: its runs, its review and its changed tests
 - [192](192-the-promises-checked-from-outside.md) The promises, checked from outside while the bugs were fixed
+- [193](193-following-the-runbooks.md) Following the runbooks
 
 ## Relays, retention and diagnosis
 

@@ -16,7 +16,7 @@ A cluster file with `gateway` replicas and no `orders` is refused, so `upgrade` 
 
 ## Test
 
-`ClusterFileTest.gatewayReplicasAloneWouldServeNobody`, seen to fail first. There is no reproduction, and the old build was not run again.
+`ClusterFileTest.gatewayReplicasAloneWouldServeNobody`, seen to fail first. The first case was run again, on a cluster of af3bdee. `upgrade` exited with 78 both with its file as it was and with `roles` put in. No node was touched, and the old venue went on trading.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 package meridian.operator.keys;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,8 +37,7 @@ public final class KeyWarnings {
         }
         long revoked = keyed.stream()
                 .mapToLong(status -> status.number("keys_revoked"))
-                .max()
-                .orElse(0);
+                .reduce(revokedHere(cluster), Math::max);
         List<NodeStatus> unaware = keyed.stream()
                 .filter(status -> status.json().has("keys_revoked") && status.number("keys_revoked") < revoked)
                 .toList();
@@ -49,6 +49,15 @@ public final class KeyWarnings {
                 .filter(expiry -> expiry.isBefore(Instant.now().plus(NOTICE)))
                 .ifPresent(expiry -> warnings.add("Warning: your own key expires at " + expiry + "." + RUNBOOK));
         return warnings;
+    }
+
+    /** A revocation is made on the operators' machine, and may have been copied to no other. */
+    private static long revokedHere(ClusterConfig cluster) {
+        try {
+            return cluster.keys().isEmpty() ? 0 : cluster.keys().get().revoked().size();
+        } catch (IOException notOnThisMachine) {
+            return 0;
+        }
     }
 
     private static String names(List<NodeStatus> statuses) {

@@ -7,6 +7,7 @@ import static meridian.operator.venue.ExampleVenue.BOB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import meridian.client.Response;
 import meridian.client.TraderClient;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.cluster.NodeStatus;
 import meridian.operator.venue.Venue;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
@@ -225,6 +227,26 @@ class KeyChangeTest {
         assertThatThrownBy(() -> KeyMaker.makeMissing(cluster, List.of())).hasMessageContaining("copy it back");
         assertThatThrownBy(() -> KeyMaker.revoke(cluster, "relay-1")).hasMessageContaining("copy it back");
         assertThat(list).doesNotExist();
+    }
+
+    /** No node can know that it lacks a list that none of them has been given. */
+    @Test
+    void aRevocationThatHasReachedNoMachineIsWarnedOf() {
+        ClusterConfig cluster = twoRelays(Instant.now());
+        var json = JsonNodeFactory.instance
+                .objectNode()
+                .put("keys_expire_in_seconds", Integer.MAX_VALUE)
+                .put("keys_revoked", 0);
+        List<NodeStatus> statuses =
+                cluster.nodes().stream().map(node -> new NodeStatus(node, json)).toList();
+        assertThat(KeyWarnings.of(cluster, statuses)).isEmpty();
+
+        KeyMaker.revoke(cluster, "relay-1");
+
+        assertThat(KeyWarnings.of(cluster, statuses))
+                .singleElement()
+                .asString()
+                .contains("out of date at relay-1, relay-2");
     }
 
     private static List<String> warnings(ClusterConfig config) {

@@ -157,7 +157,10 @@ public final class QueryClient extends SoupReplicaConnection {
         long startNanos = clock.nanoTime();
         while (query != null) {
             long nowNanos = clock.nanoTime();
-            if (nowNanos - startNanos > TIMEOUT_NANOS || lastFailure.isFinal) {
+            if (lastFailure.isFinal) {
+                throw new QueryException("refused by " + lastFailure.reason);
+            }
+            if (nowNanos - startNanos > TIMEOUT_NANOS) {
                 throw new QueryException("no front end answered; the last was " + lastFailure.reason);
             }
             doWork(nowNanos);

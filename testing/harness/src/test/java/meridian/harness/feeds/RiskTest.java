@@ -137,7 +137,9 @@ class RiskTest {
 
         venue.disableSession(ALICE, true);
 
-        assertThatThrownBy(() -> alice.account(0)).hasMessageContaining("the session is disabled");
+        assertThatThrownBy(() -> alice.account(0))
+                .hasMessageContaining("the session is disabled")
+                .hasMessageNotContaining("no front end answered");
         assertThat(whale.account(0).accountId()).isEqualTo(WHALE);
         assertThatThrownBy(() -> new QueryClient(venue, venue, frontEnds, ALICE, "guess").account(0))
                 .hasMessageContaining("wrong session or password");
