@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 
 For $37,476 in fees, two accounts took opposite positions as large as the limit. K18's floods are in [M11](M11-requests-walked-every-position.md) and [F13](F13-hang-ups-queued-snapshots.md).
-A session that the operator has given no rate limit can also still send useless requests as fast as it could trade; a rate limit ends that.
+A session that the operator has given no rate limit can also still send useless requests as fast as it could trade; a rate limit ends that. Its sweeps are limited in any case ([O10](O10-sweeps-cost-nothing.md)).
 
 ## Cause
 
@@ -13,8 +13,12 @@ The limit bounds what a gap can cost the fund, and what the amounts can come to.
 
 ## Fix
 
-None has been tried. No money moves, and everybody can still close. The last part of the limit could be kept for small positions, as the last places for orders are, which would make squatting take many accounts.
-An operator can list a book with a `maxQuantity` far below its limit, to the same end.
+We tried keeping the last quarter of the limit for takers whose exposure stays under a thousandth of it. That stopped the pair. But with a third account the limit was full again after 250 rounds: the small one takes from the
+short's resting order, and closes into the long's. Neither step can be refused, since the first is what the quarter is for and anybody may close. So it would cost honest traders a quarter of the limit for nothing, and was not kept.
+Counting resting orders against the limit would close that way, and let anybody with margin keep makers from quoting without paying a fee.
+
+No rule can end it. The limit must exist, and colluding accounts send the same records as strangers who happen to want those positions, so whatever lets strangers reach the limit lets them. A rule can only set how many accounts it takes, and
+the listing already does: `2 × maxOpenInterest / maxQuantity`. No money moves, everybody can still close, and every request has its outcome in time.
 
 ## Test
 
@@ -26,4 +30,4 @@ None.
 
 ## Still open
 
-Two accounts with enough margin can fill a book's limit of open interest for the price of the fees, and others can then close positions there but open none: `OpenInterestTest.othersCanStillOpenAPosition`.
+Two accounts with enough margin can fill a book's limit of open interest for the price of the fees, and others can then close positions there but open none. Listing it with a `maxQuantity` far below that limit makes this take many accounts: `OpenInterestTest.othersCanStillOpenAPosition`.

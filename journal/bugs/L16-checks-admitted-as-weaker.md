@@ -16,13 +16,13 @@ Each followed a change of the system.
 |---|---|
 | A flipped bit in the index of orders is found | Back, as a demand on the scrubber, since a mass cancel no longer reads the whole index. It failed, which was [P9](P9-idle-damage-to-an-index.md), and passes since that was fixed |
 | Later readiness excuses more | A recovery has a time limit ([L11](L11-a-recovery-had-no-time-limit.md)) |
-| The theft search allows an atom in each fill of a liquidation on a fractional book | Not restored. The rules round against the taker, so the old claim was never true |
-| `put-back` asks less of the slicing attack | Not restored. The gain that the first form looked for is not known to exist, and its failure stands |
+| The theft search allows an atom in each fill of a liquidation on a fractional book | Now as strict as it can be: it allows exactly the fractions by which the fills were rounded, and nothing for a fill that is worth whole atoms. With no allowance it would be false. Two buyers each pay half an atom less for halves of a position, and only charging one of them more than its price would mend that |
+| `put-back` asks less of the slicing attack | Not restored. The first form asked that a core with one defect put back be robbed of a tenth, which is not known to be possible. The real search stops at any gain, and `put-back` insists that it finds one there |
 | `TwinReplicaTest` does not ask that a later gateway listens at every instant | Gone with the first design: a front end's twin no longer stands down, and both must serve |
 
 ## Test
 
-`OrderIndexTest.noFlippedBitSurvivesARoundOfScrubbing`.
+`OrderIndexTest.noFlippedBitSurvivesARoundOfScrubbing`. `RoundingTest` shows the atom.
 
 ## Cost
 
@@ -30,4 +30,4 @@ None.
 
 ## Still open
 
-Two checks of the search for theft stay weaker than their first drafts, by an atom a fill and by one gain that is not known to exist. No bug of the venue is known to hide behind them, so there is no test to fail.
+One check that the search for theft still bites asks for any gain from an old defect, where its first draft asked for a tenth. That much may not be there to find, and no bug of the venue hides behind it, so there is no test to fail.
