@@ -1,10 +1,10 @@
-# C2: Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
+# C2, P19: Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 
 Status: partly fixed.
 
 ## How it showed
 
-`RISK_BEHIND` came in all seven runs of `workloads/crash.toml`, and 104 times in 150 s with 4.6 million resting orders.
+`RISK_BEHIND` came in all seven runs of `workloads/crash.toml`, and 104 times in 150 s with 4.6 million resting orders. With all replicas on one processor and twice the load that it could carry, the outsider had no query answered for 12.8 s (P19).
 
 ## Cause
 
@@ -21,6 +21,18 @@ The lag itself has no bound. That needs front ends to count it when they admit o
 Four things were tried for 5,000 accounts on either side, with no bids and 3 s of lag. Spares cut the loss from $4,329 to about a dollar, and stayed. Waiting longer before a repeat ($424), guessing the next liquidation
 count ($457) and a second message of spares ($0.72) did not end it. In a fall of 1% a second an account goes from half of its margin to nothing in 2.5 s, so with more lag than that any second try is too late.
 
+## Why `crash.toml` shows twice the liquidations of c2afe8e
+
+It counts notices, and the same positions now go sooner, in more and smaller parts. We played that workload in one process, where nothing is shed and no replica is behind:
+
+| | Notices | That closed nothing | Accounts | Value closed | The fund paid | Left bankrupt |
+|---|---|---|---|---|---|---|
+| c2afe8e | 57,972 | 18,411 | 1,999 | 100% | $5,965 | 137 |
+| b8d1d427 | 74,182 | 9,361 | 2,001 | 99.4% | 0 | 0 |
+
+So the later figure is the right one, though traders pay a quarter more in penalties, having equity left to pay from. On real processes the counts were 24,584 and 44,855. The wider gap there fits c2afe8e's risk replicas
+being behind, and so silent, but we did not measure that.
+
 ## Test
 
 `KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
@@ -33,5 +45,5 @@ Traders below maintenance may get more `Liquidated` notices with a quantity of 0
 
 ## Still open
 
-Nothing bounds how far the risk replicas fall behind in a falling market at full load. They go on liquidating, but more than 2 s behind, a fall of 1% a second can cost the insurance fund money:
+Nothing bounds how far the risk replicas fall behind in a falling market at full load. Queries are then refused. Liquidation goes on, but more than 2 s behind, a fall of 1% a second can cost the insurance fund money:
 `KeepingUpTest.orOlderThanHalfOfThatWithNoBids` and `KeepingUpTest.orOlderThanTheFallTakesToUseUpAMargin`.

@@ -98,11 +98,11 @@ class KeepingUpTest {
         expectNoLoss();
     }
 
-    /** A replica that is behind ranks at a quarter of its pace, so to it these are as six million positions. */
+    /** A replica that is behind ranks at a quarter of its pace, so to it these are as nine million positions. */
     @Test
     void norDoesDustThatMakesARankingOutlastTheMargin() {
         list(400);
-        for (int pair = 0; pair < 1_900; pair++) {
+        for (int pair = 0; pair < 2_800; pair++) {
             int buyer = open(1_000);
             int seller = open(1_000);
             IntStream.rangeClosed(1, 400).forEach(book -> venue.trade(buyer, seller, book, 1, MARK));
