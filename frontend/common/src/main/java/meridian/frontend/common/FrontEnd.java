@@ -113,7 +113,10 @@ public abstract class FrontEnd implements Duty {
             others.poll(nowNanos, inDoubt);
             onSupply(found, found.mayBeOwn && others.oneMayBeBetter());
         }
-        int work = poll(nowNanos) + connections.poll(nowNanos, turns) + logins.poll(nowNanos) + replays.poll(nowNanos);
+        int work = poll(nowNanos)
+                + connections.poll(nowNanos, turns)
+                + logins.poll(nowNanos, turns)
+                + replays.poll(nowNanos);
         replicas.poll(nowNanos);
         return work;
     }

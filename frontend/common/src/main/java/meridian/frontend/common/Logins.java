@@ -7,22 +7,21 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import meridian.platform.Allowance;
 
 /** Puts one thread's logins to the replicas, in turn and no faster than 10,000 a second. */
 final class Logins {
     private static final long COST_NANOS = MICROSECONDS.toNanos(100);
 
-    /** About as long as a busy thread's cycle, or that could not keep to the rate. */
-    private static final long BURST_NANOS = MILLISECONDS.toNanos(10);
+    /** A thread that makes few cycles has more turns in each, or it could not keep to the rate. */
+    private static final long BURST_NANOS_PER_TURN = MILLISECONDS.toNanos(5);
 
     /** By address, in the order of their turns, so that a crowd or a flood from one holds up only itself. */
     private final Map<Object, Queue<Login>> waiting = new LinkedHashMap<>();
 
-    private final Allowance allowance;
+    private long spentUntilNanos;
 
     Logins(long nowNanos) {
-        allowance = new Allowance(BURST_NANOS, nowNanos);
+        spentUntilNanos = nowNanos - BURST_NANOS_PER_TURN;
     }
 
     void add(Object source, Login login) {
@@ -33,11 +32,12 @@ final class Logins {
         return !waiting.isEmpty();
     }
 
-    int poll(long nowNanos) {
+    int poll(long nowNanos, int turns) {
+        spentUntilNanos = nowNanos - Math.min(nowNanos - spentUntilNanos, turns * BURST_NANOS_PER_TURN);
         int asked = 0;
-        while (!waiting.isEmpty() && allowance.isLeft(nowNanos)) {
+        while (!waiting.isEmpty() && nowNanos - spentUntilNanos >= 0) {
             if (next().takeTurn()) {
-                allowance.spend(COST_NANOS, nowNanos);
+                spentUntilNanos += COST_NANOS;
                 asked++;
             }
         }

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What somebody without a password, or with a single one, can take from the others. Callers have addresses of their own here. */
 class StrangersTest {
@@ -137,6 +138,17 @@ class StrangersTest {
     @Test
     void aCrowdHasItsBooksInTimeFromABusyThread() {
         assertThat(millisToServeACrowd(11)).isLessThan(MILLIS_LEFT_AFTER_A_FREEZE);
+    }
+
+    @Test
+    void andFromOneThatMakesThirtyCyclesASecond() {
+        assertThat(millisToServeACrowd(33)).isLessThan(MILLIS_LEFT_AFTER_A_FREEZE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K33: a starved thread takes a crowd in too slowly", withExceptions = AssertionError.class)
+    void andFromOneThatMakesTen() {
+        assertThat(millisToServeACrowd(100)).isLessThan(MILLIS_LEFT_AFTER_A_FREEZE);
     }
 
     private long millisToServeACrowd(int millisPerCycle) {
