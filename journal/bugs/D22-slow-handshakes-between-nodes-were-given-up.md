@@ -9,7 +9,7 @@ The new processes needed 18 to 24 s to write their first line, where they usuall
 
 ## Cause
 
-Whoever dials another node waited a second for its first frame, or a quarter of one if it was a front end, and the handshake counted against that. Then it hung up and began another. Where a handshake takes longer than that, no link ever opens, and the attempts take the processors that they need.
+Whoever dials another node waited a second for its first frame, or less if it was a front end or a replica, and the handshake counted against that. Then it hung up and began another. Where a handshake takes longer than that, no link ever opens, and the attempts take the processors that they need.
 How much of the 38 s was this, and how much the other work on those processors, is not known.
 
 ## Fix
@@ -19,8 +19,8 @@ A front end that neither replica serves still tries another for its second link 
 
 ## Test
 
-`SlowHandshakeTest`, for sequencers, submitters and relays, and `ReplicaPairTest.aReplicaIsReplacedAlsoWhenEveryHandshakeIsSlow`, which all failed before. `HandshakeTest` shows that a real link reports its handshake.
+`SlowHandshakeTest`, for sequencers, submitters and relays, the replica's test of the same name, and `ReplicaPairTest.aReplicaIsReplacedAlsoWhenEveryHandshakeIsSlow`, which all failed before. `HandshakeTest` shows that a real link reports its handshake.
 
 ## Cost
 
-With TLS only. A partition that begins within a handshake can delay that link by 1.6 s after it ends. A front end that dials a paused replica for its second link now waits 4 s before it tries another, while the first serves it.
+With TLS only. A partition that begins within a handshake can delay that link by 1.6 s after it ends. A front end that dials a paused replica for its second link now waits 4 s before it tries another, while the first serves it. A replica that asks a paused one for its snapshots waits 4 s, not 0.7.

@@ -13,6 +13,7 @@ import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableLong;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Asks other replicas for snapshots, archived output and hashes. Answers, and failures, arrive on the replica's thread. */
@@ -21,7 +22,7 @@ public final class PeerClient implements LinkHandler {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record Call(Link link, UnsafeBuffer question, long deadlineNanos, CompletableFuture<byte[]> answer) {}
+    private record Call(Link link, UnsafeBuffer question, MutableLong sinceNanos, long timeoutNanos, CompletableFuture<byte[]> answer) {}
 
     private final Network network;
     private final Clock clock;
@@ -69,8 +70,9 @@ public final class PeerClient implements LinkHandler {
 
     public void expire(long nowNanos) {
         for (int i = 0; i < calls.size(); i++) {
-            if (nowNanos - calls.get(i).deadlineNanos() > 0) {
-                end(calls.get(i)).completeExceptionally(new TimeoutException("the peer did not answer"));
+            Call call = calls.get(i);
+            if (call.link().isOverdue(nowNanos - call.sinceNanos().get(), call.timeoutNanos())) {
+                end(call).completeExceptionally(new TimeoutException("the peer did not answer"));
                 return;
             }
         }
@@ -84,7 +86,7 @@ public final class PeerClient implements LinkHandler {
         question.putLong(1, first);
         question.putLong(1 + Long.BYTES, second);
         Link link = network.connect(peer.peerAddress(), Wire.PEER, this);
-        Call call = new Call(link, question, clock.nanoTime() + timeoutNanos, new CompletableFuture<>());
+        Call call = new Call(link, question, new MutableLong(clock.nanoTime()), timeoutNanos, new CompletableFuture<>());
         link.attach(call);
         calls.add(call);
         return call.answer();
@@ -92,7 +94,9 @@ public final class PeerClient implements LinkHandler {
 
     @Override
     public void onOpen(Link link) {
-        link.send(((Call) link.attachment()).question(), 0, PeerQuestion.LENGTH);
+        Call call = (Call) link.attachment();
+        call.sinceNanos().set(clock.nanoTime());
+        link.send(call.question(), 0, PeerQuestion.LENGTH);
         link.flush();
     }
 
