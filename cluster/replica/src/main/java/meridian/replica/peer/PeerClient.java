@@ -22,7 +22,12 @@ public final class PeerClient implements LinkHandler {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record Call(Link link, UnsafeBuffer question, MutableLong sinceNanos, long timeoutNanos, CompletableFuture<byte[]> answer) {}
+    private record Call(
+            Link link,
+            UnsafeBuffer question,
+            MutableLong sinceNanos,
+            long timeoutNanos,
+            CompletableFuture<byte[]> answer) {}
 
     private final Network network;
     private final Clock clock;
@@ -86,7 +91,8 @@ public final class PeerClient implements LinkHandler {
         question.putLong(1, first);
         question.putLong(1 + Long.BYTES, second);
         Link link = network.connect(peer.peerAddress(), Wire.PEER, this);
-        Call call = new Call(link, question, new MutableLong(clock.nanoTime()), timeoutNanos, new CompletableFuture<>());
+        Call call =
+                new Call(link, question, new MutableLong(clock.nanoTime()), timeoutNanos, new CompletableFuture<>());
         link.attach(call);
         calls.add(call);
         return call.answer();

@@ -29,9 +29,10 @@ class SlowHandshakeTest {
             default -> null;
         });
         PeerClient client = new PeerClient(
-                stub(Network.class, (proxy, method, arguments) -> link), stub(Clock.class, (proxy, method, arguments) -> nowNanos));
-        CompletableFuture<long[]> answer =
-                client.snapshots(new NodeConfig(1, "peer", NodeRole.SNAPSHOTTER, "127.0.0.1", 1_000, Path.of("unused")));
+                stub(Network.class, (proxy, method, arguments) -> link),
+                stub(Clock.class, (proxy, method, arguments) -> nowNanos));
+        CompletableFuture<long[]> answer = client.snapshots(
+                new NodeConfig(1, "peer", NodeRole.SNAPSHOTTER, "127.0.0.1", 1_000, Path.of("unused")));
 
         client.expire(nowNanos += MILLISECONDS.toNanos(2_000));
         handshaking = false;
