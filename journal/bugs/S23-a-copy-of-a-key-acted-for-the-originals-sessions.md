@@ -32,5 +32,5 @@ Sequencers' checkpoints have format 2, with 8 bytes more for each session and su
 
 ## Still open
 
-Until it is revoked, a copy of a running front end's key can read the responses of the sessions that have logged in at that front end, though it cannot act for them:
+Until it is revoked, a copy of a running front end's key can read the responses of the sessions that have logged in at that front end, though it cannot send their requests. It may also be able to have them logged out, which no test shows yet:
 `StolenTicketTest.aCopyOfAKeyReadsNoResponsesOfSessionsThatLoggedInAtTheOriginal`.
