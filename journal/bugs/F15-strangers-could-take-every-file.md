@@ -17,7 +17,7 @@ Beyond 1,024 of each kind, strangers only borrow the thread's share of the subsc
 
 ## Test
 
-`StrangersTest.strangersBorrowOnlyThePlacesThatAreFree` failed before. F11's crowds still get in.
+`StrangersTest.strangersBorrowOnlyThePlacesThatAreFree` failed before, and `fourThreadsShareThePlacesThatStrangersMayBorrow` holds for the whole process. F11's crowds still get in.
 
 ## Cost
 

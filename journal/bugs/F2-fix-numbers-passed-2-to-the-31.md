@@ -17,7 +17,7 @@ A firm that was away says in its Logout which number it expected. Its next Logon
 
 A base kept in the core was not chosen: a primary and a standby of one session can be in different eras, and a stock engine cannot name the first report that it lacks when it asks for a reset.
 
-A review found that an engine which had reset its numbers, but had not counted the Logon that did it, asked for number 1 and was sent the old era's last report a second time. That number is now a gap fill.
+A review found that an engine which had reset its numbers, but had not counted the Logon that did it, asked for number 1 and was sent the old era's last report a second time. That number is now a gap fill. A Reject of it that named no message type brought the same report as a repeat, and is now ignored (`DropCopyTest.aRejectOfTheLogonThatResetsBringsNoOldReport`, which failed before).
 
 ## Test
 

@@ -22,6 +22,7 @@ A review found three faults in this, and they are mended:
 - A repeat whose original was no longer retained stopped the firm there for ever, with a refusal that named a number which it had passed. The refusal now names the number after the repeat.
 
 A second review found that under TLS, and on systems without epoll, a write that failed closed the connection with the firm's last Rejects unread. Such a connection is now read to its end.
+It also found that a connection which had asked for one old report took itself to have sent all later ones, and gap-filled their repeats (`DropCopyTest.aShortResendOfAnEarlierReportDoesNotCancelARepeat`, which failed before).
 
 ## Why the rest cannot be fixed
 

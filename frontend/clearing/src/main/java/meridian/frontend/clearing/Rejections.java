@@ -43,14 +43,12 @@ final class Rejections {
     }
 
     /**
-     * @param sentFrom this connection has sent every number from this one on
+     * @param unsent whether this connection has left the original to an earlier one
      * @param again whether this is part of a resend. An engine ignores that where it has gone past, so it pays no debt.
      */
-    boolean needs(long repeat, long original, long sentFrom, boolean again) {
+    boolean needs(long repeat, long original, boolean unsent, boolean again) {
         long earlierRepeat = repeatOf.get(original);
-        return (!again && owed.contains(original))
-                || earlierRepeat == repeat
-                || (earlierRepeat == NONE && original < sentFrom);
+        return (!again && owed.contains(original)) || earlierRepeat == repeat || (earlierRepeat == NONE && unsent);
     }
 
     void onRepeated(long repeat, long original, boolean again) {

@@ -66,6 +66,10 @@ final class ReportStream {
     /** The first number that the firm lacked when it logged on. */
     private long sentFrom;
 
+    // What lies between its first resends and its Logon, and so has not been sent after all.
+    private long skippedFrom;
+    private long skippedThrough;
+
     private long resendThrough;
     private boolean hasResent;
     private boolean hasSentReports;
@@ -136,7 +140,12 @@ final class ReportStream {
             // A range still being resent is merged with the new one: too much is harmless, too little is not.
             cursor.seek(resendThrough > 0 ? Math.min(from, cursor.next()) : from);
             resendThrough = Math.max(resendThrough, end);
-            sentFrom = hasResent ? sentFrom : Math.min(sentFrom, from);
+            if (!hasResent && from < sentFrom) {
+                skippedFrom = from;
+                skippedThrough = sentFrom - 1;
+                sentFrom = from;
+            }
+            skippedFrom = from <= skippedFrom ? Math.max(skippedFrom, end + 1) : skippedFrom;
             hasResent = true;
             session.serveSoon();
         } else if (highestSent == era.last() && firstMsgSeqNum < spare) {
@@ -163,7 +172,8 @@ final class ReportStream {
 
     /** Returns whether a report is to be repeated for it. One that an engine cannot take at any time is repeated only once. */
     boolean onRejected(long msgSeqNum, boolean forItsTime) {
-        if (msgSeqNum < 1 || msgSeqNum > highestSent - era.base()) {
+        // After a reset, number 1 is the Logon that made it.
+        if (msgSeqNum < (era.base() > 0 ? 2 : 1) || msgSeqNum > highestSent - era.base()) {
             return false;
         }
         long number = era.base() + msgSeqNum;
@@ -309,7 +319,7 @@ final class ReportStream {
             sendSessionMessage(number - era.base());
         } else if (reserved.token() < 0
                 && !logon.lifelong()
-                && rejections.needs(number, -reserved.token(), sentFrom, number <= highestSent)) {
+                && rejections.needs(number, -reserved.token(), hasNotSent(-reserved.token()), number <= highestSent)) {
             if (!sendRepeat(number, -reserved.token(), nowNanos)) {
                 return false;
             }
@@ -325,6 +335,10 @@ final class ReportStream {
             cursor.seek(number + 1);
         }
         return true;
+    }
+
+    private boolean hasNotSent(long number) {
+        return number < sentFrom || (number >= skippedFrom && number <= skippedThrough);
     }
 
     private boolean sendRepeat(long number, long original, long nowNanos) {

@@ -295,6 +295,48 @@ class DropCopyTest {
     }
 
     @Test
+    void aShortResendOfAnEarlierReportDoesNotCancelARepeat() {
+        Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("4 A");
+        firm.resend(1, 1);
+        firm.expect("1 8 again 1-1");
+
+        earlier.reject(2, Fix.BAD_SENDING_TIME);
+
+        firm.expectOnlyReports("5 8 repeat 2-2");
+    }
+
+    @Test
+    void butAResendInPartsBringsNoRepeatOfWhatItHasBrought() {
+        Firm earlier = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        earlier.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        earlier.reject(2, Fix.BAD_SENDING_TIME);
+        earlier.expect("4 8 repeat 2-2");
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("5 A");
+
+        firm.resend(1, 1);
+        firm.expect("1 8 again 1-1");
+        firm.resend(2, 3);
+        firm.expect("2 8 again 2-2", "3 4 again 4");
+        firm.resend(4, 4);
+        firm.expect("4 4 again 5");
+    }
+
+    @Test
+    void aRejectOfTheLogonThatResetsBringsNoOldReport() {
+        tradeAcrossTheReset();
+        Firm firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.expect("3 A", "1 4 again 2", "2 8 again 5-1", "3 4 again 4");
+
+        firm.reject(1, Fix.BAD_SENDING_TIME);
+
+        firm.expectOnlyReports();
+    }
+
+    @Test
     void aResendThatIsUnderWayDoesNotCancelARepeat() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");

@@ -1,8 +1,10 @@
 package meridian.harness.feeds;
 
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import meridian.delivery.DeliveryStatus;
 import meridian.frontend.clearing.Clearing;
+import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
 import meridian.frontend.feeds.Feeds;
 import meridian.frontend.queries.QueryFrontEnd;
@@ -11,6 +13,8 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.admin.AdminRegistry;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
 import meridian.protocol.RecordKind;
 
 /** A real front end of one thread, which the venue steps. */
@@ -26,6 +30,7 @@ final class ScriptedFrontEnd implements Clock {
     private final ClusterConfig cluster;
     private final NodeConfig config;
     private FrontEnd duty;
+    private ClientPort feedsPort;
     private int incarnation;
 
     ScriptedFrontEnd(ScriptedVenue venue, ClusterConfig cluster, NodeConfig config) {
@@ -46,7 +51,10 @@ final class ScriptedFrontEnd implements Clock {
         Node node = Stubs.node(cluster, config, this, admin, ++incarnation);
         DeliveryStatus delivery = new DeliveryStatus(admin);
         duty = switch (config.role()) {
-            case FEEDS -> new Feeds(Feeds.port(node, delivery), network, SNAPSHOT_BUDGET_BYTES);
+            case FEEDS -> {
+                feedsPort = Feeds.port(node, delivery);
+                yield new Feeds(feedsPort, network, SNAPSHOT_BUDGET_BYTES);
+            }
             case QUERIES -> new QueryFrontEnd(node, network, delivery);
             default ->
                 new Clearing(
@@ -56,6 +64,19 @@ final class ScriptedFrontEnd implements Clock {
                         Stubs.ingress(message ->
                                 venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity())));
         };
+    }
+
+    /** One more thread for subscribers, which the caller must step. Its handler is noted, but has no socket. */
+    FrontEnd newFeedsThread() {
+        Network unbound = (Network) Proxy.newProxyInstance(
+                Network.class.getClassLoader(), new Class<?>[] {Network.class}, (proxy, method, arguments) -> {
+                    if (!method.getName().equals("listenWithOthers")) {
+                        return method.invoke(venue, arguments);
+                    }
+                    venue.listeners.put(address(), (LinkHandler) arguments[2]);
+                    return null;
+                });
+        return new Feeds(feedsPort, unbound, SNAPSHOT_BUDGET_BYTES);
     }
 
     void stop() {

@@ -110,6 +110,27 @@ class StrangersTest {
         assertThat(crowd.stream().filter(Caller::isAccepted).count()).isEqualTo(10_000);
     }
 
+    @Test
+    void fourThreadsShareThePlacesThatStrangersMayBorrow() {
+        ScriptedFrontEnd frontEnd = venue.frontEnds.get(0);
+        List<LinkHandler> threads = new ArrayList<>(List.of(port));
+        while (threads.size() < 4) {
+            venue.clients.add(frontEnd.newFeedsThread());
+            threads.add(venue.listeners.get(frontEnd.address()));
+        }
+        venue.runUntil("every thread", frontEnd::isReady);
+
+        List<Caller> strangers = new ArrayList<>();
+        for (LinkHandler thread : threads) {
+            port = thread;
+            for (int count = 0; count < 10_000; count++) {
+                strangers.add(count < 5_000 ? new Caller(ELSEWHERE).logIn(10, "guess") : new Caller(ELSEWHERE));
+            }
+        }
+
+        assertThat(strangers.stream().filter(Caller::isOpen).count()).isEqualTo(10_000 + 4 * 1_024);
+    }
+
     /** The process's open files are reckoned by the number of subscribers, and its traders need the rest. */
     @Test
     void strangersBorrowOnlyThePlacesThatAreFree() {
