@@ -1,27 +1,24 @@
-# L4: In an overload the busiest session is shed first, however steady it is
+# L4: In an overload the busiest session was shed first, however steady it was
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-A market maker that has long needed a fifth of the venue has orders shed when a crowd of smaller sessions floods. The first design let it keep its part, and that test was weakened.
+A market maker that had long needed a fifth of the venue had orders shed when a crowd of smaller sessions flooded. The first design let it keep its part, and that test was weakened.
 
 ## Cause
 
-Turns are equal, and a desk remembers nothing of what a session sent before the crowd came. Its requests are still answered within 2 s.
+Turns were equal, and a desk remembered nothing of what a session sent before the crowd came.
 
 ## Fix
 
-None was tried. A session's turn could be as long as its rate in the calm before, but then a share of the venue can be earned by sending orders for no other reason.
+A desk learns each session's rate, and their total, while nobody has to wait (`Habit`). When the total has grown by a quarter, a session whose own rate has not is served with the quiet.
+The venue has just carried all that such sessions send. When the total has not grown, the venue has slowed down or the crowd is elsewhere, and turns stay equal.
 
 ## Test
 
-`OverloadTest.aSteadilyBusySessionKeepsItsPartWhenACrowdFloods` is expected to fail.
+`OverloadTest.aSteadilyBusySessionKeepsItsPartWhenACrowdFloods`, which was expected to fail and is otherwise unchanged.
 
 ## Cost
 
-None.
-
-## Still open
-
-In an overload the busiest session's orders are shed first, even if it sends no more than it always has: `OverloadTest.aSteadilyBusySessionKeepsItsPartWhenACrowdFloods`.
+A part of the venue can be earned by sending orders in the calm for no other reason. It is lost by sending more, and by moving to another front end.

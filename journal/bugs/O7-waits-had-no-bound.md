@@ -16,15 +16,21 @@ The library refuses an order, before it has an ID, while its session's oldest re
 
 The window is a time and not a count. Counts that add up to a second of capacity give each of 60,000 sessions five requests, where the busiest needs thousands, and granting them by demand would refuse a burst on an idle venue.
 
-Cancels are never refused, and are bounded only by the orders that are open.
+A fixed time was not enough, since 1.25 s of twice the capacity takes 2.5 s. So each desk measures what the venue answers for it (`Capacity`), and says `overloaded` when more than a second of that
+is waiting, also in the middle of an election. At first it said so from the first shed order on, which came too late there, and refused orders where shedding alone kept up.
+Requests that come from a frozen front end were taken for new ones. They now go by their deadlines (`FirstSent`).
+
+Late requests go oldest first, so the backlog of clients that keep no window stood in front of everybody's. A desk now notices a session that sends beyond its window, and gives it only what the
+others leave (`Overdraft`). Cancels are never refused, but a session that has piled them up in an outage is treated in the same way.
 
 ## Test
 
 `BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, and waits still grow for such a client. With traders that count a refusal as an outcome they say that the bugs are gone: 0.9 s at 1.5 times capacity, and 0.14 s after any outage. After a power cut of 18 s on full processors, the outsider's clients were answered in time if they kept windows, and up to about 4 s after the venue was ready if they did not (P5). The workloads at full size have [a file of their own](C1-the-workloads-at-full-size-were-late.md).
 
-A review found that the window is too long when an overload and a failover begin together, since no desk has said `overloaded` by then. At twice capacity the worst wait is 2.1 s after an election of 0.4 s, 2.7 s after one of 0.9 s, and 2.3 s if a front end freezes. A shorter window would refuse orders in every ordinary failover, so a bound needs windows that follow the venue's measured capacity.
+`whenTwiceCapacityBeginsWithAnElection` failed before, with 2.1 to 2.7 s. It now has 1.3 to 1.95 s, so there is little to spare after an election of 0.9 s.
+`nothingIsRefusedWhileSheddingKeepsUp`, `clientsWhoKeepNoWindowDelayOnlyThemselves` and `soDoThoseWithABacklogOfCancels` are new.
 
-It also found that a client's own stall [filled its window](O17-a-stalled-client-refused-its-own-orders.md), and that `bench` counted refusals in `rate_achieved`, so that a venue which had stopped seemed to keep up. They are now only shed and timed (`StopwatchTest`).
+A review found that a client's own stall [filled its window](O17-a-stalled-client-refused-its-own-orders.md), and that `bench` counted refusals in `rate_achieved`, so that a venue which had stopped seemed to keep up. They are now only shed and timed (`StopwatchTest`).
 
 ## Cost
 
@@ -32,6 +38,14 @@ Orders are refused in a stall of over 1.25 s, and `TraderClient` fails them as `
 
 In an overload the venue executes as many orders with windows as without, to within 2% (`BoundedWaitTest.windowsCostTheVenueNoOrders`). But a client cannot know that a stall is about to end, so some orders are refused that would have been answered in time. In a stall of 1.6 s at a tenth of capacity, 634 were refused and 363 fewer of 13,800 executed.
 
+In a lasting overload a desk keeps only a third of a second waiting, so that a failover on top of it still fits into 2 s. It then has orders refused that it could have shed in time.
+
+## What cannot be mended
+
+A client that keeps no window can number any amount of requests in an outage. Each must have a numbered outcome, and the venue gives only so many in 2 s, so for every venue there is an outage that is too long.
+Folding many rejections into one record would only move that length ([184](../184-shedding-without-folds.md)). The same goes for single cancels of millions of open orders, unless the library refused them.
+That would keep the 2 s by leaving the orders on the book, and the protocol promises that no cancel is rejected for overload.
+
 ## Still open
 
-If twice the venue's capacity begins together with a failover, outcomes take up to 2.7 s (`BoundedWaitTest.whenTwiceCapacityBeginsWithAnElection`). Nothing but the open orders bounds a backlog of cancels, and nothing bounds that of clients who keep no window, so after a long outage they wait over 2 s: `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`.
+After a long outage, a session that kept no window, or that cancelled very many orders one by one, can itself wait over 2 s. No venue can prevent that, and other sessions are answered first: `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`.

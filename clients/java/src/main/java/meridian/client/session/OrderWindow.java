@@ -2,16 +2,15 @@ package meridian.client.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import meridian.protocol.soup.OrderEntry;
+
 /**
  * How far a session may run ahead of its outcomes. Every request that has an ID costs the venue a record, even if it is rejected, so only
  * the client can stop a backlog from growing. The window is a length of time: all sessions together then have at most that much of their
- * traffic unanswered, which a venue that is offered twice its capacity works off in twice that time. Nobody has to know its capacity.
+ * traffic unanswered, and a desk shortens it when that is more than the venue is measured to answer in a second.
  */
 final class OrderWindow {
-    /** A failover is over in less. Orders that have waited this long are about to expire in any case. */
-    private static final long USUAL_NANOS = MILLISECONDS.toNanos(1_250);
-
-    /** The venue is then shedding busy sessions' orders after a shorter wait than this, so few are refused that would have executed. */
+    /** A desk says so only while a second of its work is waiting, so whatever is refused leaves the venue no less to do. */
     private static final long IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(2_000);
@@ -49,7 +48,7 @@ final class OrderWindow {
         long waitedNanos = Math.min(nowNanos - oldestMadeNanos, nowNanos - readingSinceNanos);
         return nowNanos - overloadedNanos < OVERLOAD_ENDS_NANOS
                 ? waitedNanos > IN_OVERLOAD_NANOS
-                : Math.min(waitedNanos, runningNanos(oldestMadeNanos, nowNanos) - stallNanos) > USUAL_NANOS;
+                : Math.min(waitedNanos, runningNanos(oldestMadeNanos, nowNanos) - stallNanos) > OrderEntry.WINDOW_NANOS;
     }
 
     private long runningNanos(long oldestMadeNanos, long nowNanos) {

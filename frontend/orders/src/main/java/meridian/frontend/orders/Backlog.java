@@ -1,5 +1,8 @@
 package meridian.frontend.orders;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import meridian.platform.Miniature;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -7,8 +10,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** One session's requests that have been read and not yet sent to the sequence, oldest first, each with the time it was read. */
 final class Backlog {
     private static final int PAGE_BYTES = 2_048;
-    private static final int LENGTH = 8;
-    private static final int REQUEST = 10;
+    private static final int AGE = 8;
+    private static final int LENGTH = 10;
+    private static final int REQUEST = 12;
 
     /** A second of the busiest session's traffic is about a quarter of this. */
     private static final int MOST_PAGES = Miniature.size(2_048, 4);
@@ -20,6 +24,12 @@ final class Backlog {
 
         private Page spare;
         private int inUse;
+        private int requests;
+
+        /** In all backlogs. */
+        int requests() {
+            return requests;
+        }
 
         private Page take() {
             Page page = spare == null ? new Page() : spare;
@@ -55,7 +65,7 @@ final class Backlog {
         this.pages = pages;
     }
 
-    void add(long readNanos, DirectBuffer request, int offset, int length) {
+    void add(long readNanos, long firstSentNanos, DirectBuffer request, int offset, int length) {
         if (first == null) {
             first = last = pages.take();
             pageCount++;
@@ -64,10 +74,12 @@ final class Backlog {
             pageCount++;
         }
         last.bytes.putLong(last.end, readNanos);
+        last.bytes.putShort(last.end + AGE, (short) NANOSECONDS.toMillis(readNanos - firstSentNanos));
         last.bytes.putShort(last.end + LENGTH, (short) length);
         last.bytes.putBytes(last.end + REQUEST, request, offset, length);
         last.end += REQUEST + length;
         size++;
+        pages.requests++;
     }
 
     int size() {
@@ -94,8 +106,13 @@ final class Backlog {
         return first.bytes.getLong(first.start);
     }
 
+    long oldestFirstSentNanos() {
+        return oldestReadNanos() - MILLISECONDS.toNanos(first.bytes.getShort(first.start + AGE));
+    }
+
     void removeOldest() {
         size--;
+        pages.requests--;
         first.start += REQUEST + oldestLength();
         if (first.start == first.end) {
             Page used = first;

@@ -135,7 +135,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         intake.turns().setSessions(sessions.size());
         health.review(nowNanos);
         if (!health.works()) {
-            intake.patience().onStall(nowNanos);
+            intake.onStall();
         }
         actOnHealth(nowNanos);
         Drain draining = drain;

@@ -42,6 +42,8 @@ final class Intake {
     private final SplittableRandom jitter;
 
     private final Patience patience;
+    private final Capacity capacity;
+    private final Habit habit;
     private final Backlog.Pages pages = new Backlog.Pages();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -74,6 +76,8 @@ final class Intake {
         reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
         turns = new Turns(nowNanos);
         patience = new Patience(nowNanos);
+        capacity = new Capacity(nowNanos);
+        habit = new Habit(nowNanos);
     }
 
     OutcomeTimer timer() {
@@ -86,6 +90,26 @@ final class Intake {
 
     Patience patience() {
         return patience;
+    }
+
+    /** That of all the desk's sessions together. */
+    Habit habit() {
+        return habit;
+    }
+
+    boolean isCalm() {
+        return turns.waiting() == 0;
+    }
+
+    /** The venue is giving no outcomes. */
+    void onStall() {
+        patience.onStall(nowNanos);
+        capacity.onStall();
+    }
+
+    /** Whether more requests await an outcome here than can be answered in good time. */
+    boolean isOverfull() {
+        return capacity.isExceededBy(pages.requests() + inFlight, patience.hasLongBeenShedding(nowNanos));
     }
 
     Backlog newBacklog() {
@@ -136,6 +160,7 @@ final class Intake {
 
     void onOutcome() {
         answered = true;
+        capacity.onOutcome();
     }
 
     /** A request has had its outcome, or its connection has ended. */
@@ -179,6 +204,8 @@ final class Intake {
         nowNanos = cycleNanos;
 
         turns.give(nowNanos);
+        capacity.review(nowNanos, turns.crowdedNanos(nowNanos));
+        habit.review(nowNanos, isCalm());
         stayAlive();
         answeredNanos = answered ? nowNanos : answeredNanos;
         if (answered || inFlight == 0 || allCommitted()) {

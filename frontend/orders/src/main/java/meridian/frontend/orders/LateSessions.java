@@ -7,7 +7,8 @@ import java.util.Queue;
 /**
  * The sessions that have a request which has waited too long. Each stands in two lines. One is by the age of that
  * request, since in equal turns the busiest sessions would fall ever further behind. The other is in equal turns, since whoever ignores
- * its window always has the oldest request, and must delay nobody but itself.
+ * its window always has the oldest request, and must delay nobody but itself. Very many such sessions would still make a round long, so
+ * those that are known to be beyond their windows stand in a third line instead, which has only what the others leave.
  */
 final class LateSessions {
     private static final int BY_AGE_PER_BY_TURN = 3;
@@ -17,25 +18,32 @@ final class LateSessions {
 
         private boolean inLineByAge;
         private boolean inLineByTurn;
+        private boolean inLastLine;
         private long waitingSinceNanos;
 
         Place(RequestFlow session) {
             this.session = session;
         }
 
-        boolean isInBothLines() {
-            return inLineByAge && inLineByTurn;
+        boolean isTaken() {
+            return session.isBeyondWindow() ? inLastLine : inLineByAge && inLineByTurn;
         }
     }
 
     private final Queue<Place> byAge =
             new PriorityQueue<>((one, other) -> Long.signum(one.waitingSinceNanos - other.waitingSinceNanos));
     private final Queue<Place> byTurn = new ArrayDeque<>();
+    private final Queue<Place> last = new ArrayDeque<>();
 
     /** Positive while more than their share of requests have been sent for their age. */
     private int owedToTurns;
 
     void join(Place place, long waitingSinceNanos) {
+        if (place.session.isBeyondWindow()) {
+            place.inLastLine = true;
+            last.add(place);
+            return;
+        }
         if (!place.inLineByAge) {
             place.inLineByAge = true;
             place.waitingSinceNanos = waitingSinceNanos;
@@ -48,26 +56,40 @@ final class LateSessions {
     }
 
     boolean isEmpty() {
-        return byAge.isEmpty() && byTurn.isEmpty();
+        return byAge.isEmpty() && byTurn.isEmpty() && last.isEmpty();
     }
 
-    /** Returns how many requests were sent, which may be none. */
-    int giveTurn() {
-        if (byAge.isEmpty() || (owedToTurns > 0 && !byTurn.isEmpty())) {
-            Place next = byTurn.remove();
-            next.inLineByTurn = false;
-            int sent = next.session.takeLateTurn();
-            owedToTurns = byAge.isEmpty() ? 0 : owedToTurns - BY_AGE_PER_BY_TURN * sent;
-            return sent;
+    void giveTurn() {
+        if (byAge.isEmpty() && byTurn.isEmpty()) {
+            Place next = last.remove();
+            next.inLastLine = false;
+            next.session.takeLateTurn();
+        } else if (byAge.isEmpty() || (owedToTurns > 0 && !byTurn.isEmpty())) {
+            giveEqualTurn();
+        } else {
+            giveTurnToOldest();
         }
+    }
+
+    private void giveEqualTurn() {
+        Place next = byTurn.remove();
+        next.inLineByTurn = false;
+        if (next.session.isBeyondWindow()) {
+            next.session.review();
+            return;
+        }
+        int sent = next.session.takeLateTurn();
+        owedToTurns = byAge.isEmpty() ? 0 : owedToTurns - BY_AGE_PER_BY_TURN * sent;
+    }
+
+    private void giveTurnToOldest() {
         Place oldest = byAge.remove();
         oldest.inLineByAge = false;
-        if (oldest.session.hasMovedOnFrom(oldest.waitingSinceNanos)) {
+        if (oldest.session.isBeyondWindow() || oldest.session.hasMovedOnFrom(oldest.waitingSinceNanos)) {
             oldest.session.review();
-            return 0;
+            return;
         }
         int sent = oldest.session.takeLateTurn();
         owedToTurns = byTurn.isEmpty() ? 0 : owedToTurns + sent;
-        return sent;
     }
 }

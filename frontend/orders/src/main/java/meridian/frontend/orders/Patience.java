@@ -14,12 +14,15 @@ final class Patience {
     /** A failover's backlog is no sign of overload. This still leaves a rejection another second to arrive. */
     private static final long AFTER_STALL_NANOS = MILLISECONDS.toNanos(1_000);
 
+    static final long FOR_QUIET_NANOS = AFTER_STALL_NANOS;
+
     private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(5_000);
 
     private static final long IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(100);
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(500);
 
     private long overNanos;
+    private long sheddingSinceNanos;
     private long stalledNanos;
 
     Patience(long nowNanos) {
@@ -31,15 +34,20 @@ final class Patience {
         stalledNanos = nowNanos;
     }
 
-    /** Whether an order that has waited so long shows an overload that its session should know of. */
-    boolean isOverload(long waitedNanos, long nowNanos) {
-        return waitedNanos >= IN_OVERLOAD_NANOS && nowNanos - overNanos < OVERLOAD_ENDS_NANOS;
+    /** The first orders to be shed have waited long, so only now does the backlog show whether shedding keeps up. */
+    boolean hasLongBeenShedding(long nowNanos) {
+        return isShedding(nowNanos) && nowNanos - sheddingSinceNanos > USUAL_NANOS;
+    }
+
+    private boolean isShedding(long nowNanos) {
+        return nowNanos - overNanos < OVERLOAD_ENDS_NANOS;
     }
 
     boolean isOver(long waitedNanos, boolean quietSession, long nowNanos) {
-        boolean hurried = !quietSession && nowNanos - overNanos < OVERLOAD_ENDS_NANOS;
+        boolean hurried = !quietSession && isShedding(nowNanos);
         long fullNanos = quietSession || nowNanos - stalledNanos < RECOVERY_NANOS ? AFTER_STALL_NANOS : USUAL_NANOS;
         boolean over = waitedNanos >= (hurried ? IN_OVERLOAD_NANOS : fullNanos);
+        sheddingSinceNanos = isShedding(nowNanos) ? sheddingSinceNanos : nowNanos;
         overNanos = over ? nowNanos : overNanos;
         return over;
     }

@@ -21,6 +21,10 @@ final class RequestFlow {
     private static final int REQUESTS_PER_TURN = 16;
     private static final int REQUESTS_PER_LATE_TURN = 256;
 
+    /** A late turn ends before a session's younger requests can keep other sessions' older ones waiting. */
+    private static final long SPAN_OF_LATE_TURN_NANOS = MILLISECONDS.toNanos(200);
+
+    private static final long WARNED_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long WARNING_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
     private static final long JUDGED_AGAIN_NANOS = MILLISECONDS.toNanos(250);
 
@@ -34,6 +38,9 @@ final class RequestFlow {
     private final int sessionId;
     private final int epoch;
     private final LateSessions.Place latePlace = new LateSessions.Place(this);
+    private final Overdraft overdraft = new Overdraft();
+    private final Habit habit;
+    private final FirstSent firstSent;
 
     /** None until a request has had to wait. */
     private Backlog backlog;
@@ -69,6 +76,8 @@ final class RequestFlow {
         this.connection = connection;
         this.sessionId = sessionId;
         this.epoch = epoch;
+        habit = new Habit(intake.nowNanos());
+        firstSent = new FirstSent(intake.nowNanos());
         heldForWasteNanos = intake.nowNanos();
         warnedNanos = heldForWasteNanos - WARNING_INTERVAL_NANOS;
     }
@@ -92,6 +101,8 @@ final class RequestFlow {
     void onRequest(DirectBuffer received, int receivedOffset, int length) {
         DirectBuffer request = intake.withDeadline(received, receivedOffset, length);
         int offset = request == received ? receivedOffset : 0;
+        habit.onRequest();
+        intake.habit().onRequest();
         boolean hasCredit = inFlight < MOST_IN_FLIGHT
                 && (connection.runsTheVenue() || intake.turns().mayGoAtOnce());
         boolean mayGoAtOnce = hasCredit || mayUseReserve(request, offset);
@@ -103,11 +114,20 @@ final class RequestFlow {
             }
         } else {
             backlog = backlog == null ? intake.newBacklog() : backlog;
-            backlog.add(intake.clockNanos(), request, offset, length);
+            long readNanos = intake.clockNanos();
+            overdraft.onRequest(
+                    Envelope.isSheddable(request, offset, length),
+                    waiting == 0 ? 0 : readNanos - backlog.oldestReadNanos());
+            long firstSentNanos = firstSent.of(request, offset, length, readNanos, intake.venueNanos());
+            backlog.add(readNanos, firstSentNanos, request, offset, length);
             waiting++;
             mark = intake.turns().count(mark);
         }
         review();
+    }
+
+    boolean isBeyondWindow() {
+        return overdraft.isBeyondWindow();
     }
 
     /** A session that has nothing else on its way can cancel without waiting for a turn. */
@@ -118,9 +138,14 @@ final class RequestFlow {
                 && intake.turns().credits(Lane.QUIET).haveReserve();
     }
 
+    /** So is one that sends no more than it used to, while others do. The venue carried all that they used to send. */
+    boolean isQuiet(double quietMark) {
+        return mark <= quietMark || (habit.isKept() && !intake.habit().isKept() && !isBeyondWindow());
+    }
+
     /** It is asked again only if even the quiet have had to wait long, so a short burst costs a quiet session nothing. */
     boolean isStillQuiet(double quietMark) {
-        quiet = mark <= quietMark || waiting == 0 || intake.nowNanos() - waitingSinceNanos() < JUDGED_AGAIN_NANOS;
+        quiet = isQuiet(quietMark) || waiting == 0 || intake.nowNanos() - waitingSinceNanos() < JUDGED_AGAIN_NANOS;
         return quiet;
     }
 
@@ -140,7 +165,7 @@ final class RequestFlow {
 
     /** Whether it has been served since the oldest of its requests had been waiting from this time. */
     boolean hasMovedOnFrom(long sinceNanos) {
-        return waiting == 0 || waitingSinceNanos() - sinceNanos > 0;
+        return waiting == 0 || owedSinceNanos() - sinceNanos > 0;
     }
 
     int takeLateTurn() {
@@ -151,8 +176,10 @@ final class RequestFlow {
 
     private int sendLateRequests() {
         int count = 0;
-        for (; count < REQUESTS_PER_LATE_TURN && maySendLate() && hasLateRequest(); count++) {
+        long untilNanos = waiting == 0 ? 0 : owedSinceNanos() + SPAN_OF_LATE_TURN_NANOS;
+        while (count < REQUESTS_PER_LATE_TURN && maySendLate() && !hasMovedOnFrom(untilNanos) && hasLateRequest()) {
             sendOldest(true, Lane.LATE);
+            count++;
         }
         return count;
     }
@@ -175,12 +202,21 @@ final class RequestFlow {
     }
 
     private boolean hasLateRequest() {
-        return waiting > 0
-                && intake.patience().isOver(intake.nowNanos() - waitingSinceNanos(), quiet, intake.nowNanos());
+        if (waiting == 0) {
+            return false;
+        }
+        long nowNanos = intake.nowNanos();
+        boolean hasItsSecond = quiet && nowNanos - owedSinceNanos() < Patience.FOR_QUIET_NANOS;
+        return intake.patience().isOver(nowNanos - waitingSinceNanos(), hasItsSecond, nowNanos);
     }
 
     private long waitingSinceNanos() {
         return Math.max(backlog.oldestReadNanos(), heldForWasteNanos);
+    }
+
+    /** It includes any wait at another front end. */
+    private long owedSinceNanos() {
+        return heldForWasteNanos - backlog.oldestReadNanos() > 0 ? heldForWasteNanos : backlog.oldestFirstSentNanos();
     }
 
     private void onSent(long clientOrderId, Lane lane) {
@@ -250,6 +286,7 @@ final class RequestFlow {
         if (excuses != null) {
             excuses.earn(nowNanos, unanswered(), !connection.paused());
         }
+        habit.review(nowNanos, intake.isCalm());
         onProbation &= nowNanos - probationEndNanos < 0;
         review();
         warnOfOverload(nowNanos);
@@ -260,9 +297,10 @@ final class RequestFlow {
     private void warnOfOverload(long nowNanos) {
         if (waiting > 0
                 && nowNanos - warnedNanos >= WARNING_INTERVAL_NANOS
-                && intake.patience().isOverload(nowNanos - waitingSinceNanos(), nowNanos)) {
+                && nowNanos - waitingSinceNanos() >= WARNED_AFTER_NANOS
+                && intake.isOverfull()) {
             warnedNanos = nowNanos;
-            connection.tell(Code.OVERLOADED, 0, "orders are being shed");
+            connection.tell(Code.OVERLOADED, 0, "more requests are waiting than can be answered in time");
         }
     }
 
@@ -286,10 +324,10 @@ final class RequestFlow {
     void review() {
         if (waiting > 0 && !awaitsTurn && maySend()) {
             awaitsTurn = true;
-            quiet = intake.turns().join(this, mark);
+            quiet = intake.turns().join(this);
         }
-        if (!latePlace.isInBothLines() && maySendLate() && hasLateRequest()) {
-            intake.turns().late().join(latePlace, waitingSinceNanos());
+        if (!latePlace.isTaken() && maySendLate() && hasLateRequest()) {
+            intake.turns().late().join(latePlace, owedSinceNanos());
         }
         boolean reads = !leaving && (waiting == 0 ? maySend() : maySendLate() && !backlog.isFull());
         // Some room first, or each outcome would cost two system calls.

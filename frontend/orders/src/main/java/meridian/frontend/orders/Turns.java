@@ -78,8 +78,8 @@ final class Turns {
     }
 
     /** Returns whether it counts as quiet. */
-    boolean join(RequestFlow session, double mark) {
-        boolean isQuiet = mark <= quietMark;
+    boolean join(RequestFlow session) {
+        boolean isQuiet = session.isQuiet(quietMark);
         (isQuiet ? quiet : busy).add(session);
         return isQuiet;
     }

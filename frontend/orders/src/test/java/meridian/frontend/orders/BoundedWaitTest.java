@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.client.Response;
+import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,20 +52,33 @@ class BoundedWaitTest {
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
-    /** No desk has said {@code overloaded} yet, so every window fills to 1.25 s of twice what the venue can answer. */
-    @Test
-    @ExpectedToFail(
-            value = "O7: windows are too long for an overload that begins with a failover",
-            withExceptions = AssertionError.class)
-    void whenTwiceCapacityBeginsWithAnElection() {
+    /** Nothing has been shed yet, and a full window would be 1.25 s of twice what the venue can answer. */
+    @ParameterizedTest
+    @CsvSource({"election, 900, 10", "election, 400, 10", "election, 900, 18", "frozen, 900, 10"})
+    void whenTwiceCapacityBeginsWithAnElection(String fault, int millis, int requestsPerMilliBefore) {
         Crowd crowd = new Crowd(venue, 1_500);
         venue.sequence.recordsPerMilli = 20;
-        crowd.trade(10, 1_000);
-        venue.quorum = false;
-        crowd.trade(40, 900);
+        crowd.trade(requestsPerMilliBefore, 1_000);
+        venue.quorum = !fault.equals("election");
+        venue.frontEnd(1).frozen = fault.equals("frozen");
+        crowd.trade(40, millis);
         venue.quorum = true;
         crowd.trade(40, 3_500);
 
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** Outcomes take longer than the short window, but far less than 2 s. */
+    @Test
+    void nothingIsRefusedWhileSheddingKeepsUp() {
+        Crowd crowd = new Crowd(venue, 1_500);
+        setSpeed(30);
+        crowd.trade(20, 1_000);
+        venue.frontEnds().forEach(frontEnd -> frontEnd.cycleMillis = 50);
+        crowd.trade(40, 3_000);
+
+        assertThat(crowd.traders.get(0).count(RejectReason.Overloaded)).isPositive();
+        assertThat(crowd.refusals()).isZero();
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
@@ -134,6 +148,54 @@ class BoundedWaitTest {
     @ExpectedToFail(value = "P5: only a client's window bounds its backlog", withExceptions = AssertionError.class)
     void evenThatOfClientsWhoKeepNoWindow() {
         expectBacklogAnsweredInTime(4_000, false);
+    }
+
+    /** Every other session keeps none. What those have sent takes many seconds. */
+    @ParameterizedTest
+    @CsvSource({"outage, 15000, 18", "overload, 6000, 40"})
+    void clientsWhoKeepNoWindowDelayOnlyThemselves(String trouble, int millis, int requestsPerMilli) {
+        Crowd crowd = new Crowd(venue, 600);
+        crowd.ignoresWindow = rank -> rank % 2 == 1;
+        List<LibraryClient> others = IntStream.range(0, 600)
+                .filter(crowd.ignoresWindow.negate())
+                .mapToObj(crowd.traders::get)
+                .toList();
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(18, 500);
+        venue.quorum = !trouble.equals("outage");
+        crowd.trade(requestsPerMilli, millis);
+        if (!venue.quorum) {
+            others.forEach(LibraryClient::startWaitsAfresh);
+        }
+        venue.quorum = true;
+        crowd.trade(requestsPerMilli, 3_000);
+
+        assertThat(LibraryClient.worstWaitMillis(others)).isLessThan(2_000);
+    }
+
+    /** In the outage, 300 firms cancel nine seconds of the venue's work, order by order. */
+    @Test
+    void soDoThoseWithABacklogOfCancels() {
+        Crowd crowd = new Crowd(venue, 600);
+        IntStream.range(1_000, 1_300).forEach(venue::openSession);
+        venue.runMillis(1);
+        List<LibraryClient> firms = IntStream.range(1_000, 1_300)
+                .mapToObj(id -> LibraryClient.connecting(venue, id))
+                .toList();
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(12, 500);
+        venue.quorum = false;
+        for (int order = 1; order <= 600; order++) {
+            for (LibraryClient firm : firms) {
+                firm.send(Messages.cancel(0, order));
+            }
+            crowd.trade(12, 5);
+        }
+        crowd.traders.forEach(LibraryClient::startWaitsAfresh);
+        venue.quorum = true;
+        crowd.trade(12, 3_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
     private void expectBacklogAnsweredInTime(int outageMillis, boolean keepsWindows) {

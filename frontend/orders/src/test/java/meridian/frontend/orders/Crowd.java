@@ -3,6 +3,7 @@ package meridian.frontend.orders;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Traders who keep to their windows. They are as busy as Zipf's law says, and two requests in five cancel a session's last order. */
@@ -12,6 +13,9 @@ final class Crowd {
     final List<LibraryClient> traders;
 
     boolean keepsWindows = true;
+
+    /** The ranks of those who keep none even so. */
+    IntPredicate ignoresWindow = rank -> false;
 
     private final SteppedVenue venue;
     private final double[] shares;
@@ -52,12 +56,12 @@ final class Crowd {
             lastOrders[rank] = 0;
         } else {
             LibraryClient trader = traders.get(rank);
-            lastOrders[rank] = keepsWindows ? trader.offerOrder() : trader.send(Messages.order(0));
+            lastOrders[rank] = keepsWindows && !ignoresWindow.test(rank) ? trader.offerOrder() : trader.send(Messages.order(0));
         }
     }
 
     long worstWaitMillis() {
-        return traders.stream().mapToLong(LibraryClient::worstWaitMillis).max().orElseThrow();
+        return LibraryClient.worstWaitMillis(traders);
     }
 
     long refusals() {

@@ -66,6 +66,10 @@ final class LibraryClient implements SessionListener, Clock {
                 .orElseThrow();
     }
 
+    static long worstWaitMillis(List<LibraryClient> clients) {
+        return clients.stream().mapToLong(client -> client.worstWaitMillis()).max().orElseThrow();
+    }
+
     SteppedFrontEnd frontEnd() {
         return venue.frontEnd(venue.addresses().indexOf(frontEnd) + 1);
     }
@@ -87,6 +91,11 @@ final class LibraryClient implements SessionListener, Clock {
     long worstWaitMillis() {
         long oldestNanos = sentNanos.getOrDefault(session.nextClientOrderId() - session.unanswered(), nanoTime());
         return Math.max(longestWaitMillis, TimeUnit.NANOSECONDS.toMillis(nanoTime() - oldestNanos));
+    }
+
+    /** As the two seconds do when an outage ends. */
+    void startWaitsAfresh() {
+        sentNanos.replaceAll((id, nanos) -> nanoTime());
     }
 
     /** Returns its client order ID. */

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lasting overload, where what cannot keep up is the replicas, and some are slower than others. */
 class OverloadTest {
@@ -132,9 +131,6 @@ class OverloadTest {
 
     /** It needs a fifth of the venue, as it did before the crowd came. */
     @Test
-    @ExpectedToFail(
-            value = "L4: the busiest session is shed first, however steady it is",
-            withExceptions = AssertionError.class)
     void aSteadilyBusySessionKeepsItsPartWhenACrowdFloods() {
         List<LibraryClient> busy = connect(1);
         List<LibraryClient> loud = connect(36);

@@ -26,5 +26,8 @@ public final class OrderEntry {
      */
     public static final long LONGEST_GUESS_NANOS = SECONDS.toNanos(50);
 
+    /** A client sends no order while its oldest request without an outcome is older than this. A failover is over in less. */
+    public static final long WINDOW_NANOS = MILLISECONDS.toNanos(1_250);
+
     private OrderEntry() {}
 }

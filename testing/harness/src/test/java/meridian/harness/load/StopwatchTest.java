@@ -3,8 +3,10 @@ package meridian.harness.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import meridian.harness.fault.TimeLimits;
 import meridian.harness.report.Figures;
 import meridian.harness.traffic.Timeline;
+import meridian.harness.watch.Findings;
 import meridian.harness.workload.Mix;
 import meridian.harness.workload.Phase;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,16 @@ class StopwatchTest {
         assertThat(figures().shed()).isEqualTo(1_000);
         assertThat(figures().measuredLatency().max()).isBetween(3_000L, 3_030L);
         assertThat(figures().measuredRate()).isZero();
+    }
+
+    /** The checker has no record of it, so nothing else would judge it. */
+    @Test
+    void aRefusalThatComesOverTwoSecondsAfterItWasDueIsNoPass() {
+        stopwatch.onRefusal(1_000 * MILLI, 3_001 * MILLI);
+        Findings findings = new Findings();
+        new TimeLimits(0, findings).judgeLoad(measurements().worstWaitsMicros(), List.of());
+
+        assertThat(findings.counts()).containsOnlyKeys("LOAD_LATE");
     }
 
     private Measurements measurements() {

@@ -1,0 +1,36 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.soup.OrderEntry;
+import org.agrona.DirectBuffer;
+
+/**
+ * When a connection's requests were first sent. Those that come just after its login may have waited through a whole move, and have less
+ * of their 2 s left than anybody else's. Only an order's deadline tells, so a cancel is taken to be as old as the order before it.
+ */
+final class FirstSent {
+    private static final long RESENDING_NANOS = MILLISECONDS.toNanos(500);
+    private static final long USUAL_MOVE_NANOS = MILLISECONDS.toNanos(1_000);
+
+    private final long loginNanos;
+    private long lastNanos;
+
+    FirstSent(long loginNanos) {
+        this.loginNanos = loginNanos;
+        lastNanos = loginNanos - USUAL_MOVE_NANOS;
+    }
+
+    /** A client chooses its deadlines, but no lie makes an order older than a lifetime. */
+    long of(DirectBuffer request, int offset, int length, long readNanos, long venueNanos) {
+        if (readNanos - loginNanos >= RESENDING_NANOS) {
+            return readNanos;
+        }
+        if (Envelope.isSheddable(request, offset, length)) {
+            long leftNanos = Math.max(Envelope.deadline(request, offset, length), venueNanos) - venueNanos;
+            lastNanos = readNanos - Math.max(0, OrderEntry.ORDER_LIFETIME_NANOS - leftNanos);
+        }
+        return lastNanos;
+    }
+}
