@@ -25,22 +25,43 @@ class PowerCutTest {
 
     private static final long DELAY_NANOS = MILLISECONDS.toNanos(1_000);
 
+    private static final long NOT_WORTH_A_SKIP = 500;
+
     static LongStream seeds() {
         return LongStream.rangeClosed(1, 4);
     }
 
+    /** They have no snapshot to start from, so only a second look can spare them the replay. */
     @ParameterizedTest
     @MethodSource("seeds")
     void replicasThatStartBeforeTheSnapshottersDoNotReplayAllHistory(long seed) {
         try (Venue venue = new Venue(seed, Layout.of(seed), Fabric.Tap.NONE, PowerCutTest::keepingAllHistory)) {
             long requests = tradeUntilThePowerIsCut(venue);
+            venue.machines(node -> node.config().isReplica() && !node.is(NodeRole.SNAPSHOTTER))
+                    .forEach(Machine::wipe);
+            startTheSnapshottersLast(venue);
 
-            venue.machines(node -> !node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
-            venue.scheduler.runFor(DELAY_NANOS);
-            venue.machines(node -> node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
-
-            assertResumesFromASnapshot(venue, requests);
+            assertResumesFromASnapshot(venue, requests / 4);
         }
+    }
+
+    /** A stand-in's copy may be of any age. What is left of its replay when the snapshotters come may not be worth a skip. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoThoseThatFindAnOlderSnapshot(long seed) {
+        try (Venue venue = new Venue(seed, Layout.of(seed), Fabric.Tap.NONE, PowerCutTest::keepingAllHistory)) {
+            long requests = tradeUntilThePowerIsCut(venue);
+            startTheSnapshottersLast(venue);
+
+            long records = REPLAYED_PER_SECOND * DELAY_NANOS / MILLISECONDS.toNanos(1_000) + NOT_WORTH_A_SKIP;
+            assertResumesFromASnapshot(venue, Math.min(records, requests / 2));
+        }
+    }
+
+    private static void startTheSnapshottersLast(Venue venue) {
+        venue.machines(node -> !node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
+        venue.scheduler.runFor(DELAY_NANOS);
+        venue.machines(node -> node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
     }
 
     @ParameterizedTest
@@ -71,7 +92,7 @@ class PowerCutTest {
             garbling.set(false);
 
             assertThat(venue.trace.events()).contains("snapshot_unusable");
-            assertResumesFromASnapshot(venue, requests);
+            assertResumesFromASnapshot(venue, requests / 4);
         }
     }
 
@@ -90,13 +111,13 @@ class PowerCutTest {
         return requests;
     }
 
-    private static void assertResumesFromASnapshot(Venue venue, long requests) {
+    private static void assertResumesFromASnapshot(Venue venue, long mostRequests) {
         Simulation simulation = new Simulation(venue);
         simulation.awaitEveryNode();
         for (Machine replica : replicas(venue)) {
             assertThat(replica.admin().number("requests_applied"))
                     .as("requests that %s replayed", replica.config().name())
-                    .isLessThan(requests / 4);
+                    .isLessThan(mostRequests);
         }
         simulation.settle();
     }
