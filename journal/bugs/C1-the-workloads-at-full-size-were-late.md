@@ -16,12 +16,17 @@ Those of these five. The load keeps to the windows, and counts a refusal as shed
 
 ## Test
 
-`BoundedWaitTest` has the same overloads and failovers in simulated time. One of its cases is expected to fail. `crash.toml` has since passed one run of three, the only one on a calm host: see [the figures](../../docs/performance.md#what-the-fixes-cost). No test shows K26, since it has not been seen again.
+`BoundedWaitTest` has the same overloads and failovers in simulated time. On a calm host `peak.toml`, `crash.toml`, `flood.toml` and `storm.toml` have each passed once, and on a slower machine `failover.toml`
+and `outage.toml`. There `crash.toml` still had five late outcomes: see [the figures](../../docs/performance.md#on-a-calm-host).
+
+No test shows K26, and nothing shows that it was a hang. That run was stopped from outside. A whole run of `crash.toml` takes 150 to 175 s on a fairly calm host, about half of it outside the phases, so one on a busy host can well
+take over 240 s. That is a guess.
 
 ## Cost
 
-That of O7, and perhaps more. On a host that withheld much processor time, three runs of `peak.toml` shed 0.5 to 2.2 million orders, a third to a half of them refused by the library, where the code before shed 60,000 to 184,000. More time was withheld in the newer runs, but at equal amounts they still shed four to six times as much. We do not know why. In simulated time, with a capacity that jumps about, the venue executes as many orders as before or more. There, shed and refused orders together rise by up to a third, because a refused order brings no cancel and the trader offers another order instead.
+That of O7. Under overload the venue also executes 8 to 18% fewer requests than before, and 27% fewer in one pair of runs in which the host withheld more from the newer code. The core's thread is as busy as it was,
+and other fixes have made each request dearer for it.
 
 ## Still open
 
-The workloads at full size have not been shown to keep the 2 s on a machine that they overload. One cause that remains is a failover at the start of an overload: `BoundedWaitTest.whenTwiceCapacityBeginsWithAnElection`.
+On a slow machine that also makes the load, `crash.toml` still has a few outcomes after up to 2.4 s. That needs the whole machine, and no test in simulated time shows it.

@@ -28,7 +28,8 @@ others leave (`Overdraft`). Cancels are never refused, but a session that has pi
 `BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, and waits still grow for such a client. With traders that count a refusal as an outcome they say that the bugs are gone: 0.9 s at 1.5 times capacity, and 0.14 s after any outage. After a power cut of 18 s on full processors, the outsider's clients were answered in time if they kept windows, and up to about 4 s after the venue was ready if they did not (P5). The workloads at full size have [a file of their own](C1-the-workloads-at-full-size-were-late.md).
 
 `whenTwiceCapacityBeginsWithAnElection` failed before, with 2.1 to 2.7 s. It now has 1.3 to 1.95 s, so there is little to spare after an election of 0.9 s.
-`nothingIsRefusedWhileSheddingKeepsUp`, `clientsWhoKeepNoWindowDelayOnlyThemselves` and `soDoThoseWithABacklogOfCancels` are new.
+`nothingIsRefusedWhileSheddingKeepsUp`, `clientsWhoKeepNoWindowDelayOnlyThemselves` and `soDoThoseWithABacklogOfCancels` failed before too.
+In the first reproduction, where nobody keeps a window, the quiet half now waits 1.8 s instead of 6.3, and the busiest 10 s instead of 6.5.
 
 A review found that a client's own stall [filled its window](O17-a-stalled-client-refused-its-own-orders.md), and that `bench` counted refusals in `rate_achieved`, so that a venue which had stopped seemed to keep up. They are now only shed and timed (`StopwatchTest`).
 

@@ -16,7 +16,7 @@ Nodes of one role take turns of 5 s by the time of day, and each may begin a col
 
 ## Test
 
-`HeapKeeperTest.busyTwinsDoNotPauseTogether`, which failed before. The outsider's schedule was not run again.
+`HeapKeeperTest.busyTwinsDoNotPauseTogether`, which failed before. In a later run of the outsider's schedule the two collected four seconds apart. Queries were still late there, because both had fallen behind ([C2](C2-risk-replicas-fall-behind.md)).
 
 ## Cost
 

@@ -56,7 +56,8 @@ final class Crowd {
             lastOrders[rank] = 0;
         } else {
             LibraryClient trader = traders.get(rank);
-            lastOrders[rank] = keepsWindows && !ignoresWindow.test(rank) ? trader.offerOrder() : trader.send(Messages.order(0));
+            lastOrders[rank] =
+                    keepsWindows && !ignoresWindow.test(rank) ? trader.offerOrder() : trader.send(Messages.order(0));
         }
     }
 

@@ -67,7 +67,10 @@ final class LibraryClient implements SessionListener, Clock {
     }
 
     static long worstWaitMillis(List<LibraryClient> clients) {
-        return clients.stream().mapToLong(client -> client.worstWaitMillis()).max().orElseThrow();
+        return clients.stream()
+                .mapToLong(client -> client.worstWaitMillis())
+                .max()
+                .orElseThrow();
     }
 
     SteppedFrontEnd frontEnd() {
