@@ -7,7 +7,7 @@ final class Indexes {
     private static final long TIMEOUT = 5 * Bytes.SECOND, STEP_BPS = 500;
 
     private static final class Index {
-        long price = Market.MID, suspect, observed;
+        long price = Market.MID, suspect, observed, suspectObserved;
     }
 
     private final Checker checker;
@@ -22,11 +22,12 @@ final class Indexes {
         if (stale != (Bytes.template(outcome) == Bytes.REJECTED && Bytes.u8(outcome, 24) == STALE))
             checker.findings.broken("stale-price", () -> "a price that was " + (now - observed) / Bytes.MS + " ms old had the outcome " + Findings.hex(outcome));
         if (stale) return;
-        boolean confirms = index.suspect != 0 && price > index.price == index.suspect > index.price;
+        boolean confirms = index.suspect != 0 && now - index.suspectObserved <= TIMEOUT && price > index.price == index.suspect > index.price;
         if (!follows(price, index.price) && confirms && Math.abs(index.suspect - index.price) < Math.abs(price - index.price)) index.price = index.suspect;
         else if (!follows(price, index.price) && confirms) index.price = price;
         index.suspect = follows(price, index.price) ? 0 : price;
         if (index.suspect == 0) index.price = price;
+        else index.suspectObserved = Math.min(observed, now);
         if (index.suspect == 0 || confirms) index.observed = Math.min(observed, now);
     }
 
