@@ -33,7 +33,7 @@ Nothing is liquidated on a halted or stale book. That stays, since there is no p
 ## Test
 
 `KeepingUpTest` runs the real liquidators on a simulated clock, in falls of 1% a second with 60,000 accounts or 400 books, and insists that the fund pays nothing. Each of its six tests failed before, M7's in
-two timings of four. The review's two, `norDoesOneAccountWithAPositionOnEach` and `norOneThatFacesEverybodyOnSeveralBooks`, failed before its changes. `norDoesDustThatMakesARankingOutlastTheMargin` failed before the ranking of the richest. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
+two timings of four. The review's two, `norDoesOneAccountWithAPositionOnEach` and `norOneThatFacesEverybodyOnSeveralBooks`, failed before its changes. `norDoesDustThatMakesARankingOutlastTheMargin` failed before the ranking of the richest. With 12 million positions at full pace, run by hand, the fund lost $95,990 without that and nothing with it. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
 
 Two tests changed. `RiskTest.aWaveIsPacedAndCompleted` pinned the old rate, and checks the new one in every 10 ms. In `LiquidatorTest.aHolderThatMovesItsPositionIsFoundAgain` the holder now dodges the first
 proposal, since that is the one that names it.
