@@ -21,3 +21,7 @@ The scratch cluster has its operator's credential.
 ## Cost
 
 None.
+
+## Review
+
+The race was forced, by making the scratch replica propose a `Genesis` five times a second throughout. `WarmUpTest` still passed. The market's own `Genesis` is always the first record, so the replica's can never take its place.
