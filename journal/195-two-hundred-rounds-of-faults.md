@@ -5,8 +5,8 @@
 **What was added.** The outsider's schedule `rounds`. A round is one to four overlapping kills, pauses, partitions, power cuts of an ext4 file system and wiped disks, sometimes in the middle of a change of members. Then all is mended, every node must be ready within 30 s, and new records must be certified.
 After the last round the checker judges all that the clients saw, as for any schedule. So recovery has a verdict for each round, and loss has one for each run.
 
-**Outcome.** In 200 rounds nothing was lost, repeated or altered, and no round needed an operator. A change of members that a fault had interrupted was asked for again, as the documents say. One round recovered late, in 38 s, which led to [D22](bugs/D22-slow-handshakes-between-nodes-were-given-up.md).
-Of the rounds, 101 had a power cut and 22 a wiped sequencer. 30 changed the members, and in 20 of those the leader was killed at the first change and another was elected within 5 s. 34 began by wiping snapshotters, 11 of them both.
+**Outcome.** In 220 rounds nothing was lost, repeated or altered, and no round needed an operator. A change of members that a fault had interrupted was asked for again, as the documents say. One round recovered late, in 38 s, which led to [D22](bugs/D22-slow-handshakes-between-nodes-were-given-up.md).
+Of the rounds, 113 had a power cut and 22 a wiped sequencer. 33 changed the members, and in 22 of those the leader was killed at the first change and another was elected within 5 s. 38 began by wiping snapshotters, 11 of them both.
 
 | Run | Options | Code | Rounds | Requests | The checker's verdict |
 |---|---|---|---|---|---|
@@ -15,6 +15,7 @@ Of the rounds, 101 had a power cut and 22 a wiped sequencer. 30 changed the memb
 | 3 | `seed=3 tls=1` | the same | 40 | 304,938 | **Broken**: `slow-recovery` |
 | 4 | `seed=4 history=0 read_back_percent=0` | 76efcf11 | 40 | 195,334 | Every promise held |
 | 5 | `seed=5` | 76efcf11 | 40 | 218,796 | Every promise held |
+| 6 | `seed=3 tls=1 acts=20` | 16840e18, with D22 | 20 | 142,910 | Every promise held |
 
 **What this does not show.**
 
@@ -252,3 +253,28 @@ The seconds include the faults. `s-a` is `sequencer-a`, and `m-a` is `matching-a
 | 38 | Recovered | 14 | power cut relay-a1, m-a, risk-a; power cut relay-a1, relay-b1, relay-c1, m-a, m-b, m-c, risk-a, risk-b |
 | 39 | Recovered | 11 | snapshotters wiped risk-a; partition s-c; wipe s-c |
 | 40 | Recovered | 1 | partition s-b |
+
+### Run 6
+
+| Round | Verdict | Seconds | Faults |
+|---|---|---|---|
+| 1 | Recovered | 18 | snapshotters wiped risk-a; power cut s-a, s-d; power cut relay-c1, m-c; power cut s-b |
+| 2 | Recovered | 3 | pause s-a |
+| 3 | Recovered | 14 | power cut s-c; kill s-b; wipe relay-a1 |
+| 4 | Recovered | 15 | power cut s-a; power cut s-a, s-b, s-c, s-d, s-e; kill s-d |
+| 5 | Recovered | 16 | power cut s-e; power cut relay-a1, relay-b1, m-a, m-b, risk-a, risk-b |
+| 6 | Recovered | 10 | members s-c, s-e, s-a; partition risk-b; partition orders-b |
+| 7 | Recovered | 10 | partition m-b, m-a, m-c; pause risk-b; power cut s-e |
+| 8 | Recovered | 3 | partition s-c, s-a, s-e |
+| 9 | Recovered | 10 | power cut relay-c1, m-c |
+| 10 | Recovered | 19 | partition s-c; kill orders-a; power cut s-e |
+| 11 | Recovered | 14 | pause s-c, s-a; kill s-e, s-a, s-c |
+| 12 | Recovered | 9 | pause s-e, s-c; power cut s-a |
+| 13 | Recovered | 9 | snapshotters wiped risk-a; kill s-a |
+| 14 | Recovered | 9 | kill m-b; kill feeds-b |
+| 15 | Recovered | 20 | members s-b, s-c, s-a; kill the leader s-c |
+| 16 | Recovered | 16 | pause risk-a; power cut s-a, s-b, s-c |
+| 17 | Recovered | 16 | power cut s-a, s-b; wipe relay-a1; power cut s-a |
+| 18 | Recovered | 10 | snapshotters wiped risk-a; power cut s-b |
+| 19 | Recovered | 22 | members s-e, s-d, s-c; kill the leader s-a |
+| 20 | Recovered | 10 | snapshotters wiped risk-a; pause relay-a1; power cut s-c, s-d, s-e |

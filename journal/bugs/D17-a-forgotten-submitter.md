@@ -16,7 +16,7 @@ Each node has its own 8,192 places, and only its own new submitters take them. A
 
 ## Test
 
-`NumberingTest.aSleepingNodesBatchIsNumberedOnceHoweverManySubmittersOtherNodesStart`, which failed before. The reproduction says that the bug is gone, but it uses one node ID for all its 4,200 submitters, so it shows only the larger table.
+`NumberingTest.aSleepingNodesBatchIsNumberedOnceHoweverManySubmittersOtherNodesStart`, which failed before. The reproduction said that the bug was gone, but it uses one node ID for all its 4,200 submitters, so it showed only the larger table. Since D21 it cannot set its scene, because it sends 200 submitters over each link.
 
 ## Cost
 

@@ -20,6 +20,7 @@ A front end that neither replica serves still tries another for its second link 
 ## Test
 
 `SlowHandshakeTest`, for sequencers, submitters and relays, the replica's test of the same name, and `ReplicaPairTest.aReplicaIsReplacedAlsoWhenEveryHandshakeIsSlow`, which all failed before. `HandshakeTest` shows that a real link reports its handshake.
+The first 20 rounds of that seed were run again with all of the fix but the replica's part, and held. The late round took 18 s in all, against 45. The other work on the processors was not the same, so that proves little.
 
 ## Cost
 

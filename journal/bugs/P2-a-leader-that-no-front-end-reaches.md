@@ -16,7 +16,7 @@ Submitters answer each status with their node's roles. A follower asks when most
 
 ## Test
 
-Two cases in `FailoverTest`, both of which failed before. The reproduction of D13 says that the bug is gone. That of P2 ran twice. While builds and the simulation shared its processors, trading went on but 50 requests waited up to 2.2 s, against 46,980 before. Without them the lead moved after 0.7 s and the worst wait was 0.8 s. With the leader parted from the replicas it was 1.0 s, and every promise held.
+Two cases in `FailoverTest`, both of which failed before. The reproduction of D13 says that the bug is gone. That of P2 ran twice. While builds and the simulation shared its processors, trading went on but 50 requests waited up to 2.2 s, against 46,980 before. Without them the lead moved after 0.7 s and the worst wait was 0.8 s. With the leader parted from the replicas it was 1.0 s, and every promise held. The late run is D23.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A child that has just stopped asking the sequencers goes back to them after 250 
 
 ## Test
 `RelayTreeTest` and `RelayFaultTest.rootsThatReachNoSequencerAreFedByAChildThatDoes`, which both failed before. The reproduction says "gone", with a worst wait of 356 ms during the cut.
-An earlier run of it, beside the simulation on the same processors, had 216 late outcomes, 148 of them before any fault and 42 during the cut. Both runs had their processors fully busy.
+An earlier run of it, beside the simulation on the same processors, had 216 late outcomes, 148 of them before any fault and 42 during the cut. Both runs had their processors fully busy. The late run is D23.
 
 ## Cost
 While nothing is sequenced, every relay has a link to every other. While only children reach the sequencers, the stream pauses for about a quarter of a second in every second and a half.
