@@ -29,7 +29,7 @@ None here. Neither fix has been found at fault, and the backlog is O7's to bound
 
 ## Test
 
-`BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow` and `whenTwiceCapacityBeginsWithAnElection` show the backlog in simulated time. The slow handover has no test of its own.
+`BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow` shows such a backlog in simulated time, and is expected to fail. These runs were made before the last fixes of O7. The slow handover has no test of its own.
 
 ## Cost
 
@@ -37,4 +37,4 @@ None.
 
 ## Still open
 
-A venue that takes load with no warm-up on far too few processors is late until its code is compiled, and a handover of the lead can then take 2 s by itself. Nothing is lost (`BoundedWaitTest.whenTwiceCapacityBeginsWithAnElection`).
+A venue that takes load with no warm-up on far too few processors is late until its code is compiled, and a handover of the lead can then take 2 s by itself. Nothing is lost (`BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`).
