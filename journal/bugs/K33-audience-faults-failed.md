@@ -8,24 +8,35 @@ Status: partly fixed.
 
 ## Cause
 
-Those of [F11](F11-a-mass-move-was-late.md) and [F14](F14-a-move-waited-for-history.md).
+Those of [F11](F11-a-mass-move-was-late.md) and [F14](F14-a-move-waited-for-history.md), and three more.
+
+1. A thread took about 30 logins and served 48 connections in a cycle, however few cycles it made.
+2. A stall of a subscriber's own thread began its patience afresh, and dismissed its scouts. Dialling for thousands of subscribers is such a stall, so in one run only 30 left a frozen front end.
+3. A silent front end was left only after 2.5 s for one that said `unavailable`. A front end says that when its pings are late, as they can be while it takes in a crowd.
 
 ## Fix
 
-Theirs. Every subscriber now moves at its first attempt. What is left of the wait is that a thread takes about 30 logins and serves 48 connections in a cycle, so that live feeds are not held up, and on a busy machine it makes few cycles.
-Larger turns would trade one delay for the other, and have not been tried, since that takes an idle machine to judge. Under TLS the handshakes come on top, with 1,024 places to wait in ([P3](P3-many-sessions-move-under-tls.md)).
+Theirs. Besides, a thread whose cycles are long has up to eight turns in each. A stall counts for 150 ms of silence, as it does for traders. A front end that has been silent for 1,050 ms is left for any that answers.
 
 ## Test
 
-The tests of F11 and F14 show each cause in stepped time. The workload itself has not yet been seen to pass. It was run twice, on six processors of a machine with a load average of 140 to 160, and failed both times: the worst lag
-was 2.3 s before the last fix and 2.9 s after it. A review ran it once more, on six processors at a load average of 100 to 130. The pause passed, and after the kill the worst lag was 2.1 s. It has to be run on a machine with nothing else to do.
+The tests of F11 and F14, and `StrangersTest.aCrowdHasItsBooksInTimeFromABusyThread`, which was expected to fail. The feeds' `MovingTest` has a case for each of the other two causes, and both failed before.
 
-In stepped time 5,050 subscribers have their books in time from a thread that makes 1,000 cycles a second (`StrangersTest.aCrowdHasItsBooksInTimeFromAThreadWithTimeToSpare`), and not from one that makes 90, as was traced on a busy machine.
+Every run of the workload was on six processors that were shared with other work. Three before these fixes failed, with worst lags of 2.1 to 2.9 s. Each of the four since then followed a change:
+
+| With | Load average | Result |
+|---|---|---|
+| More turns for connections | 170 | Failed, 4.9 s |
+| And the second cause mended | 174 | Failed, 2.3 s |
+| And more turns for logins | 93 | Failed, 2.8 s |
+| And the third cause mended | 99 | Passed |
+
+That is one pass. It has still to be run on a machine with nothing else to do.
 
 ## Cost
 
-None beyond theirs.
+Live feeds can wait behind eight turns of other subscribers, where it was one, while a thread is busy. A subscriber may leave a frozen front end for one that has nothing to give either.
 
 ## Still open
 
-When 5,000 subscribers lose their front end at once and the next one is short of processor time, some are over 2 s behind, though nothing that they get is wrong: `StrangersTest.aCrowdHasItsBooksInTimeFromABusyThread`.
+When 5,000 subscribers lose their front end at once and the next one is so starved that it makes only about ten cycles a second, some are over 2 s behind, though nothing that they get is wrong: `StrangersTest.andFromOneThatMakesTen`.

@@ -212,10 +212,10 @@ public abstract class ReplicaConnection implements Duty {
         }
     }
 
-    /** In the end, any front end that answers is better than one that does not. */
+    /** Soon any front end that answers is better than one that does not. Its doubts may come only from the crowd that is moving there. */
     private boolean onScoutsAnswer(InetSocketAddress other, Link scout, boolean available) {
         long silentNanos = cycleAtNanos - heardAtNanos;
-        boolean silent = silentNanos > (available ? patienceNanos() : 2 * PATIENCE_NANOS);
+        boolean silent = silentNanos > patienceNanos() + (available ? 0 : OrderEntry.PATIENCE_NANOS / 2);
         if (!silent && !(available && unavailable != null)) {
             return false;
         }

@@ -124,6 +124,16 @@ class MovingTest {
         assertThat(client.replica()).isNotEqualTo(first.address());
     }
 
+    /** A front end that is taking in a crowd doubts its own links, and that must not keep the rest of the crowd out. */
+    @Test
+    void andInTimeForOneThatHasDoubts() {
+        venue.frontEnds.forEach(frontEnd -> frontEnd.network.bytesPerStep = 0);
+        first.frozen = true;
+        venue.run(1_500);
+
+        assertThat(client.replica()).isNotEqualTo(first.address());
+    }
+
     @Test
     void aPauseOfAllFrontEndsMovesNobody() {
         venue.frontEnds.forEach(frontEnd -> frontEnd.frozen = true);
