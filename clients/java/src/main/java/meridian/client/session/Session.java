@@ -94,11 +94,6 @@ public final class Session implements Duty {
         return nextClientOrderId != 0 && !closed;
     }
 
-    /** Under TLS, for some seconds after a login: a move to another gateway would have to wait for a handshake. */
-    public boolean lacksAStandby() {
-        return keepsAStandby() && !standby.isReady();
-    }
-
     public long nextClientOrderId() {
         return nextClientOrderId;
     }

@@ -68,10 +68,6 @@ final class Standby {
         resting = false;
     }
 
-    boolean isReady() {
-        return scout != null && scout.report() != Scouts.Report.NOTHING;
-    }
-
     /** Null if there is none. */
     GatewayConnection take() {
         GatewayConnection taken = scout;

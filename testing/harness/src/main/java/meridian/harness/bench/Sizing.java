@@ -43,7 +43,7 @@ record Sizing(Workload workload, int cores, boolean tls) {
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
 
     int loadShares() {
-        int forSessions = Math.max(ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS), processesForTradersSockets());
+        int forSessions = Math.max(ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS), ceilDiv(tradersSockets(), MAX_SESSIONS_PER_PROCESS));
         return Math.min(workload.sessions(), Math.max(forSessions, threads(RATE_PER_LOAD_SHARE, CORES_PER_LOAD_SHARE)));
     }
 
@@ -57,10 +57,6 @@ record Sizing(Workload workload, int cores, boolean tls) {
     /** Under TLS each session also has a standby at another front end. */
     private int tradersSockets() {
         return workload.sessions() * (tls ? 2 : 1);
-    }
-
-    private int processesForTradersSockets() {
-        return ceilDiv(tradersSockets(), MAX_SESSIONS_PER_PROCESS);
     }
 
     /** Enough that the others can take the connections of one that fails. */
@@ -107,7 +103,7 @@ record Sizing(Workload workload, int cores, boolean tls) {
         } else {
             layout.nodes("spare", Set.of(NodeRole.MATCHING), spares);
         }
-        layout.count(NodeRole.ORDERS.label(), Math.max(frontEnds(workload.sessions()), processesForTradersSockets()))
+        layout.count(NodeRole.ORDERS.label(), frontEnds(workload.sessions()))
                 .count(NodeRole.FEEDS.label(), frontEnds(workload.audience()))
                 .set(Setting.FEEDS_CONNECTIONS, feedsConnections())
                 .set(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT, feedsConnectionsPerAccount())

@@ -63,10 +63,6 @@ final class TraderSession implements SessionListener {
         return connected;
     }
 
-    boolean lacksAStandby() {
-        return !failed && session.lacksAStandby();
-    }
-
     boolean hasFailed() {
         return failed;
     }

@@ -19,9 +19,6 @@ import meridian.reference.record.Recorder;
 final class Traders implements Load {
     private static final long IDLE_NANOS = 2_000_000;
     private static final int LOGINS_AT_ONCE = 250;
-    /** The front ends may not have places for all. */
-    private static final long STANDBYS_PATIENCE_NANOS = 90_000_000_000L;
-
     private static final int SET_UP_WINDOW = 1_024;
     private static final int OPENING_BATCH = 8;
     /** History comes from a few sessions, in batches, so that system calls do not limit it. */
@@ -130,12 +127,6 @@ final class Traders implements Load {
         }
     }
 
-    /** Traders come one by one to a real venue. These would all open their standbys under the first load. */
-    private boolean haveStandbys() {
-        return RunClock.now() - stepNanos > STANDBYS_PATIENCE_NANOS
-                || sessions.stream().noneMatch(TraderSession::lacksAStandby);
-    }
-
     /** To drain, each sends one last request: a session's responses come in order, so its outcome is behind them all. */
     private void sendOneEach() {
         for (; toSend > 0 && floor.outstanding() < SET_UP_WINDOW; toSend--) {
@@ -182,7 +173,7 @@ final class Traders implements Load {
     public boolean hasFinishedStep(long nowNanos) {
         boolean stalled = nowNanos - Math.max(stepNanos, floor.lastOutcomeNanos()) > PATIENCE_NANOS;
         return switch (step) {
-            case CONNECT -> cursor == traders && haveStandbys();
+            case CONNECT -> cursor == traders;
             case RUN -> phases.areOver(nowNanos - startNanos);
             case FILL_BOOKS -> stalled || (floor.outstanding() == 0 && !booksLackOrders());
             default -> stalled || (floor.outstanding() == 0 && toSend == 0);
