@@ -42,8 +42,10 @@ final class RunningVenue implements AutoCloseable {
     /** A second session of Bob's, which can make history faster than the example's rate limit allows. */
     private static final int BOB_UNLIMITED = 20;
 
-    /** Few enough to be answered before a desk would shed them, even on a slow machine. */
     private static final int ORDERS_AT_ONCE = 500;
+
+    /** The shortest of the limits in docs/protocol.md, section 4. */
+    private static final Duration EARLIEST_SHEDDING = Duration.ofMillis(100);
 
     private static final Set<RejectReason> FOR_WANT_OF_TIME =
             Set.of(RejectReason.Overloaded, RejectReason.DeadlinePassed);
@@ -78,51 +80,53 @@ final class RunningVenue implements AutoCloseable {
         return 10_000 * tenThousandths;
     }
 
-    /** Places orders and cancels them, and returns the number of the last record. None may be rejected, for any reason. */
+    /** Places orders and cancels them, and returns the number of the last record. */
     long churn(int orders) {
-        try (TraderClient bob = trader(BOB_UNLIMITED)) {
-            for (int left = orders; left > 0; left -= ORDERS_AT_ONCE) {
-                IntStream.range(0, Math.min(left, ORDERS_AT_ONCE))
-                        .mapToObj(order -> bob.place(quietBid(10)))
-                        .toList()
-                        .forEach(Venue::outcome);
-            }
-            return cancelAll(bob, orders);
-        }
+        return churn(orders, ORDERS_AT_ONCE);
     }
 
-    /** The same with all of them at once, which a slow machine may not be able to answer in time. */
+    /** The same with all of them at once. */
     long flood(int orders) {
+        return churn(orders, orders);
+    }
+
+    private long churn(int orders, int atOnce) {
         try (TraderClient bob = trader(BOB_UNLIMITED)) {
             long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
             for (int left = orders; left > 0; ) {
-                assertThat(deadlineNanos - System.nanoTime())
-                        .as(left + " orders are still refused")
-                        .isPositive();
-                List<CompletableFuture<Response.OrderAccepted>> placed = IntStream.range(0, left)
-                        .mapToObj(order -> bob.place(quietBid(10)))
-                        .toList();
-                left -= (int) placed.stream().filter(RunningVenue::wasAccepted).count();
+                int wave = Math.min(left, atOnce);
+                int accepted = placeWave(bob, wave);
+                left -= accepted;
+                assertThat(accepted == wave || deadlineNanos - System.nanoTime() > 0)
+                        .as("there is still time for " + left + " orders that were refused")
+                        .isTrue();
             }
-            return cancelAll(bob, orders);
+            Response.MassCancelled done = Venue.outcome(bob.massCancel(BITCOIN));
+            assertThat(done.count()).isEqualTo(orders);
+            return done.sequence();
         }
     }
 
-    private static long cancelAll(TraderClient trader, int orders) {
-        Response.MassCancelled done = Venue.outcome(trader.massCancel(BITCOIN));
-        assertThat(done.count()).isEqualTo(orders);
-        return done.sequence();
-    }
-
-    /** A slow machine may rightly shed an order. The count of the mass cancel shows that it then never executed. */
-    private static boolean wasAccepted(CompletableFuture<Response.OrderAccepted> order) {
-        try {
-            Venue.outcome(order);
-            return true;
-        } catch (RejectedException e) {
-            assertThat(e.rejection().reason()).isIn(FOR_WANT_OF_TIME);
-            return false;
+    /**
+     * Returns how many were accepted. A slow machine may rightly shed an order, but only one that has waited. The count of the mass cancel
+     * shows that it then never executed.
+     */
+    private static int placeWave(TraderClient trader, int orders) {
+        long startNanos = System.nanoTime();
+        List<CompletableFuture<Response.OrderAccepted>> placed = IntStream.range(0, orders)
+                .mapToObj(order -> trader.place(quietBid(10)))
+                .toList();
+        int accepted = 0;
+        for (CompletableFuture<Response.OrderAccepted> order : placed) {
+            try {
+                Venue.outcome(order);
+                accepted++;
+            } catch (RejectedException e) {
+                assertThat(e.rejection().reason()).isIn(FOR_WANT_OF_TIME);
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(EARLIEST_SHEDDING);
+            }
         }
+        return accepted;
     }
 
     NodeStatus status(String node) {
