@@ -17,11 +17,14 @@ That question is gone, and each life is judged by its own silence. A gateway rep
 
 The sessions are now listed during the last 800 ms of the timeout, and logged out together 60 ms before it ends. Up to one tick is taken from the replica's own clock. A default `gateway_timeout_ms` of 2.5 s had been tried instead, and broke three tests in which a front end is silent for nearly 3 s. Those pass unchanged.
 
+A review found that an election of over 600 ms began the three seconds afresh, so the orders of a front end whose machine also had the leader stayed for that much longer. A gap of up to half the timeout now counts as silence, from its start. A longer one still begins the count afresh, since nothing can be cancelled in an outage and everybody has been silent.
+
 ## Test
 
 `FrontEndFaultTest.theStartOfATwinCancelsNobodysOrders`, and `TwinReplicaTest`, which no longer allows any logout and asks for the event. `aRestartedFrontEndsOrdersAreCancelledWithinThreeSeconds` and the case after it, with session IDs up to 100,000 and a death just after an announcement, allow exactly 3 s. All were seen to fail first.
+`andThoseOfOneWhoseMachineHadTheLeader` failed before the review. The case after it shows that a live front end keeps its orders through one election or several, if it finds the leader within a second.
 The 60 ms are all that the logouts have to be sequenced in, so a venue that is slower than that is later by the difference.
 
 ## Cost
 
-After a front end crashes and restarts, sessions that log in nowhere have their orders cancelled after `gateway_timeout_ms`, as if it had stayed down. It used to be as soon as it was back, after about a second. A front end may be silent for 60 ms less than before.
+After a front end crashes and restarts, sessions that log in nowhere have their orders cancelled after `gateway_timeout_ms`, as if it had stayed down. It used to be as soon as it was back, after about a second. A front end may be silent for up to 160 ms less than before, and after an election it has at least 1.3 s to be heard in, where it had 3.

@@ -120,8 +120,10 @@ final class AbandonedSessions {
     private void review(Look look) {
         looking = false;
         highestSessionId = look.highestSessionId();
-        if (look.venueNanos() - venueNanos > OUTAGE_NANOS) {
-            steadySinceVenueNanos = look.venueNanos();
+        long gapNanos = look.venueNanos() - venueNanos;
+        if (gapNanos > OUTAGE_NANOS) {
+            // A machine that dies may have had the leader too. An election still leaves the living half the timeout to be heard in.
+            steadySinceVenueNanos = gapNanos > timeoutNanos / 2 ? look.venueNanos() : venueNanos;
         }
         tickedNanos = look.venueNanos() == venueNanos ? tickedNanos : lookedNanos;
         venueNanos = look.venueNanos();
@@ -179,7 +181,7 @@ final class AbandonedSessions {
     }
 
     /**
-     * Silence counts only while the sequence has been flowing: after an outage everybody has been silent. An idle venue's time moves in
+     * Silence counts from the end of the last outage, in which everybody was silent, or from its start if it was short. An idle venue's time moves in
      * ticks, so up to one of them is taken from this node's clock.
      */
     private long silenceNanos(long lastAliveNanos) {

@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.frontend.orders.BareClient.loggedIn;
@@ -236,6 +237,44 @@ class FrontEndFaultTest {
         venue.runMillis(100);
 
         assertThat(openOrders()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_300})
+    void andThoseOfOneWhoseMachineHadTheLeader(int electionMillis) {
+        withARestingOrder();
+        venue.runMillis(1_000);
+        venue.frontEnd(1).kill();
+        loseQuorumFor(electionMillis);
+        venue.runMillis(3_000 - electionMillis);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    /** It is heard last just before the first election, and finds the leader only a second after the last. */
+    @ParameterizedTest
+    @CsvSource({"1, 1300", "4, 1300", "1, 1600", "1, 2900", "1, 8000"})
+    void butNotThoseOfOneThatIsSlowToFindTheNewLeader(int elections, int electionMillis) {
+        withARestingOrder();
+        venue.frontEnd(2).kill();
+        venue.frontEnd(3).kill();
+        venue.runMillis(1_000);
+        venue.frontEnd(1).cutFromSequencers = true;
+        for (int election = 0; election < elections; election++) {
+            loseQuorumFor(electionMillis);
+            venue.runMillis(200);
+        }
+        venue.runMillis(800);
+        venue.frontEnd(1).cutFromSequencers = false;
+        venue.runMillis(4_000);
+
+        assertThat(openOrders()).isOne();
+    }
+
+    private void loseQuorumFor(int millis) {
+        venue.quorum = false;
+        venue.runMillis(millis);
+        venue.quorum = true;
     }
 
     @Test
