@@ -14,12 +14,14 @@ Both rules asked that no other front end answer, and the neighbour did. The rule
 
 ## Fix
 
-Only front ends on other hosts of the cluster file count for those rules, if there are any. A desk that has given no outcome for 1.5 s, and hears one replica at most and none of those front ends, closes its connections whatever a sequencer tells it.
+Only front ends on other hosts of the cluster file count for those rules, if there are any. A desk that has given no outcome for 1.5 s, and hears one replica at most and none of those front ends, closes its connections if nothing of its own has been committed for 700 ms, whatever a sequencer tells it.
+
+A review found that the first fix lacked that last condition. A desk that heard no other front end then closed its connections whenever the replicas paused for 1.5 s, although the leader was committing its records, and so had a majority.
 
 ## Test
 
-`SharedMachineTest`, all four of whose cases failed before. The outsider's act then held, once, with a worst wait of 1.55 s on processors that were 98% busy. Front ends that share a machine under different addresses are still taken to be apart.
+`SharedMachineTest`, all four of whose cases failed before, and `MovingTest.andThroughAPauseOfAllReplicasWhileItsRecordsAreCommitted`, which failed with the first fix. The outsider's act then held, once, with a worst wait of 1.55 s on processors that were 98% busy. Front ends that share a machine under different addresses are still taken to be apart.
 
 ## Cost
 
-None.
+Front ends that share the last machine now close their connections as a lone one does ([P16](P16-the-last-machine-sends-its-clients-away.md)).

@@ -8,8 +8,11 @@ By attacking the one guess that [O2's fix](O2-front-ends-guessed-whose-the-troub
 
 ## Cause
 
-A desk that hears only its own machine sees exactly the same whether that machine is cut off or the others are dead. A stock client can be moved only by closing its connection, and tells the desk nothing. So whatever a desk does for such a client is wrong in one of the two cases, and no fix is possible for it.
+A desk that hears only its own machine sees exactly the same whether that machine is cut off or the others are dead. A stock client can be moved only by closing its connection, and tells the desk nothing. So whatever a desk does for such a client is wrong in one of the two cases, and no fix can cover every case.
 Closing is the lesser harm: it keeps the 2 s when one machine is lost, and errs only when no outcome can be given anyway.
+
+A review found that this holds only for a stock client, and only if the dead machines had no clients of their own. If they had, those arrive at this desk, which they do not when it is the one that is cut off. A desk could take such logins as a sign to stay open.
+That has not been tried. So for most real cases a fix is hard, and not impossible.
 
 ## Fix
 

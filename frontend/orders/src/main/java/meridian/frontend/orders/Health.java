@@ -63,6 +63,7 @@ final class Health {
     private long stuckNanos;
     private long slowNanos;
     private long heardTwoReplicasNanos;
+    private long committedNanos;
     private long linkSufficedNanos;
 
     Health(ReplicaPair replicas, Intake intake, long nowNanos) {
@@ -84,6 +85,7 @@ final class Health {
         works = stalledNanos < STALLED_NANOS && flowing;
         workedNanos = works ? nowNanos : workedNanos;
         heardTwoReplicasNanos = works || hearsTwoReplicas() ? nowNanos : heardTwoReplicasNanos;
+        committedNanos = intake.hearsLeader() && intake.allCommitted() ? nowNanos : committedNanos;
         flowedNanos = flowing ? nowNanos : flowedNanos;
         long stoppedNanos = Math.max(stalledNanos, flowing ? 0 : nowNanos - flowedNanos + UNHEARD_NANOS);
         stuckNanos = stoppedNanos > TROUBLE_NANOS ? nowNanos : stuckNanos;
@@ -134,7 +136,7 @@ final class Health {
     }
 
     private void startAfresh() {
-        wokeNanos = flowedNanos = stuckNanos = slowNanos = heardTwoReplicasNanos = linkSufficedNanos = nowNanos;
+        wokeNanos = flowedNanos = stuckNanos = slowNanos = heardTwoReplicasNanos = committedNanos = linkSufficedNanos = nowNanos;
         longCycleNanos = 0;
     }
 
@@ -188,10 +190,10 @@ final class Health {
 
     /**
      * It has been down for longer than any election, and hears at most one replica, which may be on its own machine. So may a sequencer
-     * that still takes itself for the leader.
+     * that still takes itself for the leader, but that one commits nothing.
      */
     boolean hearsOnlyItsOwnMachine() {
-        return delayNanos > MAROONED_NANOS && nowNanos - heardTwoReplicasNanos > TROUBLE_NANOS;
+        return delayNanos > MAROONED_NANOS && nowNanos - heardTwoReplicasNanos > TROUBLE_NANOS && nowNanos - committedNanos > TROUBLE_NANOS;
     }
 
     private boolean hearsTwoReplicas() {

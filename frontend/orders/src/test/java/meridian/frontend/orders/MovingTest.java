@@ -74,6 +74,18 @@ class MovingTest {
         assertThat(stock.codes()).doesNotContain(Code.CUT_OFF);
     }
 
+    /** A leader that commits has a majority, so this desk's machine is not cut off. */
+    @Test
+    void andThroughAPauseOfAllReplicasWhileItsRecordsAreCommitted() {
+        BareClient stock = loggedIn(venue, 1, ALICE, 0);
+        venue.frontEnd(2).kill();
+        venue.frontEnd(3).kill();
+        venue.replicas().forEach(replica -> replica.frozen = true);
+        venue.runMillis(3_000);
+
+        assertThat(stock.codes()).doesNotContain(Code.CUT_OFF);
+    }
+
     /** For this desk it is the same as if its own machine had been cut off. */
     @Test
     @ExpectedToFail(
