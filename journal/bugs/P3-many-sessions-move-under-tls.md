@@ -37,13 +37,25 @@ Handshakes may use all of a port's free places, and have 30 s. A login is kept f
 | With standbys | 110 | 1.16 s | 0 |
 
 Two runs with 6,000 sessions failed on those processors, which made under 150 handshakes a second, so most standbys were still missing when the faults came. The first, with waits of 55 s, showed the fifth cause. In the second they reached 21 s, and the load was itself 12 s late.
-The reproduction needs 24 processors and a client with standbys, and was not run again.
+The reproduction needs 24 processors and a client with standbys, and was not run again. The outsider's `tls`, with standbys, 6,160 sessions and six full processors, was broken: waits reached 25 s, and 5.2 s in the calm, where the standbys' own handshakes were an overload.
+
+**`failover.toml` with TLS fails on an idle machine** of 32 processors, at 444d28d8, with eight front ends: 398,855 outcomes were late and none was wrong. Waits grew from the first second, before any fault, to 37 s. The load's eight threads and the
+desks were all full at about 245,000 requests a second, and the load was itself as late, as it was [before standbys](../190-checking-the-second-design.md). So the run says nothing of a failover, and how much of it is the venue's has not been found out.
+It does show that 90 s were not enough for every session to have a standby. A thread opens only four at a time, and each session tries about once a second.
+
+## What a review found
+
+- One stranger's address could displace a firm's standbys: 202 of 700 with scouts, and 303 with connections that said nothing. An unknown address with over 256 of either at a desk now makes way first (`evenBesideAFirmThatHasMore`, which failed before). Strangers with many addresses still can.
+- A login on a standby whose front end has frozen or is cut off evicts nobody when that comes back, and doubles no request (`aLoginOnAStaleStandbyEvictsNobody`).
+- `bench --tls` had been given eight front ends instead of five, and 90 s to open standbys before trading. That made a fault test easier although it was not wrong, and is undone. The load still has twice the processes, for its open files, and the same threads.
+- Not tried: strangers who fill all free places, and then speak or close in one instant.
 
 ## Cost
 
-Under TLS, twice the connections: front ends need two places for each session, and `bench --tls` starts eight of them for 60,000 sessions instead of five. It also waits for the standbys before it trades.
-A standby shows no password, so strangers can now hold a front end's free places, with a handshake and a heartbeat every 15 s for each. They are the first to make way, by address. Protocol: scouts and logins are kept for longer, and the advice to clients is new.
+Under TLS, twice the connections: front ends need two places for each session. The five that `bench` starts for 60,000 sessions have room for only half of the standbys.
+A standby shows no password, so strangers can now hold a front end's free places, with a handshake and a heartbeat every 15 s for each. They make way by address. Protocol: scouts and logins are kept for longer, and the advice to clients is new.
 
 ## Still open
 
-Under TLS, a crowd without standbys still waits its turn for handshakes, which takes over 2 s beyond some thousands. That is subscribers, clients other than the Java library, sessions for which the front ends have no second place, and those that moved in the last 20 s: `HandshakesTest.evenFromTheFrontEndThatItHasJustMovedTo`.
+Under TLS, a crowd without standbys still waits its turn for handshakes, which takes over 2 s beyond some thousands, and `failover.toml` fails, since it is more than the load and the front ends can carry. Subscribers have no standby, nor have clients other than the Java library,
+sessions for which there is no second place or whose place strangers have taken, and those that used or lost theirs in the last 20 s, or longer if thousands share a thread: `HandshakesTest.evenFromTheFrontEndThatItHasJustMovedTo` and `andSoDoesOneFromManyAddresses`.

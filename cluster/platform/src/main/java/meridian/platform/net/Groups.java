@@ -53,6 +53,10 @@ public final class Groups<K, T> {
         }
     }
 
+    int sizeOfLargest() {
+        return keysBySize.isEmpty() ? 0 : keysBySize.lastKey();
+    }
+
     /** The one to drop when there is no room. There must be one. */
     public T oldestOfLargest() {
         K largest = keysBySize.lastEntry().getValue().iterator().next();

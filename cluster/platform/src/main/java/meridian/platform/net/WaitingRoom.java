@@ -32,4 +32,9 @@ public final class WaitingRoom<K, T> {
     public T oldestOfLargest() {
         return (unknown.size() >= known.size() ? unknown : known).oldestOfLargest();
     }
+
+    /** Of an address that is not known and has more than so many. Null if there is none. */
+    public T oldestOfFlood(int most) {
+        return unknown.sizeOfLargest() > most ? unknown.oldestOfLargest() : null;
+    }
 }

@@ -28,6 +28,9 @@ final class Connections {
     /** Strangers can all speak or close in the same instant, and a trader's order then waits while each is dealt with. */
     private static final int MAX_ANONYMOUS = 2_048;
 
+    /** An address from which nobody has logged in displaces no standby once it has more than one poll can bring. */
+    private static final int FLOOD = 256;
+
     /** One poll does not read every socket, nor both the end of a handshake and what follows it. */
     private static final int CYCLES_TO_CATCH_UP = 8;
 
@@ -120,13 +123,20 @@ final class Connections {
      */
     Connection add(Link link) {
         if (freePlaces() <= 0 && standbys.size() > 0) {
-            makeWay(standbys.oldestOfLargest());
+            makeWay(leastWanted());
         }
         makeRoomForAStranger();
         Connection connection = new Connection(link, this);
         all.add(connection);
         addStranger(connection);
         return connection;
+    }
+
+    /** A firm may have thousands of standbys, so the fuller half is not where a flood is. */
+    private Connection leastWanted() {
+        Connection flooding = standbys.oldestOfFlood(FLOOD);
+        flooding = flooding != null ? flooding : anonymous.oldestOfFlood(FLOOD);
+        return flooding != null ? flooding : standbys.oldestOfLargest();
     }
 
     private void makeRoomForAStranger() {

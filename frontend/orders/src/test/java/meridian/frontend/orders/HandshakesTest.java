@@ -1,5 +1,6 @@
 package meridian.frontend.orders;
 
+import meridian.protocol.RecordKind;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
 import static meridian.frontend.orders.SteppedVenue.LAST_OF_CROWD;
@@ -87,6 +88,29 @@ class HandshakesTest {
         assertThat(alice.outcomes()).hasSize(1);
     }
 
+    /** The login waits in the socket of the standby's front end, which finds it when the session is being served elsewhere. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoginOnAStaleStandbyEvictsNobody(boolean onlyCutOff) {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.runMillis(10_000);
+        SteppedFrontEnd stale = venue.frontEnds().stream()
+                .filter(frontEnd -> frontEnd != alice.frontEnd() && frontEnd.gauge("connections") == 3)
+                .findFirst()
+                .orElseThrow();
+        stale.frozen = !onlyCutOff;
+        stale.cutFromSequencers = onlyCutOff;
+        alice.frontEnd().kill();
+        alice.order();
+        venue.runMillis(2_000);
+        assertThat(alice.outcomes()).hasSize(1);
+
+        stale.frozen = stale.cutFromSequencers = false;
+        venue.runMillis(5_000);
+        assertThat(alice.logins).isEqualTo(2);
+        assertThat(venue.count(RecordKind.REQUEST, ALICE)).isOne();
+    }
+
     /** One front end is dead, so clients are told to ask the others. */
     @Test
     void scoutsLastThroughAnOutage() {
@@ -166,6 +190,39 @@ class HandshakesTest {
         assertThat(traders).allMatch(trader -> trader.accepted && !trader.closed);
         assertThat(honest.closed).isFalse();
         assertThat(small.frontEnd(1).gauge("connections")).isEqualTo(20);
+    }
+
+    /** The firm's address holds the most places, and the strangers' takes all that are free. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void evenBesideAFirmThatHasMore(boolean strangersScout) {
+        SteppedVenue small = new SteppedVenue(1_000, 1, true);
+        BareClient.loggedIn(small, 1, ALICE, 0);
+        List<BareClient> firms = IntStream.range(0, 700)
+                .mapToObj(session -> scout(small, "10.0.0.1"))
+                .toList();
+        for (int stranger = 0; stranger < 600; stranger++) {
+            if (strangersScout) {
+                scout(small, "10.6.6.6");
+            } else {
+                new BareClient(small, 1, "10.6.6.6");
+            }
+        }
+        small.runMillis(100);
+
+        assertThat(firms.stream().filter(standby -> standby.closed).count()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "P3: a standby shows no password, so strangers with an address each can take its place",
+            withExceptions = AssertionError.class)
+    void andSoDoesOneFromManyAddresses() {
+        SteppedVenue small = new SteppedVenue(20, 1, true);
+        BareClient honest = scout(small, "10.0.0.1");
+        IntStream.range(0, 100).forEach(stranger -> scout(small, "10.6.6." + stranger));
+
+        assertThat(honest.closed).isFalse();
     }
 
     @Test
