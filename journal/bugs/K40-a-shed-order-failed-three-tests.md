@@ -12,7 +12,8 @@ The test was wrong: it took any rejection for a fault, although a venue that is 
 
 ## Fix
 
-`RunningVenue.churn` takes no rejection of any kind, and has its waves of 500. Beside it, `flood` sends the 10,000 at once again, and places again those that are rejected for want of time, as a trader would. Any other rejection fails it, and the closing mass cancel must still count exactly the orders asked for. A case restarts in `finally` what it killed. The event now follows the move.
+`RunningVenue.churn` sends waves of 500, and `flood` the 10,000 at once again. Both place again an order that is rejected for want of time, as a trader would, but only if it has waited for 100 ms, which is the least that the protocol allows. Any other rejection fails them, and the closing mass cancel must still count exactly the orders asked for.
+For a while `churn` took no rejection at all again. A review found that this was the wrong test brought back. A case restarts in `finally` what it killed. The event now follows the move.
 
 ## Test
 

@@ -19,7 +19,7 @@ before it logs in again, and the same record has waits of 144 and 113 ms in calm
 
 ## Test
 
-The audit's own forgery. [Journal 192](../192-the-promises-checked-from-outside.md) has its runs. The present form has been run once, at five times as much load as processors. It caught the forgery, and failed: 57 requests waited up to 126 ms, against 36 in the calm, just after a paused replica was resumed. The four slowest had no rest in them. The cause is not known.
+The audit's own forgery. [Journal 192](../192-the-promises-checked-from-outside.md) has its runs. The present form has been run once, at five times as much load as processors. It caught the forgery, and failed: 57 requests waited up to 126 ms, against 36 in the calm, just after a paused replica was resumed. The four slowest had no rest in them. That is [P17](P17-a-replicas-pause-was-noticed.md). A later run passed.
 
 ## Cost
 

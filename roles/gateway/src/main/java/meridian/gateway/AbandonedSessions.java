@@ -122,7 +122,8 @@ final class AbandonedSessions {
         highestSessionId = look.highestSessionId();
         long gapNanos = look.venueNanos() - venueNanos;
         if (gapNanos > OUTAGE_NANOS) {
-            // A machine that dies may have had the leader too. An election still leaves the living half the timeout to be heard in.
+            // A machine that dies may have had the leader too. An election still leaves the living half the timeout to
+            // be heard in.
             steadySinceVenueNanos = gapNanos > timeoutNanos / 2 ? look.venueNanos() : venueNanos;
         }
         tickedNanos = look.venueNanos() == venueNanos ? tickedNanos : lookedNanos;

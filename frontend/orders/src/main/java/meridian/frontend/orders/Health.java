@@ -136,7 +136,8 @@ final class Health {
     }
 
     private void startAfresh() {
-        wokeNanos = flowedNanos = stuckNanos = slowNanos = heardTwoReplicasNanos = committedNanos = linkSufficedNanos = nowNanos;
+        wokeNanos = flowedNanos =
+                stuckNanos = slowNanos = heardTwoReplicasNanos = committedNanos = linkSufficedNanos = nowNanos;
         longCycleNanos = 0;
     }
 
@@ -193,7 +194,9 @@ final class Health {
      * that still takes itself for the leader, but that one commits nothing.
      */
     boolean hearsOnlyItsOwnMachine() {
-        return delayNanos > MAROONED_NANOS && nowNanos - heardTwoReplicasNanos > TROUBLE_NANOS && nowNanos - committedNanos > TROUBLE_NANOS;
+        return delayNanos > MAROONED_NANOS
+                && nowNanos - heardTwoReplicasNanos > TROUBLE_NANOS
+                && nowNanos - committedNanos > TROUBLE_NANOS;
     }
 
     private boolean hearsTwoReplicas() {

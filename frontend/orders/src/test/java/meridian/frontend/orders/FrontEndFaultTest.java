@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.frontend.orders.BareClient.loggedIn;
@@ -26,6 +25,7 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FrontEndFaultTest {

@@ -1,6 +1,5 @@
 package meridian.frontend.orders;
 
-import meridian.protocol.RecordKind;
 import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
 import static meridian.frontend.orders.SteppedVenue.LAST_OF_CROWD;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.protocol.RecordKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.Soup;
 import org.junit.jupiter.api.Test;

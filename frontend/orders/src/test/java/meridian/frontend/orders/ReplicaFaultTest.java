@@ -16,6 +16,7 @@ import meridian.protocol.soup.Notice.Code;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a front end's clients notice when the replicas behind it fail. */
 class ReplicaFaultTest {
@@ -55,6 +56,40 @@ class ReplicaFaultTest {
         assertThat(crowd)
                 .allMatch(client -> client.logins == 1 && client.outcomes().size() == 400);
         assertThat(LibraryClient.longestWaitMillis(crowd)).isLessThan(10);
+    }
+
+    @Test
+    void norDoesOneThatIsResumedAndCatchesUp() {
+        List<LibraryClient> crowd = IntStream.range(FIRST_OF_CROWD, FIRST_OF_CROWD + 12)
+                .mapToObj(id -> new LibraryClient(venue, id))
+                .toList();
+        SteppedReplica paused = venue.replicas().get(0);
+        paused.recordsPerCycle = 3;
+        for (int round = 0; round < 500; round++) {
+            paused.frozen = round < 200;
+            crowd.forEach(LibraryClient::order);
+            crowd.get(round % crowd.size()).session.changeGateway();
+            venue.runMillis(round % 2 == 0 ? 10 : 20);
+        }
+
+        assertThat(LibraryClient.worstWaitMillis(crowd)).isLessThan(50);
+    }
+
+    /** On full processors every process stalls now and then. That is hidden in the calm, but not while a replica is missing. */
+    @Test
+    @ExpectedToFail(
+            value = "P17: while one replica is out, nothing hides the short stalls of another",
+            withExceptions = AssertionError.class)
+    void evenIfAnotherStallsForAMomentMeanwhile() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        List<SteppedReplica> serving = alice.frontEnd().replicas();
+        serving.forEach(replica -> replica.frozen = true);
+        alice.order();
+        venue.runMillis(120);
+        serving.get(1).frozen = false;
+        venue.runMillis(100);
+
+        assertThat(alice.worstWaitMillis()).isLessThan(50);
     }
 
     @ParameterizedTest

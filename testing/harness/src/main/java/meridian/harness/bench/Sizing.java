@@ -43,7 +43,9 @@ record Sizing(Workload workload, int cores, boolean tls) {
     private static final int LIGHT_HISTORY_MESSAGES = 1_000_000;
 
     int loadShares() {
-        int forSessions = Math.max(ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS), ceilDiv(tradersSockets(), MAX_SESSIONS_PER_PROCESS));
+        int forSessions = Math.max(
+                ceilDiv(workload.sessions(), SESSIONS_PER_PROCESS),
+                ceilDiv(tradersSockets(), MAX_SESSIONS_PER_PROCESS));
         return Math.min(workload.sessions(), Math.max(forSessions, threads(RATE_PER_LOAD_SHARE, CORES_PER_LOAD_SHARE)));
     }
 
