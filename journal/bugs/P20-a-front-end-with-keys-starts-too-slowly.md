@@ -1,0 +1,29 @@
+# P20: A front end can take over 2 s to start, above all with keys
+
+Status: open.
+
+## How it showed
+
+In the outsider's `front-end-killed tls=1`, with 360 sessions and processors that were 75% busy, a restarted front end took logins after 3.0 s. It takes 1.3 s without keys. Of the 3.0 s, 2.2 passed before its first line of log, and the rest in its first handshakes with other nodes.
+Without keys, at five times as much load as processors, one run of the audit had first logins after 2.12 and 2.32 s. A later run passed. [Journal 180](../180-a-small-venue-and-a-quick-start.md) had already measured up to 2.3 s with keys.
+
+## Cause
+
+A start with keys takes about 4 s of processor time, in loading, interpreting and compiling code. So it is in time only if the front end has more than two processors to itself.
+
+## Fix
+
+None. Loading the JDK's TLS on a further thread was tried, in five alternating pairs of starts on six shared processors. It took 1.67 to 2.22 s against 2.06 to 2.15, and as much processor time. That does not keep the promise on a busy machine, and
+would slow the start without keys, so it was left out. An [archive of classes](../../experiments/class-archive) would remove work, and has not been tried with keys.
+
+## Test
+
+`StartWithKeysTest.aFrontEndIsReadyInTimeOnHalfAProcessor` is expected to fail. It counts processor time, so that the machine's other work does not decide it.
+
+## Cost
+
+None.
+
+## Still open
+
+On a busy machine a restarted front end takes over 2 s to accept logins, and 3 s or more with keys, while its clients trade at the others: `StartWithKeysTest.aFrontEndIsReadyInTimeOnHalfAProcessor`.
