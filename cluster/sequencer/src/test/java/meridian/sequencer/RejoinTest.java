@@ -1,5 +1,6 @@
 package meridian.sequencer;
 
+import meridian.platform.node.LiveNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +108,38 @@ class RejoinTest {
 
             cluster.crash(cluster.leader());
             cluster.awaitProgress();
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    /** It dies with the stream fetched and the checkpoint not yet saved. Then its disk is one of the two that are left. */
+    @Test
+    void aMemberThatDiesInTheMiddleOfARestoreHasLostNothing() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            List<String> members = cluster.names();
+            String laggard = cluster.followers().get(0);
+            cluster.crash(laggard);
+            Cluster.pause(5_100); // For that long the leader keeps the log for it.
+            cluster.trade(PAST_COMPACTION);
+            Path obstacle = Files.createDirectory(cluster.directory(laggard).resolve("checkpoint.new"));
+            cluster.start(laggard);
+            try (LiveNode dying = cluster.disown(laggard)) {
+                cluster.await("it to die", dying.haltReason()::isDone);
+                assertThat(dying.admin().status().get("events").toString()).contains("fetching a peer's checkpoint");
+            }
+            Files.delete(obstacle);
+            String wiped = cluster.followers().get(0);
+            cluster.names().forEach(cluster::crash);
+            cluster.wipe(wiped);
+
+            for (String member : members) {
+                cluster.start(member);
+            }
+            cluster.await("its log to open", () -> !cluster.whyNotReady(laggard).contains("opening"));
+
+            assertThat(cluster.status(laggard).get("events").toString()).doesNotContain("short of its own stream");
+            cluster.trade(100);
             cluster.stopAndCheckStreams();
         }
     }

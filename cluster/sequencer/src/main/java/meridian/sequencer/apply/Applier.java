@@ -227,7 +227,7 @@ public final class Applier implements Duty, Standing {
         node.admin().event("restore", numbering.sequence(), "fetching a peer's checkpoint: " + reason);
         stopRefill();
         restore = new Restore(
-                node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId(), node.background()));
+                node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId(), node));
     }
 
     private int restore(long nowNanos) {

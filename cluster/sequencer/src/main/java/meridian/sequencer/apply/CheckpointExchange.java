@@ -1,5 +1,6 @@
 package meridian.sequencer.apply;
 
+import meridian.platform.Node;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -7,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import meridian.platform.Miniature;
 import meridian.platform.net.Link;
 import meridian.sequencer.peer.Peer;
@@ -53,7 +53,7 @@ public final class CheckpointExchange {
     }
 
     /** Asks each peer once, the leader last. One that falls silent loses its link, which ends the wait for it. */
-    CompletableFuture<Optional<Checkpoint>> fetch(long oldestIndex, int leaderId, Executor background) {
+    CompletableFuture<Optional<Checkpoint>> fetch(long oldestIndex, int leaderId, Node node) {
         List<Peer> inTurn = peers.all().stream()
                 .sorted(Comparator.comparing(peer -> peer.id() == leaderId))
                 .toList();
@@ -62,7 +62,7 @@ public final class CheckpointExchange {
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? CompletableFuture.completedFuture(earlier)
                     : fetchRest(peer.id(), oldestIndex, new ByteArrayOutputStream())
-                            .handleAsync((bytes, unavailable) -> decode(bytes), background));
+                            .handleAsync((bytes, unavailable) -> accept(bytes, node), node.background()));
         }
         return found;
     }
@@ -75,6 +75,12 @@ public final class CheckpointExchange {
                             ? fetchRest(peerId, oldestIndex, bytes)
                             : CompletableFuture.completedFuture(bytes.toByteArray());
                 });
+    }
+
+    private static Optional<Checkpoint> accept(byte[] bytes, Node node) {
+        Optional<Checkpoint> found = decode(bytes);
+        found.ifPresent(checkpoint -> Applied.noteFetchingFor(node, checkpoint));
+        return found;
     }
 
     /** If the peer has none, or has replaced its checkpoint meanwhile, the checksum fails. */
