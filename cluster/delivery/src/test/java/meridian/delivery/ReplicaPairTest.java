@@ -1,5 +1,6 @@
 package meridian.delivery;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,7 @@ class ReplicaPairTest {
     private ReplicaPair pair;
     private long longestWaitMillis;
     private long handshakeMillis;
+    private FakeReplica frozen;
     private boolean damageNextFrame;
     private boolean sequencing = true;
 
@@ -93,6 +95,29 @@ class ReplicaPairTest {
         runMillis(10_000);
 
         assertThat(pair.served()).hasSize(2);
+    }
+
+    /** Its kernel accepts the connection, so a paused replica looks like one whose handshake is slow. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aHandshakeWithAPausedReplicaIsNotAwaitedOnceNobodyServes(int place) {
+        FakeReplica restarted = serving(place);
+        FakeReplica last = serving(1 - place);
+        frozen = replicas.stream()
+                .filter(replica -> replica != restarted && replica != last)
+                .findFirst()
+                .orElseThrow();
+        frozen.node.process().pause();
+        restarted.node.process().kill();
+        runMillis(500);
+        new FakeReplica(node(restarted.node.config()));
+        runMillis(500);
+        assertNothingWasNoticed();
+
+        last.node.process().pause();
+        runMillis(1_500);
+
+        assertThat(pair.position()).isGreaterThan(nowMillis() - 10);
     }
 
     @Test
@@ -303,10 +328,11 @@ class ReplicaPairTest {
     /** A replica says nothing until it is greeted, so it is enough to hold back the news that a link is open. */
     private Network withHandshakes(Network network) {
         return proxy(Network.class, (self, method, arguments) -> {
-            if (handshakeMillis == 0 || !method.getName().equals("connect")) {
+            long millis = method.getName().equals("connect") ? handshakeMillisAt(arguments[0]) : 0;
+            if (millis == 0) {
                 return method.invoke(network, arguments);
             }
-            long doneNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(handshakeMillis);
+            long doneNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(millis);
             LinkHandler handler = (LinkHandler) arguments[2];
             arguments[2] = proxy(LinkHandler.class, (slow, event, details) -> {
                 if (!event.getName().equals("onOpen")) {
@@ -322,6 +348,11 @@ class ReplicaPairTest {
                 default -> call.invoke(link, details);
             });
         });
+    }
+
+    private long handshakeMillisAt(Object address) {
+        boolean never = frozen != null && address.equals(frozen.node.config().serviceAddress(NodeRole.GATEWAY));
+        return never ? 60_000 : handshakeMillis;
     }
 
     private static <T> T proxy(Class<T> type, InvocationHandler handler) {

@@ -116,6 +116,32 @@ class FranchiseTest {
         }
     }
 
+    /** With so long a timeout Ratis still believes in its leader, and would refuse. */
+    @Test
+    void theServerLeavesNoPreVoteToRatis(@TempDir Path directory) throws Exception {
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .set(Setting.ELECTION_TIMEOUT_MS, 60_000)
+                .build();
+        RaftGroupId group = RaftGroupId.randomId();
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
+                Network network = node.newNetwork();
+                RatisServer server = RatisServer.start(
+                        SELF,
+                        RaftGroup.valueOf(group),
+                        RatisSettings.of(node, node.config().directory().resolve("raft")),
+                        transport(node, network),
+                        new Hooks(Position.NONE, () -> {}, () -> {}, failure -> {}))) {
+            server.append(admission(group, List.of(SELF, LEADER, 3, 4, 5))).join();
+            Position last = new Position(1, 0);
+
+            assertThat(isWilling(server.vote(preVote(group, 3, last), false))).isTrue();
+            assertThat(isWilling(server.vote(preVote(group, 3, last), true))).isFalse();
+            assertThat(server.term()).isEqualTo(1);
+            assertThat(server.leaderId()).isEqualTo(LEADER);
+        }
+    }
+
     private static boolean isWilling(RequestVoteReplyProto reply) {
         return reply.getServerReply().getSuccess();
     }
@@ -141,15 +167,17 @@ class FranchiseTest {
                 Proxy.newProxyInstance(RaftServer.class.getClassLoader(), new Class<?>[] {RaftServer.class}, slowly);
     }
 
+    private static Transport transport(LiveNode node, Network network) {
+        return new Transport(node, new Peers(node, network), new RejoinGuard(false), new DiskWatch(), new Replication());
+    }
+
     private static RaftServer outsider(LiveNode node, Network network, RaftGroupId group) throws Exception {
-        Transport transport = new Transport(
-                node, new Peers(node, network), new RejoinGuard(false), new DiskWatch(), new Replication());
         return RaftServer.newBuilder()
                 .setServerId(Protos.peerId(SELF))
                 .setGroup(RaftGroup.valueOf(group))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(node, node.config().directory().resolve("raft")))
-                .setParameters(RatisPlugin.parametersFor(transport))
+                .setParameters(RatisPlugin.parametersFor(transport(node, network)))
                 .setStateMachine(new Hooks(Position.NONE, () -> {}, () -> {}, failure -> {}))
                 .build();
     }
