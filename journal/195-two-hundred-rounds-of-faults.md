@@ -23,7 +23,8 @@ Of the rounds, 113 had a power cut and 22 a wiped sequencer. 33 changed the memb
 - Load. There were 500 requests a second from 120 sessions, on six processors that were shared with builds and tests. The nodes ran with `-XX:TieredStopAtLevel=1`, to start sooner.
 - The loss of the last copies. One sequencer at most loses its disk in a round, and two witnesses keep their memory in one that wipes both snapshotters.
 - Old output, in the runs that wipe both snapshotters. It is gone by design, so they read nothing again at the end, and are judged on what clients heard at the time.
-- Any one commit for all the rounds. The table says which code each run had.
+- Any one commit for all the rounds. The table says which code each run had, and none had what came after D22.
+- More than 200 different rounds. Run 6 repeats the first half of run 3.
 
 ## Every round
 

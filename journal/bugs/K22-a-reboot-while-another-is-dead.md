@@ -12,7 +12,7 @@ An old disk looks healthy from inside, and after a reboot only the dead member c
 
 ## Fix
 
-A restart of the process alone no longer waits (D14). For a reboot there is no safe fix on three machines, if two other promises are to hold: that any two sequencers can trade, and that one old disk loses nothing.
+A restart of the process alone no longer waits (D14). For a reboot that comes without warning there is no safe fix on three machines, if two other promises are to hold: that any two sequencers can trade, and that one old disk loses nothing.
 
 Let machine A survive, C be silent, and B reboot. Compare two histories.
 
@@ -29,6 +29,11 @@ Each way out gives up something else:
 | A and B vote C out while it is silent, so that every later majority has A in it | That any two can trade: B and C could then do nothing if A died as C came back. It moves the stop from one pair of faults to another |
 | A fourth machine remembers what B has promised | Three machines. It must be told before each acknowledgement, which makes it a sequencer |
 
+A review found that the argument holds, but covers less than the bug. It needs B to go down without a word, and everything that B keeps through a reboot to be able to go back.
+
+- An orderly reboot is different. B could tell A, as its last act, where its term and log end and that this life is over. Its next life takes no part until A has answered it, so the second history cannot happen, and A could vouch for the disk. That is only unbuilt: nobody has tried it, or added it to the model.
+- So is a machine with a counter that no backup restores, such as a TPM's, and a layout with most witnesses on machines of their own, which could say that no client has heard of anything more. Neither has been tried.
+
 So the remedies remain five sequencers, an empty replacement for the dead one, or the runbook's override, in which an operator supplies the one missing fact: that the disk is not a copy.
 
 ## Test
@@ -41,4 +46,4 @@ None.
 
 ## Still open
 
-With one sequencer of three dead, rebooting the machine of another stops trading until the dead one returns or an operator acts, because nobody else can show that the rebooted disk is not an old one. Nothing is lost, and five sequencers do not have the problem with one dead (`NoSpareTest.aMachineRebootsWhileAnotherIsDead`).
+With one sequencer of three dead, rebooting the machine of another stops trading until the dead one returns or an operator acts, because nobody else can show that the rebooted disk is not an old one. For a reboot without warning no safe fix exists; for an orderly one, none has been tried. Nothing is lost, and five sequencers do not have the problem with one dead (`NoSpareTest.aMachineRebootsWhileAnotherIsDead`).

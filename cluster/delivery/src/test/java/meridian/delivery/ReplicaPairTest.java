@@ -1,6 +1,5 @@
 package meridian.delivery;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sequence here has one record each millisecond, and each record has one message. */
 class ReplicaPairTest {

@@ -1,14 +1,14 @@
 package meridian.sequencer.apply;
 
-import meridian.platform.disk.SharedDisk;
-import meridian.platform.Node;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Predicate;
+import meridian.platform.Node;
+import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.numbering.Entry;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
@@ -26,7 +26,8 @@ public final class Applied {
     private Applied() {}
 
     /** Recognises an entry as late as the stream's last block; empty if the checkpoint accounts for that. */
-    public static Optional<Predicate<ByteBuffer>> beyond(Node node, Checkpoint checkpoint, StreamLog stream) throws IOException {
+    public static Optional<Predicate<ByteBuffer>> beyond(Node node, Checkpoint checkpoint, StreamLog stream)
+            throws IOException {
         Block last = new Block();
         try (SegmentReader files = new SegmentReader(stream.directory())) {
             if (stream.lastSequence() <= Math.max(checkpoint.state().sequence(), fetchedThrough(node))

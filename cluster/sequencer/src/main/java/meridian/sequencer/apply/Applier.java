@@ -226,8 +226,7 @@ public final class Applier implements Duty, Standing {
     private void beginRestore(long oldestIndex, String reason) {
         node.admin().event("restore", numbering.sequence(), "fetching a peer's checkpoint: " + reason);
         stopRefill();
-        restore = new Restore(
-                node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId(), node));
+        restore = new Restore(node, network, log, file, () -> exchange.fetch(oldestIndex, raft.leaderId(), node));
     }
 
     private int restore(long nowNanos) {

@@ -1,6 +1,5 @@
 package meridian.sequencer.apply;
 
-import meridian.platform.Node;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import meridian.platform.Miniature;
+import meridian.platform.Node;
 import meridian.platform.net.Link;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;

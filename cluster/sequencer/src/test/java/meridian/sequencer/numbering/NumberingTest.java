@@ -96,7 +96,8 @@ class NumberingTest {
     void aBatchThatIsResentAfterThousandsOfItsOwnNodesSubmittersIsNumberedOnce() {
         Input service = new Input(RecordKind.SERVICE, 7, 0, 0);
         long sleeper = 7L << 54;
-        assertThat(apply(false, 0, batch(sleeper, 1, service), batch(sleeper, 1, service))).hasSize(1);
+        assertThat(apply(false, 0, batch(sleeper, 1, service), batch(sleeper, 1, service)))
+                .hasSize(1);
 
         for (long other = 1; other < 8_192; other++) {
             assertThat(apply(false, 0, batch(sleeper + other, 1, service))).hasSize(1);

@@ -168,7 +168,8 @@ class FranchiseTest {
     }
 
     private static Transport transport(LiveNode node, Network network) {
-        return new Transport(node, new Peers(node, network), new RejoinGuard(false), new DiskWatch(), new Replication());
+        return new Transport(
+                node, new Peers(node, network), new RejoinGuard(false), new DiskWatch(), new Replication());
     }
 
     private static RaftServer outsider(LiveNode node, Network network, RaftGroupId group) throws Exception {
