@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -133,6 +134,22 @@ class MaintenanceTest {
 
         succeed("await-ready matching-3");
         eventually("ready-to-stop matching-2");
+    }
+
+    /** Whoever drained it has yet to stop it. */
+    @Test
+    @ExpectedToFail(
+            value = "S14: a restart that nobody asked for ends the claim too",
+            withExceptions = AssertionError.class)
+    void aDrainedWitnessThatCrashesAndComesBackIsNotCountedOn() {
+        succeed("drain matching-3");
+
+        cluster.process("matching-3").kill();
+        cluster.start("matching-3");
+        cluster.awaitReady(PATIENCE);
+
+        assertThat(Shell.on(cluster.directory(), "ready-to-stop matching-2").output())
+                .contains("matching-3: has been drained");
     }
 
     /** A cluster file in which these nodes have ports where nothing listens. */

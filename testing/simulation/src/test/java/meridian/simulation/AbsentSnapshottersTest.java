@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While no snapshotter runs, the stream is all there is to make clients' output from. */
@@ -155,6 +156,45 @@ class AbsentSnapshottersTest {
         simulation.awaitEveryNode();
 
         assertArchivesReachBackTo(killedAt);
+    }
+
+    /** Those that it asks first have a sound one only from later, which would leave a gap. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aSnapshotterWhoseSnapshotsAreDamagedLooksEverywhereForAnEarlyOne(long seed) {
+        openAndKillTheSnapshotters(seed, Layout.COMPACT, true);
+        runFor(40);
+        venue.oracle.onOutputLostThrough(() -> Math.max(killedAt, thinnedInBothArchives()));
+        for (Machine holder : List.of(snapshotters.get(0), machines(NodeRole.MATCHING).get(0))) {
+            SnapshotStore store = new SnapshotStore(holder.config().directory().resolve("snapshots"));
+            LongStream.of(store.list())
+                    .filter(snapshot -> snapshot <= killedAt)
+                    .forEach(snapshot -> Disks.flipABit(store.file(snapshot)));
+        }
+
+        snapshotters.get(0).start();
+        runFor(25);
+        snapshotters.get(1).start();
+        simulation.awaitEveryNode();
+
+        assertArchivesReachBackTo(killedAt);
+    }
+
+    /** Its own reserve is as old as the snapshotters' absence is long. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aReplicaThatRestartsMeanwhileMovesToTheWitnessesSnapshot(long seed) {
+        openAndKillTheSnapshotters(seed, Layout.SPREAD, true);
+        runFor(40);
+        long newest = machines(NodeRole.MATCHING).get(0).admin().number("snapshot_held");
+        Machine gateway = machines(NodeRole.GATEWAY).get(0);
+
+        gateway.process().kill();
+        gateway.limitReplay(200);
+        gateway.start();
+        runFor(2);
+
+        assertThat(gateway.admin().number("sequence")).isGreaterThanOrEqualTo(newest);
     }
 
     @ParameterizedTest

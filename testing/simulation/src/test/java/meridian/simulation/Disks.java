@@ -46,6 +46,17 @@ final class Disks {
         return () -> copies.forEach(Disks::write);
     }
 
+    /** Changes one bit, or changes it back. */
+    static void flipABit(Path file) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static void write(Path file, byte[] bytes) {
         try {
             Files.createDirectories(file.getParent());

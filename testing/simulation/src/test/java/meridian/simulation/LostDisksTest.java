@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +135,51 @@ class LostDisksTest {
         simulation.awaitEveryNode();
     }
 
+    /** With its process gone it cannot be saved again, and a read may fail for a reason that passes. */
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void theOnlyStateIsNotGivenUpBecauseItCouldNotBeReadForAWhile(long seed, Layout layout) {
+        Machine survivor = loseAllButOneCore(seed, layout);
+        venue.clients.process().kill();
+        survivor.process().kill();
+        List<Path> files = uncertifiedStates(survivor);
+
+        files.forEach(Disks::flipABit);
+        survivor.start();
+        runFor(15);
+        assertThat(uncertifiedStates(survivor)).isNotEmpty();
+        uncertifiedStates(survivor).forEach(Disks::flipABit);
+
+        awaitCallForAnOperator(survivor);
+        survivor.admin().perform("accept-state", REASON);
+        runFor(15);
+        simulation.awaitEveryNode();
+    }
+
+    /** After another loss of disks it would be offered to the operator, although it is known to be wrong. */
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void aStateThatTheWitnessesHaveOutvotedIsNotKeptOnOffer(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Machine survivor = machines(NodeRole.GATEWAY).get(0);
+        Machine away = machines(NodeRole.SNAPSHOTTER).get(0);
+        List<Machine> others = venue.machines(machine -> machine.config().isReplica() && machine != survivor);
+        survivor.corrupt("misread", Map.of());
+        others.forEach(machine -> machine.process().kill());
+        venue.clients.sendOneOrderEach();
+        runFor(1);
+        Disks.wipe(survivor.config().directory().resolve("snapshots"));
+        replace(machine -> others.contains(machine) && machine != away);
+        runFor(30);
+        assertThat(uncertifiedStates(survivor)).isNotEmpty();
+
+        away.start();
+        simulation.await(() -> Optional.of("no fence").filter(why -> survivor.admin().number("times_fenced") == 0));
+        venue.scheduler.runFor(MILLISECONDS.toNanos(200));
+
+        assertThat(uncertifiedStates(survivor)).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(
             value = "R1: with its own snapshot lost too, nothing can show that the survivor's state is right",
@@ -217,6 +264,15 @@ class LostDisksTest {
         List<Machine> gateways =
                 venue.machines(machine -> machine.is(NodeRole.GATEWAY) && !machine.is(NodeRole.MATCHING));
         return gateways.isEmpty() ? machines(NodeRole.RISK).get(1) : gateways.get(gateways.size() - 1);
+    }
+
+    private static List<Path> uncertifiedStates(Machine replica) {
+        File[] files = replica.config()
+                .directory()
+                .resolve("snapshots")
+                .toFile()
+                .listFiles((directory, name) -> name.endsWith(".uncertified"));
+        return files == null ? List.of() : Stream.of(files).map(File::toPath).toList();
     }
 
     private void assertHoldsAStart(Machine replica) {

@@ -3,6 +3,9 @@ package meridian.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -12,6 +15,7 @@ import java.util.stream.LongStream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,49 +23,68 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Every process stops at once, in a venue that has kept all its history, and they come back in no particular order. */
 class PowerCutTest {
     private static final long HISTORY = 3_000;
+    private static final long RESERVE_AGE = 900;
 
     /** A real replay takes much longer than a real start, and a simulated one would take no time at all. */
     private static final int REPLAYED_PER_SECOND = 500;
 
     private static final long DELAY_NANOS = MILLISECONDS.toNanos(1_000);
 
-    private static final long NOT_WORTH_A_SKIP = 500;
-
     static LongStream seeds() {
         return LongStream.rangeClosed(1, 4);
     }
 
-    /** They have no snapshot to start from, so only a second look can spare them the replay. */
     @ParameterizedTest
     @MethodSource("seeds")
     void replicasThatStartBeforeTheSnapshottersDoNotReplayAllHistory(long seed) {
         try (Venue venue = new Venue(seed, Layout.of(seed), Fabric.Tap.NONE, PowerCutTest::keepingAllHistory)) {
             long requests = tradeUntilThePowerIsCut(venue);
-            venue.machines(node -> node.config().isReplica() && !node.is(NodeRole.SNAPSHOTTER))
-                    .forEach(Machine::wipe);
+
             startTheSnapshottersLast(venue);
 
-            assertResumesFromASnapshot(venue, requests / 4);
+            assertResumesFromASnapshot(venue, requests);
         }
     }
 
-    /** A stand-in's copy may be of any age. What is left of its replay when the snapshotters come may not be worth a skip. */
+    /** They have no snapshot to start from, so only a second look can spare them the replay. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void norDoThoseThatFindAnOlderSnapshot(long seed) {
+    void norDoThoseWithEmptyDisks(long seed) {
         try (Venue venue = new Venue(seed, Layout.of(seed), Fabric.Tap.NONE, PowerCutTest::keepingAllHistory)) {
             long requests = tradeUntilThePowerIsCut(venue);
+            venue.machines(node -> node.config().isReplica() && !node.is(NodeRole.SNAPSHOTTER))
+                    .forEach(Machine::wipe);
+
             startTheSnapshottersLast(venue);
 
-            long records = REPLAYED_PER_SECOND * DELAY_NANOS / MILLISECONDS.toNanos(1_000) + NOT_WORTH_A_SKIP;
-            assertResumesFromASnapshot(venue, Math.min(records, requests / 2));
+            assertResumesFromASnapshot(venue, requests);
         }
     }
 
-    private static void startTheSnapshottersLast(Venue venue) {
-        venue.machines(node -> !node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
-        venue.scheduler.runFor(DELAY_NANOS);
-        venue.machines(node -> node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
+    /** When the snapshotters come, few records are left, but they would take far longer than a load. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoThoseThatHaveStartedFromAnOldReserve(long seed) throws IOException {
+        try (Venue venue = new Venue(seed, Layout.of(seed), Fabric.Tap.NONE, PowerCutTest::keepingAllHistory)) {
+            Simulation simulation = open(venue);
+            Machine snapshotter =
+                    venue.machines(node -> node.is(NodeRole.SNAPSHOTTER)).get(0);
+            while (snapshotter.admin().number("snapshot") < HISTORY - RESERVE_AGE) {
+                simulation.advance();
+            }
+            long reserve = snapshotter.admin().number("snapshot");
+            byte[] bytes = Files.readAllBytes(snapshotFile(snapshotter, reserve));
+            long requests = tradeUntilThePowerIsCut(venue, simulation, reserve + RESERVE_AGE);
+            for (Machine replica : venue.machines(node -> node.config().isReplica() && !node.is(NodeRole.SNAPSHOTTER))) {
+                replica.wipe();
+                Files.createDirectories(snapshotFile(replica, reserve).getParent());
+                Files.write(snapshotFile(replica, reserve), bytes);
+            }
+
+            startTheSnapshottersLast(venue);
+
+            assertResumesFromASnapshot(venue, requests);
+        }
     }
 
     @ParameterizedTest
@@ -92,16 +115,34 @@ class PowerCutTest {
             garbling.set(false);
 
             assertThat(venue.trace.events()).contains("snapshot_unusable");
-            assertResumesFromASnapshot(venue, requests / 4);
+            assertResumesFromASnapshot(venue, requests);
         }
     }
 
-    /** Returns how many requests the history holds. */
-    private static long tradeUntilThePowerIsCut(Venue venue) {
+    private static Simulation open(Venue venue) {
         Simulation simulation = new Simulation(venue);
         venue.machines.forEach(Machine::start);
         simulation.awaitOpening();
-        while (venue.oracle.sequence() < HISTORY) {
+        return simulation;
+    }
+
+    private static void startTheSnapshottersLast(Venue venue) {
+        venue.machines(node -> !node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
+        venue.scheduler.runFor(DELAY_NANOS);
+        venue.machines(node -> node.is(NodeRole.SNAPSHOTTER)).forEach(Machine::start);
+    }
+
+    private static Path snapshotFile(Machine replica, long sequence) {
+        return new SnapshotStore(replica.config().directory().resolve("snapshots")).file(sequence);
+    }
+
+    private static long tradeUntilThePowerIsCut(Venue venue) {
+        return tradeUntilThePowerIsCut(venue, open(venue), HISTORY);
+    }
+
+    /** Returns how many requests the history holds. */
+    private static long tradeUntilThePowerIsCut(Venue venue, Simulation simulation, long records) {
+        while (venue.oracle.sequence() < records) {
             simulation.advance();
         }
         venue.clients.stopTrading();
@@ -111,13 +152,13 @@ class PowerCutTest {
         return requests;
     }
 
-    private static void assertResumesFromASnapshot(Venue venue, long mostRequests) {
+    private static void assertResumesFromASnapshot(Venue venue, long requests) {
         Simulation simulation = new Simulation(venue);
         simulation.awaitEveryNode();
         for (Machine replica : replicas(venue)) {
             assertThat(replica.admin().number("requests_applied"))
                     .as("requests that %s replayed", replica.config().name())
-                    .isLessThan(mostRequests);
+                    .isLessThan(requests / 4);
         }
         simulation.settle();
     }

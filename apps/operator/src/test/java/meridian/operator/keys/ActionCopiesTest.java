@@ -3,23 +3,33 @@ package meridian.operator.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import meridian.operator.cluster.ActionCopies;
 import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.node.LiveNode;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.NodeActionEncoder;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No sequencer runs, so every action's note has to wait. */
@@ -69,6 +79,43 @@ class ActionCopiesTest {
     }
 
     @Test
+    void aFrontEndsKeyLeavesNotesOnlyUnderItsOwnName() throws IOException {
+        relay = start("relay-1");
+
+        frontEnd.newAdminClient().peerAction(sequencer(), relay.config(), "keep-action", aNote());
+
+        assertThat(filesIn(relay, "action-copies"))
+                .containsExactly(frontEnd.config().id() + "_0");
+        assertThatThrownBy(() -> relay.newAdminClient().peerAction(sequencer(), frontEnd.config(), "keep-action", aNote()))
+                .hasMessageContaining("has nothing at");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keep-action", "take-action-back"})
+    void neitherAStrangerNorARevokedKeyIsHeard(String action) throws Exception {
+        relay = start("relay-1");
+        InetSocketAddress port = relay.config().adminAddress();
+        HttpsURLConnection stranger = (HttpsURLConnection) URI.create("https://%s:%d/peer/%s?caller=sequencer-1&note=%s"
+                        .formatted(port.getHostString(), port.getPort(), action, aNote().get("note")))
+                .toURL()
+                .openConnection();
+        SSLContext noKey = SSLContext.getInstance("TLS");
+        noKey.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        stranger.setSSLSocketFactory(noKey.getSocketFactory());
+        stranger.setRequestMethod("POST");
+        stranger.setRequestProperty("Meridian-Operator", "anybody");
+        assertThat(stranger.getResponseCode()).isEqualTo(403);
+
+        AdminClient thief = frontEnd.newAdminClient();
+        KeyMaker.revoke(cluster, "orders-1");
+        assertThatThrownBy(() -> thief.peerAction(sequencer(), relay.config(), action, aNote()))
+                .isInstanceOf(IOException.class);
+
+        assertThat(filesIn(relay, "action-copies")).isEmpty();
+        assertThat(filesIn(relay, "actions")).isEmpty();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "K38: a node that reaches no other has only its own disk for an action's record",
             withExceptions = AssertionError.class)
@@ -82,9 +129,17 @@ class ActionCopiesTest {
                 .isTrue();
     }
 
+    private NodeConfig sequencer() {
+        return cluster.node("sequencer-1").orElseThrow();
+    }
+
+    private static Map<String, String> aNote() {
+        return Map.of("note", "00".repeat(Envelope.HEADER_BYTES + NodeActionEncoder.BLOCK_LENGTH));
+    }
+
     /** It gives the sequencer's name as its own. */
     private void handBack(AdminClient client) throws IOException {
-        client.peerAction(cluster.node("sequencer-1").orElseThrow(), relay.config(), "take-action-back", Map.of());
+        client.peerAction(sequencer(), relay.config(), "take-action-back", Map.of());
     }
 
     private void drain() throws IOException {
