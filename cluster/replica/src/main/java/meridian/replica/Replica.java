@@ -311,6 +311,7 @@ public final class Replica implements Duty {
         List<Integer> accusers = follower.certifier().majorityAgainst();
         long oldest = coreThread.oldest();
         if (!accusers.isEmpty()) {
+            keeper.onOutvoted();
             fence("witnesses " + accusers + " agree on another hash", accusers);
         } else if (agreement.isWitness() && follower.certifier().disputed() && agreement.isStalled(nowNanos)) {
             rebuild("the witnesses differ and none has a majority; replaying settles it", fencing::noteDispute);
@@ -353,7 +354,7 @@ public final class Replica implements Duty {
         List<RoleLine> lines =
                 roles.stream().map(role -> role.attach(follower.standing())).toList();
         agreement = new Agreement(node, relays, peers, follower, lines);
-        laterSnapshot = new LaterSnapshot(loader, output, nowNanos);
+        laterSnapshot = new LaterSnapshot(loader, output, sequence, nowNanos);
         twinWatch = new TwinWatch(node.incarnation());
         status.enter(ReplicaState.CATCHING_UP);
         coreThread.follow(follower, lines, snapshotting == null ? null : snapshotting.begin(sequence));

@@ -14,6 +14,7 @@ import meridian.platform.NodeConfig;
 final class LastState {
     private final Admin admin;
     private final SnapshotStore store;
+    private boolean unreadable;
     private volatile long sequence;
     private volatile Optional<String> objection = Optional.of("the other replicas have not been asked yet");
 
@@ -24,9 +25,12 @@ final class LastState {
         admin.action("accept-state", this::accept);
     }
 
-    /** Blocks on the disk. Lets go of a state that can no longer be of use, and returns whether one is left. */
+    /** Blocks on the disk. Lets go of a state that can no longer be of use, and returns whether a sound one is left. */
     synchronized boolean review(Survey survey, long oldestRecord) {
         objection = objection(survey, oldestRecord);
+        if (unreadable) {
+            check();
+        }
         OptionalLong held = store.uncertified();
         boolean superseded =
                 held.isPresent() && (held.getAsLong() + 1 < oldestRecord || survey.newest() >= held.getAsLong());
@@ -34,19 +38,41 @@ final class LastState {
             store.dropUncertified(held.getAsLong());
         }
         sequence = superseded ? 0 : held.orElse(0);
-        return sequence != 0;
+        return sequence != 0 && !unreadable;
     }
 
-    /** Blocks on the disk. Damage must be found while the core that can save the state again is still there. */
+    /**
+     * Blocks on the disk. Damage must be found while the core that can save the state again is still there. The file stays until
+     * a sound one takes its place, since the core may be gone, and a read can fail for a reason that passes.
+     */
     synchronized void check() {
-        store.uncertified().ifPresent(held -> {
-            try {
-                store.verifyUncertified(held);
-            } catch (UncheckedIOException e) {
-                store.setAsideUncertified(held);
-                admin.event("snapshot_damaged", held, e.getCause().toString());
-            }
-        });
+        long[] held = store.allUncertified();
+        Optional<String> damage = held.length == 0 ? Optional.empty() : damageOf(held[0]);
+        if (damage.isPresent() && !unreadable) {
+            admin.event("snapshot_damaged", held[0], damage.get());
+        }
+        unreadable = damage.isPresent();
+        if (unreadable && held.length > 1) {
+            unreadable = damageOf(held[1]).isPresent();
+            store.setAsideUncertified(held[unreadable ? 1 : 0]);
+        }
+    }
+
+    /** Blocks on the disk. */
+    synchronized void withdraw() {
+        for (long held : store.allUncertified()) {
+            store.setAsideUncertified(held);
+        }
+        sequence = 0;
+    }
+
+    private Optional<String> damageOf(long held) {
+        try {
+            store.verifyUncertified(held);
+            return Optional.empty();
+        } catch (UncheckedIOException e) {
+            return Optional.of(e.getCause().toString());
+        }
     }
 
     private static Optional<String> objection(Survey survey, long oldestRecord) {

@@ -17,14 +17,22 @@ public final class LaterSnapshot {
     private static final long WORTHWHILE_RECORDS = Miniature.size(1_000_000, 500);
 
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** The pace of a shorter replay says little. */
+    private static final long MEASURE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final SnapshotLoader loader;
     private final OutputHandler outputs;
+    private final long start;
+    private final long startNanos;
+    private boolean caughtUp;
     private CompletableFuture<Optional<Core>> search;
     private long searchNanos;
     private long nextSearchNanos;
 
-    public LaterSnapshot(SnapshotLoader loader, OutputHandler outputs, long nowNanos) {
+    /** @param start where the replay begins */
+    public LaterSnapshot(SnapshotLoader loader, OutputHandler outputs, long start, long nowNanos) {
+        this.start = start;
+        startNanos = nowNanos;
         this.loader = loader;
         this.outputs = outputs;
         nextSearchNanos = nowNanos;
@@ -36,10 +44,12 @@ public final class LaterSnapshot {
      * @param behind how much there is left to replay; 0 if no other core would be of use
      */
     public Core poll(long nowNanos, long applied, long behind) {
-        if (search == null && behind > WORTHWHILE_RECORDS && nowNanos - nextSearchNanos >= 0) {
+        caughtUp |= behind == 0 && applied > start;
+        long worthwhile = worthwhileRecords(nowNanos, applied);
+        if (search == null && behind > worthwhile && nowNanos - nextSearchNanos >= 0) {
             searchNanos = nowNanos;
             // One that needs rules which this binary lacks is passed over: the replay will reach them, and say so.
-            search = loader.loadAfter(applied + WORTHWHILE_RECORDS, outputs).exceptionally(failure -> Optional.empty());
+            search = loader.loadAfter(applied + worthwhile, outputs).exceptionally(failure -> Optional.empty());
         }
         if (search == null || !search.isDone()) {
             return null;
@@ -49,5 +59,15 @@ public final class LaterSnapshot {
         // Reading bad copies again and again may take half of the time at most.
         nextSearchNanos = nowNanos + Math.max(LOOK_NANOS, nowNanos - searchNanos);
         return found.filter(core -> behind > 0 && core.sequence() > applied).orElse(null);
+    }
+
+    /** A replica that started from a snapshot knows what a load takes, and until it has caught up, how fast it replays. */
+    private long worthwhileRecords(long nowNanos, long applied) {
+        long replayNanos = nowNanos - startNanos;
+        if (start == 0 || caughtUp || replayNanos < MEASURE_NANOS) {
+            return WORTHWHILE_RECORDS;
+        }
+        double recordsPerNano = (double) (applied - start) / replayNanos;
+        return Math.min(WORTHWHILE_RECORDS, (long) (recordsPerNano * (LOOK_NANOS + loader.lastLoadNanos())));
     }
 }

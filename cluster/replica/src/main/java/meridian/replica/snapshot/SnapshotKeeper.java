@@ -89,6 +89,11 @@ public final class SnapshotKeeper {
         return rescue;
     }
 
+    /** A majority of witnesses has another state, so one that this replica saved unchecked must never be offered. */
+    public void onOutvoted() {
+        sources.runInBackground(lastState::withdraw);
+    }
+
     /**
      * @param ownThrough snapshots up to here are no longer expected from this node's own core
      * @param archived a snapshotter needs the history after this, until the output that it has made of it is certified and on its disk

@@ -23,6 +23,7 @@ public final class SnapshotLoader {
     private final SnapshotStore store;
     private final SnapshotSources sources;
     private volatile long streamStart;
+    private long lastLoadNanos;
 
     public SnapshotLoader(Node node, SnapshotStore store, SnapshotSources sources) {
         this.node = node;
@@ -53,12 +54,17 @@ public final class SnapshotLoader {
 
     /** Gives nothing if no snapshot after that number can be had and verified. */
     public CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
-        return sources.survey()
+        return sources.surveyForTheNewest()
                 .thenCompose(survey -> firstGood(
                         survey.copies().stream()
                                 .filter(copy -> copy.sequence() > sequence)
                                 .iterator(),
                         outputs));
+    }
+
+    /** How long the last snapshot took to fetch and read. */
+    long lastLoadNanos() {
+        return lastLoadNanos;
     }
 
     /**
@@ -72,8 +78,10 @@ public final class SnapshotLoader {
         CompletableFuture<Long> archiveEnd = ownEnd != Long.MAX_VALUE && canContinue.test(ownEnd)
                 ? CompletableFuture.completedFuture(ownEnd)
                 : sources.archivedByOthers();
-        return archiveEnd.thenCompose(end -> (canContinue.test(end)
-                        ? firstUsable(copies, outputs, oldestRecord, end)
+        return archiveEnd.thenCompose(end -> firstUsable(
+                        copies.stream().filter(copy -> copy.sequence() <= end).toList(), outputs, oldestRecord, end)
+                .thenCompose(found -> found.isPresent() || oldestRecord <= 1
+                        ? CompletableFuture.completedFuture(found)
                         : earliest(outputs, oldestRecord))
                 .exceptionallyCompose(unknownRules -> loadAfter(end, outputs)
                         .thenCompose(later -> later.isPresent()
@@ -108,7 +116,7 @@ public final class SnapshotLoader {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         Copy copy = copies.next();
-        return read(copy, outputs).thenApply(Optional::of).exceptionallyCompose(failure -> {
+        return timedRead(copy, outputs).exceptionallyCompose(failure -> {
             if (failure.getCause() instanceof UnknownRulesException) {
                 return CompletableFuture.failedFuture(failure);
             }
@@ -118,6 +126,14 @@ public final class SnapshotLoader {
                             copy.sequence(),
                             "from " + copy.holder().name() + ": " + failure.getCause());
             return firstGood(copies, outputs);
+        });
+    }
+
+    private CompletableFuture<Optional<Core>> timedRead(Copy copy, OutputHandler outputs) {
+        long startNanos = node.clock().nanoTime();
+        return read(copy, outputs).thenApply(core -> {
+            lastLoadNanos = node.clock().nanoTime() - startNanos;
+            return Optional.of(core);
         });
     }
 

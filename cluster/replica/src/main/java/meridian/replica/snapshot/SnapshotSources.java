@@ -62,6 +62,14 @@ public final class SnapshotSources {
         return survey(peer -> peer.has(NodeRole.SNAPSHOTTER) || standIns.contains(peer));
     }
 
+    /** While every snapshotter is away, it is the witnesses that save. */
+    CompletableFuture<Survey> surveyForTheNewest() {
+        List<NodeConfig> snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
+        return survey().thenCompose(usual -> !snapshotters.isEmpty() && usual.silent().containsAll(snapshotters)
+                ? surveyEveryReplica()
+                : CompletableFuture.completedFuture(usual));
+    }
+
     CompletableFuture<Survey> surveyEveryReplica() {
         return survey(NodeConfig::isReplica);
     }

@@ -58,7 +58,12 @@ public final class SnapshotStore {
 
     /** The oldest {@link LastState}, which has had the least time to go wrong. */
     OptionalLong uncertified() {
-        return LongStream.of(list(UNCERTIFIED)).findFirst();
+        return LongStream.of(allUncertified()).findFirst();
+    }
+
+    /** Ascending. */
+    long[] allUncertified() {
+        return list(UNCERTIFIED);
     }
 
     private long[] list(Pattern names) {
