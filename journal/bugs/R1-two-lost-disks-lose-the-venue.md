@@ -49,6 +49,18 @@ The venue needed an operator although the survivor had lost nothing. There were 
 It also found that a state which awaited the operator was never checked or saved again. If that file was damaged, `accept-state` failed for ever, although the core was sound, and a restart then lost the venue.
 The file is now checked with the other snapshots, and written again (`aStateThatIsDamagedWhileItAwaitsTheOperatorIsSavedAgain`).
 
+## Third review
+
+That check could itself lose the venue. It set the file aside after one failed read, also when the process had restarted and no core was left to save it again. The file now stays until a sound one has
+taken its place (`theOnlyStateIsNotGivenUpBecauseItCouldNotBeReadForAWhile`).
+
+A survivor that the returning witnesses outvoted kept its wrong state on offer until a newer snapshot existed. It now sets it aside when it is fenced (`aStateThatTheWitnessesHaveOutvotedIsNotKeptOnOffer`).
+
+The reserve also made restarts slower. While no snapshotter ran, a replica replayed everything since its own reserve, although the witnesses had saved newer snapshots. It now asks every replica then
+(`AbsentSnapshottersTest.aReplicaThatRestartsMeanwhileMovesToTheWitnessesSnapshot`). See also [R19](R19-a-slow-replay-was-not-skipped.md), and [S26](S26-the-runbook-threw-away-undelivered-output.md) for a runbook that left the reserves behind.
+
+The replicas of one machine renew their reserves at about the same time, and each asks only for room for its own. That was read, and not run at size.
+
 ## Why the rest needs an operator
 
 What is left is a survivor with no certified snapshot of its own, so that its core is the only copy. A core applies a record before the witnesses have spoken of it, and cannot go back.

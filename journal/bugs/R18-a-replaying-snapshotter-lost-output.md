@@ -18,6 +18,11 @@ A snapshotter lets history go only as far as its archive does. It starts no late
 
 `AbsentSnapshottersTest.emptySnapshottersThatDieWhileTheyReplayLoseNoOutput` and `anEmptySnapshotterDoesNotCountOnOneThatIsStillReplaying`, which failed first. The limit on what history may go was found by reading, and no test fails without it alone.
 
+## Review
+
+A review found one more way. If the early snapshots of those that a snapshotter asks first could not be read, it took their newest, although another replica had an early one in reserve. It then let the history of that gap go.
+It now asks every replica, and takes the oldest (`aSnapshotterWhoseSnapshotsAreDamagedLooksEverywhereForAnEarlyOne`, which failed first).
+
 ## Cost
 
 The stream is not shortened while both snapshotters replay.

@@ -1,6 +1,6 @@
 # S14: Two `drain` commands at once closed the venue, and left it closed
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -25,3 +25,12 @@ A second `drain` must hear a quorum, and so hears of the claim.
 
 A node that was drained and never restarted holds up other maintenance until `drain --undo`; the refusal says so. `ready-to-stop` only looks, so it does not replace `drain`.
 A `drain` of a silent node is an action at every other node. `await-ready` asks every node once before it succeeds, which takes 2 s more while one is paused.
+
+## Review
+
+A review found that the claim covers a node that was paused or cut off, but not one that crashes and is started again by systemd. That restart looks just like the one that the operator meant to make.
+A claim that only `await-ready` or `--undo` ends would close this. It has not been tried.
+
+## Still open
+
+If a drained node crashes and comes back before it is stopped, its claim is gone. A second `drain` then counts on it, and stopping both can halt trading until one returns. `MaintenanceTest.aDrainedWitnessThatCrashesAndComesBackIsNotCountedOn`

@@ -12,11 +12,14 @@ Those files came after the runbook was written, and their names end with a time 
 
 ## Fix
 
-The step says which number to go by.
+The step gives a command that takes out the right files.
+
+A review found that the step also gave snapshots back to the snapshotters alone. In the compact layout the two machines that take a majority of the sequencers with them can be the snapshotters' too.
+The last snapshot was then among the directories that had been moved aside, and no replica could start. Every replica now gets its snapshots back.
 
 ## Test
 
-None, since only the text has changed. The corrected step was checked against the names of that run's files, and not followed again on a cluster.
+`LostRecordsRunbookTest` takes the command from the runbook and runs it on names that the code has made. It fails if the command goes by every number in a name. Both forms of the step were [followed on a cluster](../193-following-the-runbooks.md#a-second-pass).
 
 ## Cost
 
