@@ -64,16 +64,18 @@ final class Fencing {
         undecided = new Dispute(stopped.certifier().certified() + 1, chains.newest(), chains.at(chains.newest()));
     }
 
-    /** A wrong core is gone by now, but operators must still hear that this machine's memory failed. */
-    void settleDispute(ChainHistory chains) {
+    /** A wrong core is gone by now, but operators must still hear that this machine's memory failed. Returns whether it has just turned out so. */
+    boolean settleDispute(ChainHistory chains) {
         if (undecided == null || chains.newest() < undecided.sequence()) {
-            return;
+            return false;
         }
-        if (chains.atOr(undecided.sequence(), undecided.chain()) != undecided.chain()) {
+        boolean wasWrong = chains.atOr(undecided.sequence(), undecided.chain()) != undecided.chain();
+        if (wasWrong) {
             announcer.fence(undecided.firstUncertified());
             status.fenced(undecided.firstUncertified(), "its own replay disagreed with it", epochMillis());
         }
         undecided = null;
+        return wasWrong;
     }
 
     private void rebuildOrHalt(long firstDivergence, Runnable rebuild) {

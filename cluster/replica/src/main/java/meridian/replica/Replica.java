@@ -307,11 +307,13 @@ public final class Replica implements Duty {
 
     /** The checks that can end this core's life. None is urgent: a wrong core's output is never certified anyway. */
     private void review(long nowNanos) {
-        fencing.settleDispute(follower.chains());
+        if (fencing.settleDispute(follower.chains())) {
+            keeper.onFoundWrong();
+        }
         List<Integer> accusers = follower.certifier().majorityAgainst();
         long oldest = coreThread.oldest();
         if (!accusers.isEmpty()) {
-            keeper.onOutvoted();
+            keeper.onFoundWrong();
             fence("witnesses " + accusers + " agree on another hash", accusers);
         } else if (agreement.isWitness() && follower.certifier().disputed() && agreement.isStalled(nowNanos)) {
             rebuild("the witnesses differ and none has a majority; replaying settles it", fencing::noteDispute);

@@ -165,7 +165,8 @@ class AbsentSnapshottersTest {
         openAndKillTheSnapshotters(seed, Layout.COMPACT, true);
         runFor(40);
         venue.oracle.onOutputLostThrough(() -> Math.max(killedAt, thinnedInBothArchives()));
-        for (Machine holder : List.of(snapshotters.get(0), machines(NodeRole.MATCHING).get(0))) {
+        for (Machine holder :
+                List.of(snapshotters.get(0), machines(NodeRole.MATCHING).get(0))) {
             SnapshotStore store = new SnapshotStore(holder.config().directory().resolve("snapshots"));
             LongStream.of(store.list())
                     .filter(snapshot -> snapshot <= killedAt)

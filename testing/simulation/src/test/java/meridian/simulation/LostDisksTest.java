@@ -174,7 +174,10 @@ class LostDisksTest {
         assertThat(uncertifiedStates(survivor)).isNotEmpty();
 
         away.start();
-        simulation.await(() -> Optional.of("no fence").filter(why -> survivor.admin().number("times_fenced") == 0));
+        // A newer snapshot may come first, and then there is no such moment.
+        simulation.await(() -> Optional.of("no fence")
+                .filter(why -> survivor.admin().number("times_fenced") == 0)
+                .filter(why -> !uncertifiedStates(survivor).isEmpty()));
         venue.scheduler.runFor(MILLISECONDS.toNanos(200));
 
         assertThat(uncertifiedStates(survivor)).isEmpty();

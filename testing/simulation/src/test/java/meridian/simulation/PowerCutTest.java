@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Every process stops at once, in a venue that has kept all its history, and they come back in no particular order. */
 class PowerCutTest {
     private static final long HISTORY = 3_000;
-    private static final long RESERVE_AGE = 900;
+    private static final long RESERVE_AGE = 750;
 
     /** A real replay takes much longer than a real start, and a simulated one would take no time at all. */
     private static final int REPLAYED_PER_SECOND = 500;
@@ -74,8 +74,12 @@ class PowerCutTest {
             }
             long reserve = snapshotter.admin().number("snapshot");
             byte[] bytes = Files.readAllBytes(snapshotFile(snapshotter, reserve));
-            long requests = tradeUntilThePowerIsCut(venue, simulation, reserve + RESERVE_AGE);
-            for (Machine replica : venue.machines(node -> node.config().isReplica() && !node.is(NodeRole.SNAPSHOTTER))) {
+            while (snapshotter.admin().number("snapshot") < reserve + RESERVE_AGE) {
+                simulation.advance();
+            }
+            long requests = cutThePower(venue);
+            for (Machine replica :
+                    venue.machines(node -> node.config().isReplica() && !node.is(NodeRole.SNAPSHOTTER))) {
                 replica.wipe();
                 Files.createDirectories(snapshotFile(replica, reserve).getParent());
                 Files.write(snapshotFile(replica, reserve), bytes);
@@ -137,14 +141,15 @@ class PowerCutTest {
     }
 
     private static long tradeUntilThePowerIsCut(Venue venue) {
-        return tradeUntilThePowerIsCut(venue, open(venue), HISTORY);
+        Simulation simulation = open(venue);
+        while (venue.oracle.sequence() < HISTORY) {
+            simulation.advance();
+        }
+        return cutThePower(venue);
     }
 
     /** Returns how many requests the history holds. */
-    private static long tradeUntilThePowerIsCut(Venue venue, Simulation simulation, long records) {
-        while (venue.oracle.sequence() < records) {
-            simulation.advance();
-        }
+    private static long cutThePower(Venue venue) {
         venue.clients.stopTrading();
         long requests = replicas(venue).get(0).admin().number("requests_applied");
         venue.machines.forEach(node -> node.process().kill());

@@ -86,7 +86,8 @@ class ActionCopiesTest {
 
         assertThat(filesIn(relay, "action-copies"))
                 .containsExactly(frontEnd.config().id() + "_0");
-        assertThatThrownBy(() -> relay.newAdminClient().peerAction(sequencer(), frontEnd.config(), "keep-action", aNote()))
+        assertThatThrownBy(
+                        () -> relay.newAdminClient().peerAction(sequencer(), frontEnd.config(), "keep-action", aNote()))
                 .hasMessageContaining("has nothing at");
     }
 

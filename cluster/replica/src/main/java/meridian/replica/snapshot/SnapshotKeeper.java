@@ -89,8 +89,8 @@ public final class SnapshotKeeper {
         return rescue;
     }
 
-    /** A majority of witnesses has another state, so one that this replica saved unchecked must never be offered. */
-    public void onOutvoted() {
+    /** The witnesses or a replay have shown a core to be wrong, so a state that was saved unchecked must never be offered. */
+    public void onFoundWrong() {
         sources.runInBackground(lastState::withdraw);
     }
 

@@ -65,9 +65,10 @@ public final class SnapshotSources {
     /** While every snapshotter is away, it is the witnesses that save. */
     CompletableFuture<Survey> surveyForTheNewest() {
         List<NodeConfig> snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
-        return survey().thenCompose(usual -> !snapshotters.isEmpty() && usual.silent().containsAll(snapshotters)
-                ? surveyEveryReplica()
-                : CompletableFuture.completedFuture(usual));
+        return survey().thenCompose(
+                        usual -> !snapshotters.isEmpty() && usual.silent().containsAll(snapshotters)
+                                ? surveyEveryReplica()
+                                : CompletableFuture.completedFuture(usual));
     }
 
     CompletableFuture<Survey> surveyEveryReplica() {
