@@ -35,6 +35,9 @@ A second review closed what was left:
 - A leader that had restarted could stamp from its log's time before it had heard a majority's clocks. It now waits for them.
 - A suspect price never aged. One from before an outage confirmed a single wild price after it, and took the mark down by 30%. It now times out as an index does.
 
+A third review found that the first of those trusted the front end's `time` notice. That was sent as soon as a leader was heard again, from an estimate that had run on through the whole outage. A feed then took a time that
+the venue had never reached for the newest that it had heard, and its stamps had no limit until venue time got there. The notice now waits for a record.
+
 An outage is measured by a majority's clocks. If a majority of them has lost the same time, nothing in the venue knows of it.
 
 ## Test
@@ -45,7 +48,7 @@ Four more cases of `UntrustedPricesTest`, and `ObservedAtTest`, failed before th
 
 `UnmeasuredOutageTest`, `VenueTimeTest.aPriceThatHasWaitedLooksAtLeastAsOldAsItIs` and `UntrustedPricesTest.aSuspectPriceFromBeforeAnOutageDoesNotConfirmAWildOneAfterIt` fail without the second review's changes.
 `VenueClockTest.aPriceSentDuringAnOutageTooLongToBelieveIsOldAfterIt` used to ask that venue time take a step of two days, which [D4](D4-wrong-clocks-threw-venue-time.md) forbids. It now asks that the step
-outlast the latest stamp that a feed can give, and `UnmeasuredOutageTest` shows that stamp. The leader's wait has a test of `VenueClock` alone; the race was never seen in a cluster.
+outlast the latest stamp that a feed can give, and `UnmeasuredOutageTest` shows that stamp. `FrontEndFaultTest.afterAnOutageNobodyIsToldTheTimeUntilARecordHasShownIt` failed before the third review's change. The leader's wait has a test of `VenueClock` alone; the race was never seen in a cluster.
 
 ## Cost
 

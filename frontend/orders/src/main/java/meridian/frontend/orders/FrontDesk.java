@@ -131,7 +131,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     }
 
     private void step(long nowNanos) {
-        intake.setVenueNanos(replicas.venueNanos() + replicas.stalledNanos(nowNanos));
+        intake.setVenueNanos(replicas.venueNanos(), replicas.stalledNanos(nowNanos));
         intake.turns().setSessions(sessions.size());
         health.review(nowNanos);
         if (!health.works()) {

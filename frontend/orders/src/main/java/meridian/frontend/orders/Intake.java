@@ -25,6 +25,8 @@ final class Intake {
 
     private static final long UPKEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
+    /** The leader ticks every 100 ms. */
+    private static final long RECENT_RECORD_NANOS = SECONDS.toNanos(1);
     /** A replica sees only a node's newest announcement, so a twin's may hide several of ours. */
     private static final int ANNOUNCEMENTS_PER_TIMEOUT = 8;
 
@@ -52,6 +54,7 @@ final class Intake {
 
     private long nowNanos;
     private long venueOffsetNanos;
+    private boolean knowsVenueTime;
     private long requests;
     private long shed;
     private int inFlight;
@@ -131,8 +134,14 @@ final class Intake {
         return nowNanos + venueOffsetNanos;
     }
 
-    void setVenueNanos(long estimate) {
-        venueOffsetNanos = estimate - nowNanos;
+    /** Whether that estimate rests on a recent record. If not, it may have counted an outage that venue time has not. */
+    boolean knowsVenueTime() {
+        return knowsVenueTime;
+    }
+
+    void setVenueNanos(long lastRecordNanos, long sinceNanos) {
+        venueOffsetNanos = lastRecordNanos + sinceNanos - nowNanos;
+        knowsVenueTime = sinceNanos < RECENT_RECORD_NANOS;
     }
 
     /** Returns the request itself, or a copy at offset 0 that has been given a deadline. */

@@ -23,6 +23,7 @@ import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
+import meridian.protocol.soup.Soup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +71,26 @@ class FrontEndFaultTest {
         assertThat(cautious.codes()).containsExactly(Code.LOGGED_IN, Code.UNAVAILABLE, Code.AVAILABLE);
         assertThat(cautious.outcomes()).containsExactly(1L, 2L);
         assertThat(venue.count(RecordKind.LOGOUT, CAUTIOUS)).isZero();
+    }
+
+    /** Venue time may not have counted the outage, and a feed stamps its prices by what it is told (M1). */
+    @Test
+    void afterAnOutageNobodyIsToldTheTimeUntilARecordHasShownIt() {
+        BareClient alice = loggedIn(venue, 1, ALICE, 0);
+        venue.quorum = false;
+        venue.replicas().forEach(replica -> replica.cutFromStream = true);
+        for (int second = 0; second < 50; second++) {
+            alice.send(Soup.packet(Soup.CLIENT_HEARTBEAT));
+            venue.runMillis(1_000);
+        }
+        venue.quorum = true;
+        venue.runMillis(500);
+        assertThat(alice.codes()).doesNotContain(Code.TIME);
+
+        venue.releaseReplicas();
+        venue.runMillis(500);
+
+        assertThat(alice.codes()).containsOnlyOnce(Code.TIME);
     }
 
     @ParameterizedTest
