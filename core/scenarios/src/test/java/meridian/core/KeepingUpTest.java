@@ -119,6 +119,36 @@ class KeepingUpTest {
     }
 
     @Test
+    void evenIfItsAccountsAreRicherThanTheRealHolders() {
+        fallBehindDust(20_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "M3: dust with enough collateral hides the real holders", withExceptions = AssertionError.class)
+    void orRicherForEachOfTheirPositions() {
+        fallBehindDust(400 * 20_000);
+    }
+
+    /** Each real holder has one position, and $12,000. */
+    private void fallBehindDust(long dollarsEach) {
+        risk = new RiskReplicas(core, send, 1);
+        list(400);
+        for (int pair = 0; pair < 2_800; pair++) {
+            int buyer = open(dollarsEach);
+            int seller = open(dollarsEach);
+            IntStream.rangeClosed(1, 400).forEach(book -> venue.trade(buyer, seller, book, 1, MARK));
+        }
+        int dealer = open(WHALE_DOLLARS / 10 + 10);
+        long share = WHALE_DOLLARS / 400;
+        IntStream.rangeClosed(1, 400).forEach(book -> venue.trade(dealer, open(share), book, quantity(share), MARK));
+        risk.fallBehind();
+
+        fall(400, 14, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
+    @Test
     void norOneThatFacesEverybodyOnSeveralBooks() {
         int books = 8;
         list(books);

@@ -113,6 +113,10 @@ public final class Account extends Cursor {
         return !is(POSITIONS);
     }
 
+    public int positions() {
+        return getInt(POSITIONS);
+    }
+
     public void countPositions(int change) {
         add(POSITIONS, change);
     }

@@ -161,9 +161,11 @@ public abstract class ExchangeView {
         return state.books.crosses(perpetual, side, perpetual.markPrice() + Sides.signed(side, reach));
     }
 
-    /** The account's balance in the margin asset. Unlike its {@link #margin}, that takes no look at its positions. */
-    public final long collateral(int accountId) {
-        return state.balances.balance(accountId, Assets.MARGIN_ASSET);
+    /** The account's balance in the margin asset for each of its positions, or 0 if it has none. Unlike its {@link #margin}, that takes no look at them. */
+    public final long collateralPerPosition(int accountId) {
+        return account.find(accountId) && !account.isFlat()
+                ? state.balances.balance(accountId, Assets.MARGIN_ASSET) / account.positions()
+                : 0;
     }
 
     public final long positionSize(int accountId, int instrumentId) {

@@ -22,7 +22,7 @@ final class RankingPass {
 
     private final Map<BookSide, List<Holder>> holders = new HashMap<>();
     private final boolean onlyTheRichest;
-    /** Accounts yet to be visited, by the number of bits in their collateral. */
+    /** Accounts yet to be visited, by the number of bits in their collateral for each position, since each takes effort. */
     private final TreeMap<Integer, IntArrayList> byWealth = new TreeMap<>();
 
     private long effortLeft = EFFORT_FOR_THE_RICHEST;
@@ -38,7 +38,7 @@ final class RankingPass {
         return new RankingPass(sides, false);
     }
 
-    /** Its time does not depend on the number of positions, and dust in poor accounts cannot hide the real holders from it. */
+    /** Its time does not depend on the number of positions, and dust hides the real holders from it only if each of its positions has as much collateral as theirs. */
     static RankingPass overTheRichest(Collection<BookSide> sides) {
         return new RankingPass(sides, true);
     }
@@ -67,7 +67,7 @@ final class RankingPass {
     }
 
     private void putAside(Core core, int accountId) {
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, core.collateral(accountId)));
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, core.collateralPerPosition(accountId)));
         byWealth.computeIfAbsent(bits, none -> new IntArrayList()).addInt(accountId);
     }
 
