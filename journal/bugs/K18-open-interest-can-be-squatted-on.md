@@ -18,7 +18,7 @@ short's resting order, and closes into the long's. Neither step can be refused, 
 Counting resting orders against the limit would close that way, and let anybody with margin keep makers from quoting without paying a fee.
 
 No rule can end it. The limit must exist, and colluding accounts send the same records as strangers who happen to want those positions, so whatever lets strangers reach the limit lets them. A rule can only set how many accounts it takes, and
-the listing already does: `2 × maxOpenInterest / maxQuantity`. No money moves, everybody can still close, and every request has its outcome in time.
+the listing already does: `2 × maxOpenInterest / maxQuantity`. (A charge for holding positions on a full book could also make it dearer, but honest holders would pay that too, and it would refuse nobody.) No money moves, everybody can still close, and every request has its outcome in time.
 
 ## Test
 

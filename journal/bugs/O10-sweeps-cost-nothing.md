@@ -1,6 +1,6 @@
 # O10: One client could put seconds of matching in front of everybody
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -19,6 +19,10 @@ refuses nobody, and raises their price instead (`SweepQuotas`). The backlog then
 
 The long search for theft then found that a trader who had used up this allowance could not close a position (seed 201). A reduce-only ImmediateOrCancel order now has as much room again.
 
+A review found two things that take many accounts. Each account gets one sweep in, whatever its price, so 400 of them can put more than 500 sweeps ahead of a quiet trader. And 100 can make meetings so dear
+that another trader's one order of 1,000 meetings overdraws the room for closing too. A separate allowance for closing would mend the second, but give every account two sweeps, and so make the first twice as easy. What is left to try is
+to cut orders short at a few meetings while the backlog is over a second. That lets whoever has so many accounts deny others their large orders, but not their outcomes.
+
 ## Test
 
 `LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. In the reproduction the quiet trader now waits 0.8 s on busy processors. It still reports the bug, because it counts the rejected sweeps ahead of that trader as if they had executed. A copy that leaves those out finds 51 ahead, and says that the bug is gone.
@@ -28,3 +32,8 @@ A review found that the first test was less strict than the reproduction. `Sweep
 ## Cost
 
 The rules change in both versions, and the snapshot has a new table. An account that has swept too much gets `RateLimit` on all its sessions, for about as long as the venue's backlog, but can always cancel.
+
+## Still open
+
+A client with about 400 accounts can still put 2 s of matching in front of everybody. With about 100, it can keep a trader who has just met 1,000 orders from closing, for longer the more accounts it has:
+`SweepsTest.hundredsOfAccountsLeaveOthersTheirTwoSeconds` and `SweepsTest.evenWhenOthersHaveMadeMeetingsDear`.

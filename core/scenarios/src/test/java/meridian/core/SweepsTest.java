@@ -13,6 +13,7 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client sends 1,000 orders at once that would each meet 1,000 others. Whoever comes next waits for all that do, up to 4 ms each. */
 class SweepsTest {
@@ -92,6 +93,36 @@ class SweepsTest {
         exchange.send.request(sweeper.session());
 
         assertThat(exchange.core.positionSize(account, PERPETUAL)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "O10: a dear sweep overdraws the room for closing too", withExceptions = AssertionError.class)
+    void evenWhenOthersHaveMadeMeetingsDear() {
+        Trader trader = unlimitedSession();
+        exchange.trader(PERPETUAL, 1_000).sells(1).at(100);
+        trader.on(PERPETUAL).buys(1).at(100);
+        exchange.trader(PERPETUAL, 1_000).buys(1).at(100);
+        restAThousand();
+        for (int each = 0; each < 100; each++) {
+            walks(exchange.trader(SPOT, 1_000_000), 10);
+        }
+        trader.buys(1_000).at(100);
+
+        trader.on(PERPETUAL).sells(1).with(TimeInForce.ImmediateOrCancel).reduceOnly().at(100);
+
+        assertThat(exchange.core.positionSize(account, PERPETUAL)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "O10: every account gets one sweep in", withExceptions = AssertionError.class)
+    void hundredsOfAccountsLeaveOthersTheirTwoSeconds() {
+        restAThousand();
+        int walked = 0;
+        for (int each = 0; each < 400; each++) {
+            walked += walks(exchange.trader(SPOT, 1_000_000), each < 3 ? 51 : 1);
+        }
+
+        assertThat(walked).isLessThanOrEqualTo(500);
     }
 
     private int walks(Trader sweeper, int tries) {
