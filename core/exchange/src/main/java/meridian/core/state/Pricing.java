@@ -17,12 +17,6 @@ public final class Pricing extends DenseTable {
     private static final Column SET_AT = LAYOUT.number("indexSetNanos");
     private static final Column NEWEST_OBSERVATION = LAYOUT.number("newestObservationNanos");
     private static final Column SUSPECT_OBSERVED = LAYOUT.number("suspectObservedNanos");
-    // The last price from a feed, and the last from any other feed than that.
-    private static final Column FEED = LAYOUT.unsigned("feedSessionId", Layout.ID_BITS);
-    private static final Column FEEDS_PRICE = LAYOUT.unsigned("feedsPrice", Layout.AMOUNT_BITS);
-    private static final Column FEEDS_OBSERVED = LAYOUT.number("feedsObservedNanos");
-    private static final Column OTHERS_PRICE = LAYOUT.unsigned("othersPrice", Layout.AMOUNT_BITS);
-    private static final Column OTHERS_OBSERVED = LAYOUT.number("othersObservedNanos");
     private static final Column ACCRUED = LAYOUT.number("accrued");
     private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
     private static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
@@ -83,21 +77,6 @@ public final class Pricing extends DenseTable {
 
     public void setSuspectObservedNanos(int id, long nanos) {
         set(id, SUSPECT_OBSERVED, nanos);
-    }
-
-    public void noteFeedsPrice(int id, int session, long price, long observedNanos) {
-        if (get(id, FEED) != session) {
-            set(id, OTHERS_PRICE, get(id, FEEDS_PRICE));
-            set(id, OTHERS_OBSERVED, get(id, FEEDS_OBSERVED));
-            set(id, FEED, session);
-        }
-        set(id, FEEDS_PRICE, price);
-        set(id, FEEDS_OBSERVED, observedNanos);
-    }
-
-    /** The last price from any other feed than the one last noted, or 0 if there is none, or it was observed before this time. */
-    public long secondOpinion(int id, long sinceNanos) {
-        return get(id, OTHERS_OBSERVED) >= sinceNanos ? get(id, OTHERS_PRICE) : 0;
     }
 
     /** Notes that the index is set now, and returns the milliseconds since it last was, or since the listing. */

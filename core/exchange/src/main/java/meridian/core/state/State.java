@@ -11,6 +11,7 @@ public final class State {
     public final Assets assets = store.add(new Assets(store));
     public final Transfers transfers = store.add(new Transfers(store));
     public final Pricing pricing = store.add(new Pricing(store));
+    public final FeedPrices feedPrices = store.add(new FeedPrices(store));
     public final Instruments instruments = store.add(new Instruments(store, pricing));
     public final Drift drift = new Drift(venue, instruments);
     public final Accounts accounts = store.add(new Accounts(store));

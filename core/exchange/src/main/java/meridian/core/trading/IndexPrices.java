@@ -3,6 +3,7 @@ package meridian.core.trading;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
 import meridian.core.state.DistrustedBooks;
+import meridian.core.state.FeedPrices;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Pricing;
@@ -33,6 +34,7 @@ public final class IndexPrices {
     private final Assets assets;
     private final Instruments instruments;
     private final Pricing pricing;
+    private final FeedPrices feedPrices;
     private final MarkPrices marks;
     private final Feed feed;
 
@@ -42,6 +44,7 @@ public final class IndexPrices {
         this.assets = state.assets;
         this.instruments = state.instruments;
         this.pricing = state.pricing;
+        this.feedPrices = state.feedPrices;
         this.marks = marks;
         this.feed = feed;
     }
@@ -87,8 +90,15 @@ public final class IndexPrices {
         pricing.noteObservation(id, observedNanos);
         long opinion = 0;
         if (sender.kind() == SessionKind.PriceFeed) {
-            pricing.noteFeedsPrice(id, sender.id(), price, observedNanos);
-            opinion = pricing.secondOpinion(id, venue.nowNanos() - OLDEST_OPINION_NANOS);
+            feedPrices.note(id, sender.id(), price, observedNanos);
+            long later = feedPrices.opinion(id, 1, venue.nowNanos() - OLDEST_OPINION_NANOS);
+            long earlier = feedPrices.opinion(id, 2, venue.nowNanos() - OLDEST_OPINION_NANOS);
+            opinion = later == 0 || earlier != 0 && follows(instrument, price, earlier) ? earlier : later;
+            if (later != 0 && earlier != 0 && !follows(instrument, price, opinion) && follows(instrument, later, earlier)) {
+                // Outvoted. Were it to become suspect, it could stop the liquidations that it would help.
+                pricing.countSuspectPrice(id);
+                return RejectReason.SuspectIndex;
+            }
         }
         long believed = opinion == 0 ? believeAlone(instrument, price) : believeWith(opinion, instrument, price);
         long index = believed == 0 ? instrument.indexPrice() : believed;

@@ -56,13 +56,22 @@ final class Prices {
         long observedAt = checkedTime(sender, request.observedAt(), instrument);
         Price price = new Price(sender, request.price(), Math.min(observedAt, venue.nowNanos));
         instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, price.observedNanos);
-        Price opinion = sender.kind == SessionKind.PriceFeed ? secondOpinion(instrument, price) : null;
+        List<Long> opinions = sender.kind == SessionKind.PriceFeed ? opinions(instrument, price) : List.of();
+        boolean borneOut = opinions.stream().anyMatch(opinion -> follows(instrument, price.value, opinion));
+        venue.check(
+                borneOut || opinions.size() < 2 || !follows(instrument, opinions.get(0), opinions.get(1)),
+                RejectReason.SuspectIndex,
+                Case.FEED_OUTVOTED);
         long suspectObservedNanos = instrument.suspectObservedNanos;
         instrument.suspectObservedNanos = price.observedNanos;
-        if (opinion == null) {
+        if (opinions.isEmpty()) {
             moveIndex(instrument, price.value, suspectObservedNanos);
+        } else if (borneOut) {
+            venue.count(follows(instrument, price.value, opinions.get(0)) ? Case.FEEDS_AGREE : Case.THIRD_FEED_AGREES);
+            instrument.index = price.value;
+            instrument.suspect = 0;
         } else {
-            moveIndexWith(opinion.value, instrument, price.value);
+            moveIndexAgainst(opinions.get(0), instrument, price.value);
         }
         instrument.reference = instrument.index;
         if (instrument.perpetual) {
@@ -97,26 +106,23 @@ final class Prices {
         instrument.suspectObservedNanos = 0;
     }
 
-    /** Null if there is none. This price may be the next one's. */
-    private Price secondOpinion(Instrument instrument, Price price) {
+    /** The later first. This price may be one of the next one's. */
+    private List<Long> opinions(Instrument instrument, Price price) {
         List<Price> last = lastPrices.computeIfAbsent(instrument, none -> new ArrayList<>());
         last.removeIf(earlier -> earlier.sender == price.sender);
+        List<Long> opinions = last.stream()
+                .limit(2)
+                .filter(other -> venue.nowNanos - other.observedNanos <= 3 * Numbers.SECOND)
+                .map(Price::value)
+                .toList();
+        venue.countIf(opinions.isEmpty() && !last.isEmpty(), Case.SECOND_OPINION_TOO_OLD);
         last.add(0, price);
-        if (last.size() == 1) {
-            return null;
-        }
-        boolean tooOld = venue.nowNanos - last.get(1).observedNanos > 3 * Numbers.SECOND;
-        venue.countIf(tooOld, Case.SECOND_OPINION_TOO_OLD);
-        return tooOld ? null : last.get(1);
+        return opinions;
     }
 
-    private void moveIndexWith(long opinion, Instrument instrument, long price) {
+    private void moveIndexAgainst(long opinion, Instrument instrument, long price) {
         long index = instrument.index;
-        if (follows(instrument, price, opinion)) {
-            venue.count(Case.FEEDS_AGREE);
-            instrument.index = price;
-            instrument.suspect = 0;
-        } else if (price > index && opinion > index || price < index && opinion < index) {
+        if (price > index && opinion > index || price < index && opinion < index) {
             venue.count(Case.FEEDS_AGREE_IN_PART);
             boolean priceIsNearer = Math.abs(price - index) < Math.abs(opinion - index);
             instrument.index = priceIsNearer ? price : opinion;
