@@ -16,10 +16,14 @@ proposed nothing.
 It now goes on, since the core judges each proposal afresh. It ranks at a quarter of its pace, because rankings would take most from its catching up. After a second behind it takes the worst for granted:
 it names counterparties for every account below maintenance, for the whole position, and adds spares, since those whom it sees may have gone.
 
+That brought a bug of its own. The venue admits what the witnesses can apply, so a replica that went on giving a fifth of its thread to looks fell further behind: 4.7 s in `crash.toml`, which had passed before.
+While it is behind, its looks now get a twenty-fifth of the time, and it looks for a proposal's result every 100 ms instead of every 10.
+
 The lag itself has no bound. That needs front ends to count it when they admit orders, and they do not hear from risk replicas. It has not been tried.
 
 Four things were tried for 5,000 accounts on either side, with no bids and 3 s of lag. Spares cut the loss from $4,329 to about a dollar, and stayed. Waiting longer before a repeat ($424), guessing the next liquidation
 count ($457) and a second message of spares ($0.72) did not end it. In a fall of 1% a second an account goes from half of its margin to nothing in 2.5 s, so with more lag than that any second try is too late.
+Since the slower look for results, that case happens to lose nothing, but 6,000 accounts lose $0.87, so the test now has both. What is left to try is for the core itself to find holders when those named have gone.
 
 ## Why `crash.toml` shows twice the liquidations of c2afe8e
 
@@ -36,14 +40,14 @@ being behind, and so silent, but we did not measure that.
 ## Test
 
 `KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
-The workload has not been run since.
+Their looks take no time. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. The workload has not been run with that limit.
 
 ## Cost
 
-A replica that is behind spends up to a fifth of its core's thread on looks, so it catches up more slowly. Its choice of counterparties is as old as its lag, and its spares are in no order of merit.
+A replica that is behind spends up to a twenty-fifth of its core's thread on looks, so it catches up a little more slowly than one that did nothing, and liquidates more slowly than one that is current. With looks of 0.4 ms each, 40,000 accounts and no bids, the fund lost $7,466. Its choice of counterparties is as old as its lag, and its spares are in no order of merit.
 Traders below maintenance may get more `Liquidated` notices with a quantity of 0.
 
 ## Still open
 
-Nothing bounds how far the risk replicas fall behind in a falling market at full load. Queries are then refused. Liquidation goes on, but more than 2 s behind, a fall of 1% a second can cost the insurance fund money:
-`KeepingUpTest.orOlderThanHalfOfThatWithNoBids` and `KeepingUpTest.orOlderThanTheFallTakesToUseUpAMargin`.
+Nothing bounds how far the risk replicas fall behind in a falling market at full load. Queries are then refused. Liquidation goes on, but more than 2 s behind, or with no bids while all of them stay behind, a fall of 1% a second can cost the insurance fund money:
+`KeepingUpTest.orOlderThanHalfOfThatWithNoBids`, `KeepingUpTest.orWhereThereAreNone` and `KeepingUpTest.orOlderThanTheFallTakesToUseUpAMargin`.

@@ -93,7 +93,9 @@ class BrokenFeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K12: of two feeds, the wrong one can hold the index", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K12: of two feeds, the wrong one can hold the index",
+            withExceptions = AssertionError.class)
     void oneOfTwoDoesNotHoldUpLiquidation() {
         fall(percent -> {
             price(BROKEN, 150);

@@ -28,6 +28,7 @@ class KeepingUpTest {
     private static final int BOOK = 1;
     private static final long WHALE_DOLLARS = 4_800_000;
     private static final long FUND = 50_000_000 * USD;
+    private static final long SLOW_LOOK_NANOS = 400_000;
 
     private final Crowd venue = new Crowd(6, 0);
     private final Sender send = venue.send;
@@ -124,7 +125,9 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(value = "M3: dust with enough collateral hides the real holders", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "M3: dust with enough collateral hides the real holders",
+            withExceptions = AssertionError.class)
     void orRicherForEachOfTheirPositions() {
         fallBehindDust(400 * 20_000);
     }
@@ -229,6 +232,40 @@ class KeepingUpTest {
         expectNoLoss();
     }
 
+    /** At full load, what a replica spends on looks is added to its lag. */
+    @Test
+    void butTakesNoMoreThanATwentiethOfTheirTime() {
+        fallWithSlowLooks(Integer.MAX_VALUE);
+
+        assertThat(risk.looks() * SLOW_LOOK_NANOS).isLessThan(20_000_000_000L / 20);
+    }
+
+    @Test
+    void whichIsEnoughWhereThereAreBids() {
+        fallWithSlowLooks(0);
+
+        expectNoLoss();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "C2: a replica that is behind has little time for rankings",
+            withExceptions = AssertionError.class)
+    void orWhereThereAreNone() {
+        fallWithSlowLooks(Integer.MAX_VALUE);
+
+        expectNoLoss();
+    }
+
+    private void fallWithSlowLooks(int bidsFromSecond) {
+        risk = new RiskReplicas(core, send, 1);
+        list(1);
+        trade(2_000, 38_000);
+        risk.letEachLookTake(SLOW_LOOK_NANOS);
+        risk.fallBehind();
+        fall(1, 20, bidsFromSecond, millis -> {});
+    }
+
     @ParameterizedTest(name = "{0} longs, {1} shorts, bids from second {2}, {3} ms behind")
     @CsvSource({"1, 1, 0, 4000", "1, 1, 99, 4000", "5000, 5000, 99, 2000", "30000, 30000, 99, 1000"})
     void evenIfAllThatTheySeeIsSecondsOld(int longs, int shorts, int bidsFromSecond, int behindMillis)
@@ -254,11 +291,13 @@ class KeepingUpTest {
         expectNoLoss();
     }
 
-    /** A proposal whose counterparties have gone falls short, and the next comes a whole lag later. */
+    /** A proposal whose counterparties have gone falls short, and the next comes a whole lag later. Which sizes escape is chance. */
     @Test
     @ExpectedToFail(value = "C2: nothing bounds a risk replica's lag", withExceptions = AssertionError.class)
     void orOlderThanHalfOfThatWithNoBids() throws IOException {
-        evenIfAllThatTheySeeIsSecondsOld(5_000, 5_000, 99, 3_000);
+        for (int accounts : new int[] {5_000, 6_000}) {
+            new KeepingUpTest().evenIfAllThatTheySeeIsSecondsOld(accounts, accounts, 99, 3_000);
+        }
     }
 
     private void trade(int longs, int shorts) {

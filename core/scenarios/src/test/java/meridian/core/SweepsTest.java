@@ -96,7 +96,9 @@ class SweepsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "O10: a dear sweep overdraws the room for closing too", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "O10: a dear sweep overdraws the room for closing too",
+            withExceptions = AssertionError.class)
     void evenWhenOthersHaveMadeMeetingsDear() {
         Trader trader = unlimitedSession();
         exchange.trader(PERPETUAL, 1_000).sells(1).at(100);
@@ -108,7 +110,11 @@ class SweepsTest {
         }
         trader.buys(1_000).at(100);
 
-        trader.on(PERPETUAL).sells(1).with(TimeInForce.ImmediateOrCancel).reduceOnly().at(100);
+        trader.on(PERPETUAL)
+                .sells(1)
+                .with(TimeInForce.ImmediateOrCancel)
+                .reduceOnly()
+                .at(100);
 
         assertThat(exchange.core.positionSize(account, PERPETUAL)).isZero();
     }

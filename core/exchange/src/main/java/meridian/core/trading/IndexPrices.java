@@ -94,7 +94,10 @@ public final class IndexPrices {
             long later = feedPrices.opinion(id, 1, venue.nowNanos() - OLDEST_OPINION_NANOS);
             long earlier = feedPrices.opinion(id, 2, venue.nowNanos() - OLDEST_OPINION_NANOS);
             opinion = later == 0 || earlier != 0 && follows(instrument, price, earlier) ? earlier : later;
-            if (later != 0 && earlier != 0 && !follows(instrument, price, opinion) && follows(instrument, later, earlier)) {
+            if (later != 0
+                    && earlier != 0
+                    && !follows(instrument, price, opinion)
+                    && follows(instrument, later, earlier)) {
                 // Outvoted. Were it to become suspect, it could stop the liquidations that it would help.
                 pricing.countSuspectPrice(id);
                 return RejectReason.SuspectIndex;

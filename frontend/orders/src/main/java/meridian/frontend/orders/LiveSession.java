@@ -142,7 +142,10 @@ final class LiveSession {
     void visit(long nowNanos) {
         flow.visit(nowNanos);
         cursor.catchUp();
-        if (nowNanos - toldTimeNanos >= TIME_NOTICE_NANOS && intake.knowsVenueTime() && intake.flowing(nowNanos) && connection.hasRoom()) {
+        if (nowNanos - toldTimeNanos >= TIME_NOTICE_NANOS
+                && intake.knowsVenueTime()
+                && intake.flowing(nowNanos)
+                && connection.hasRoom()) {
             toldTimeNanos = nowNanos;
             connection.tell(Code.TIME, intake.venueNanos(), "venue time");
         }

@@ -20,6 +20,9 @@ import meridian.core.view.PositionView;
  */
 final class DistressedAccount {
     private static final long CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A replica that is behind would not see a result sooner, and has little time for looks. */
+    private static final long CHECK_WHILE_BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long IGNORED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long URGENT_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -56,10 +59,10 @@ final class DistressedAccount {
     }
 
     /** The account is not due again before {@link #endReview}. No further position is added to so many messages. */
-    void beginReview(long nowNanos, int messages) {
+    void beginReview(long nowNanos, int messages, boolean current) {
         enoughMessages = messages;
         underReview = true;
-        dueAtNanos = nowNanos + CHECK_NANOS;
+        dueAtNanos = nowNanos + (current ? CHECK_NANOS : CHECK_WHILE_BEHIND_NANOS);
     }
 
     /** For when there was nothing to propose, or the proposal has been sent. */

@@ -74,7 +74,7 @@ public final class Liquidator {
 
     public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
-        looks = new Looks(proposer);
+        looks = new Looks(proposer, nowNanos);
         scan = new Scan(nowNanos);
         deleveraging = new DeleveragingQueues(looks);
         stepAtNanos = nowNanos;
@@ -89,7 +89,7 @@ public final class Liquidator {
         if (nowNanos - stepAtNanos >= STEP_NANOS) {
             stepAtNanos = nowNanos;
             messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
-            if (looks.hasRoom()) {
+            if (looks.hasRoom(current, nowNanos)) {
                 step(current, nowNanos);
             }
             distressedCount.lazySet(distressed());
@@ -139,7 +139,7 @@ public final class Liquidator {
         if (!accounts.isEmpty()) {
             underReview += accounts.size();
             int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / underReview);
-            accounts.forEach(account -> account.beginReview(nowNanos, share));
+            accounts.forEach(account -> account.beginReview(nowNanos, share, nowNanos == currentAtNanos));
             boolean longBehind = nowNanos - currentAtNanos > LONG_BEHIND_NANOS;
             looks.ask(
                     core -> accounts.stream()

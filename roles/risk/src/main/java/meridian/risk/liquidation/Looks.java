@@ -9,15 +9,25 @@ final class Looks {
     /** Enough for a certification that takes 40 ms. Beyond that the core has stopped, or the witnesses have. */
     private static final int MOST_UNANSWERED = 64;
 
+    /** The venue admits what the witnesses can apply, so all that a replica spends on looks while it is behind may add to its lag. */
+    private static final int TIME_PER_LOOKING_WHILE_BEHIND = 25;
+
     private final Proposer proposer;
     private int unanswered;
+    private long lookedNanos;
+    private long restsUntilNanos;
 
-    Looks(Proposer proposer) {
+    Looks(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
+        restsUntilNanos = nowNanos;
     }
 
-    boolean hasRoom() {
-        return unanswered < MOST_UNANSWERED;
+    boolean hasRoom(boolean current, long nowNanos) {
+        long spentNanos = proposer.lookedNanos() - lookedNanos;
+        lookedNanos += spentNanos;
+        long owedNanos = Math.max(0, restsUntilNanos - nowNanos) + TIME_PER_LOOKING_WHILE_BEHIND * spentNanos;
+        restsUntilNanos = nowNanos + (current ? 0 : owedNanos);
+        return unanswered < MOST_UNANSWERED && restsUntilNanos == nowNanos;
     }
 
     <T> void ask(Function<Core, T> look, Consumer<T> answer) {

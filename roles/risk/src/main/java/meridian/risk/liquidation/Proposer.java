@@ -1,8 +1,10 @@
 package meridian.risk.liquidation;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.core.Core;
+import meridian.platform.Clock;
 import meridian.replica.ReplicaContext;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
@@ -15,6 +17,11 @@ public interface Proposer {
     /** As {@link ReplicaContext#ask}, except that the answer may come at once. */
     <T> void ask(Function<Core, T> look, Consumer<T> answer);
 
+    /** How much of the core's thread its looks have taken so far. */
+    default long lookedNanos() {
+        return 0;
+    }
+
     boolean hasRoom();
 
     void propose(DirectBuffer message);
@@ -22,6 +29,8 @@ public interface Proposer {
     static Proposer of(ReplicaContext replica) {
         long maxPendingBytes = 64 * 1024;
         Ingress ingress = replica.ingress();
+        Clock clock = replica.node().clock();
+        AtomicLong lookedNanos = new AtomicLong();
         return new Proposer() {
             @Override
             public boolean current() {
@@ -30,7 +39,19 @@ public interface Proposer {
 
             @Override
             public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
-                replica.ask(look, answer);
+                replica.ask(
+                        core -> {
+                            long startNanos = clock.nanoTime();
+                            T seen = look.apply(core);
+                            lookedNanos.addAndGet(clock.nanoTime() - startNanos);
+                            return seen;
+                        },
+                        answer);
+            }
+
+            @Override
+            public long lookedNanos() {
+                return lookedNanos.get();
             }
 
             @Override
