@@ -23,6 +23,7 @@ A review found that an election of over 600 ms began the three seconds afresh, s
 
 `FrontEndFaultTest.theStartOfATwinCancelsNobodysOrders`, and `TwinReplicaTest`, which no longer allows any logout and asks for the event. `aRestartedFrontEndsOrdersAreCancelledWithinThreeSeconds` and the case after it, with session IDs up to 100,000 and a death just after an announcement, allow exactly 3 s. All were seen to fail first.
 `andThoseOfOneWhoseMachineHadTheLeader` failed before the review. The case after it shows that a live front end keeps its orders through one election or several, if it finds the leader within a second.
+On real processes the outsider timed 17 departures while front ends and machines were killed, paused and cut off, and found none late.
 The 60 ms are all that the logouts have to be sequenced in, so a venue that is slower than that is later by the difference.
 
 ## Cost

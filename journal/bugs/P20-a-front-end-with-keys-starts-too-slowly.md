@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 
 In the outsider's `front-end-killed tls=1`, with 360 sessions and processors that were 75% busy, a restarted front end took logins after 3.0 s. It takes 1.3 s without keys. Of the 3.0 s, 2.2 passed before its first line of log, and the rest in its first handshakes with other nodes.
-Without keys, at five times as much load as processors, one run of the audit had first logins after 2.12 and 2.32 s. A later run passed. [Journal 180](../180-a-small-venue-and-a-quick-start.md) had already measured up to 2.3 s with keys.
+Without keys, at five times as much load as processors, one run of the audit had first logins after 2.12 and 2.32 s. A later run passed. On processors that were 99% busy the outsider measured 7.0 s. [Journal 180](../180-a-small-venue-and-a-quick-start.md) had already measured up to 2.3 s with keys.
 
 ## Cause
 
@@ -26,4 +26,4 @@ None.
 
 ## Still open
 
-On a busy machine a restarted front end takes over 2 s to accept logins, and 3 s or more with keys, while its clients trade at the others: `StartWithKeysTest.aFrontEndIsReadyInTimeOnHalfAProcessor`.
+On a busy machine a restarted front end takes over 2 s to accept logins, and longer with keys, while its clients trade at the others: `StartWithKeysTest.aFrontEndIsReadyInTimeOnHalfAProcessor`.

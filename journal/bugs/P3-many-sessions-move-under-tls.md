@@ -48,7 +48,7 @@ It does show that 90 s were not enough for every session to have a standby. A th
 - One stranger's address could displace a firm's standbys: 202 of 700 with scouts, and 303 with connections that said nothing. An unknown address with over 256 of either at a desk now makes way first (`evenBesideAFirmThatHasMore`, which failed before). Strangers with many addresses still can.
 - A login on a standby whose front end has frozen or is cut off evicts nobody when that comes back, and doubles no request (`aLoginOnAStaleStandbyEvictsNobody`).
 - `bench --tls` had been given eight front ends instead of five, and 90 s to open standbys before trading. That made a fault test easier although it was not wrong, and is undone. The load still has twice the processes, for its open files, and the same threads.
-- Not tried: strangers who fill all free places, and then speak or close in one instant.
+- Strangers held 16,000 standbys at one desk, on shared processors. When each sent 60 heartbeats in the same moment, the desk kept another scout waiting for 1.45 s, and for 0.29 s when all closed. That is one run of each, with no orders flowing, and leaves little of the 2 s. Without standbys a desk has 2,048 such connections at most.
 
 ## Cost
 
