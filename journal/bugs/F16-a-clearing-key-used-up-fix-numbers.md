@@ -20,6 +20,7 @@ because the Rejects that are read from a firm's last connections must still be s
 ## Test
 
 `StolenTicketTest.aClearingFrontEndUsesUpOnlyTheNumbersOfFirmsThatLoggedOnThroughIt` failed before. There is no reproduction.
+A review kept one firm connected while the authorities were replaced, with 3 s between the steps, and it was given its numbers throughout. No test does so, since renewal goes by the wall clock.
 
 ## Cost
 

@@ -41,6 +41,9 @@ Nor can the venue keep the second history from happening, since an engine can st
 - *A gap fill after each report*, whose rejection uses up no number, would narrow the doubt to one report. But an engine that is slow over a report would take it and reject the gap fill, and so get a duplicate. It also doubles the messages.
 - *Pacing a resend by TestRequests* does not work: every number in a resend is taken, and engines queue a TestRequest with a later one.
 
+A review found this sound for a session's Reject, but it shows only that a loss and a duplicate cannot both be avoided: the venue has chosen the loss. And it does not cover a BusinessMessageReject, which is an application message that engines do resend.
+The venue never asks a firm to resend, so a lost one is not made good, though it could be. By reading, a Reject is also lost if over 256 kB of a firm's messages are unread when it hangs up, or if its reservation has a [ticket](F16-a-clearing-key-used-up-fix-numbers.md) from a secret that has just been retired.
+
 The report itself is not lost. No receipt covers it, so the archive [keeps it](../../docs/stream.md#what-is-dropped-first) for a day, and the firm, whose log has its number, can ask for it. An engine with `CheckLatency=N`, as drop-copy.md has it, does not reject for time.
 
 ## Test
@@ -53,7 +56,7 @@ So did `NettyNetworkTest.aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst`, and
 ## Cost
 
 Protocol: reports with PossResend, out of order. A firm can cause a burst of 60,000 records and then 200 a second. A front end keeps up to 8 ended connections open for each firm.
-A report that an engine took, and whose resent copy it rejected, comes a second time with PossResend.
+A report that an engine took, and whose resent copy it rejected, comes a second time with PossResend. So can one that another of the session's engines rejects while this one is between two parts of a resend.
 
 ## Still open
 

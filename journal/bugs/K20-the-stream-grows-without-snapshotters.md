@@ -38,12 +38,25 @@ Two of these tests stopped their clients before the snapshotters came back, beca
 It waited for an archive, as it should while one may exist. The full disks then made the witnesses drop history through record 4,155, so when both snapshotters had answered, the message was truly gone.
 The clients now run throughout. A feed may be told `gone` only of messages from records that the test has made impossible to replay, and must then get every later message. A trader is excused in the same way only where `drop_unarchived_history` is set: one was seen to wait for a response of record 1,025 while history was dropped through 3,249. No clearing firm is excused.
 
+A review agreed that these tests were wrong and the venue right: the setting gives that output up, and a full archive gives up market data. But two of the excuses were taken from the archives under test, so an archive that had lost
+too much would have excused itself. One now ends where the witnesses said that they dropped history. The other counts only while both archives are full.
+
 ## Why it is not the default
 
 While no snapshotter runs, the stream is the only source of responses and reports that their owners lack, and it takes only one absent trader for any stretch of it to hold some. It grows for as long as orders are taken, and a disk is finite.
 So in the end the venue must either stop taking orders or lose output ([K5](K5-undelivered-output-was-dropped-by-size.md)). Having the witnesses archive output would only put that off, since undelivered output has no bound either, and
 the oldest history, which goes first, is what they passed before they knew that they were needed. A fault may cost time but not data, so the venue stops, unless its operator has chosen otherwise.
 
+## Coming back to a full disk
+
+A review found that argument sound, but not the claim that nothing is lost. Stopping lost nothing, and coming back did. A replay of over 3.6 million records is certified only near its end, and no history goes before that. So its undelivered output must fit
+beside the stream, and in the compact layout that is on the disk which the stream has filled. The snapshotter dropped what did not fit, and then released the history that could have made it again.
+Its core now waits for room, says so, and goes on by itself, unless `drop_unarchived_history` is set. `UndeliveredOutputTest.byDefaultTheCoreWaitsForRoomInstead` and `AbsentSnapshottersTest.norWhenTheSnapshottersComeBackToSuchDisks` failed before.
+The test that pinned the dropping now has that setting.
+
+The cost is a snapshotter, and in the compact layout a risk replica, that waits until an operator makes room. Certified output still goes by [K5](K5-undelivered-output-was-dropped-by-size.md)'s rule, after an alert, whenever the disk has less than
+`output_reserve_mb`. That takes in what was archived before the absence, and the end of the replay. So the [runbook](../../docs/runbooks/full-disk.md) says how much room to make first.
+
 ## Still open
 
-If no snapshotter runs for so long that the stream fills a disk, that disk's sequencer or relay stops until there is room, with nothing lost; `drop_unarchived_history` loses clients' output instead. No fix can avoid both: `AbsentSnapshottersTest.theStreamNeverFillsADisk`.
+If no snapshotter runs for so long that the stream fills a disk, that disk's sequencer or relay stops until an operator makes room, and a snapshotter that starts before there is enough drops its older undelivered output; `drop_unarchived_history` loses clients' output in place of the stop. No fix can avoid both the stop and the loss: `AbsentSnapshottersTest.theStreamNeverFillsADisk`.

@@ -1,6 +1,6 @@
 # R3: A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 A fill of 700 came back as 4,796 when the trader resumed, and nothing raised an alarm.
@@ -28,6 +28,9 @@ Output now has a checksum from the core to the socket. What the kernel has taken
 FIX has one, and with keys every protocol has TLS's. SoupBinTCP has no field for one, and a stock client acts on each packet as it comes, so without TLS nothing that the venue sends can protect it.
 A sum in a debug packet could protect our own library, but only by holding each response until its sum has come, which is TLS made again. It was not built.
 
+A review found that this page said "fixed", although the promise names the wire too, and that the documents made TCP's checksum sound like cover. They now state the limit. A node without keys listens beyond loopback only with `--insecure`.
+The review found no way past `BatchSeal`. Damage that it finds is logged, but raises no event and no alert.
+
 ## Test
 `ArchiveFaultTest` (three cases), `ReplicaPairTest.aFrameThatIsDamagedWhileItWaitsIsNotPassedOn` and `MarketDataTest.messagesThatAreDamagedInTheFrontEndsMemoryAreFetchedAgain`. All failed before. The reproduction says "gone".
 `MarketDataTest` has three more tests, for a conflated book, a snapshot and a copy. All six of their cases gave a subscriber a wrong book before.
@@ -37,3 +40,6 @@ A sum in a debug packet could protect our own library, but only by holding each 
 A snapshotter's core sums each message, and its background does once more. A feeds or clearing front end makes a CRC of each message when it keeps it, and once in each cycle that sends it. None of this was timed. The archive's wire has changed.
 Each publication of a conflated book reads all its levels, at most ten times a second, and each snapshot is read twice more.
 Every byte for a client is summed twice more, and a batch once again for each write that takes only a part of it.
+
+## Still open
+In a cluster without TLS, a bit that flips beyond the front end's socket, in either kernel or on the wire, can reach a client as a wrong response or wrong market data. SoupBinTCP has no checksum, so only TLS can protect a stock client: `NettyNetworkTest.norIsOneThatIsDamagedBeyondTheSocket`.

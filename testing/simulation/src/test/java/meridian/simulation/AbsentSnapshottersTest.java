@@ -3,10 +3,13 @@ package meridian.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
@@ -24,6 +27,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While no snapshotter runs, the stream is all there is to make clients' output from. */
 class AbsentSnapshottersTest {
+    private static final Pattern HISTORY_DROPPED = Pattern.compile("unarchived_history_dropped +at (\\d+)");
+
+    private final Map<Setting, Long> changed = new EnumMap<>(Setting.class);
     private Venue venue;
     private Simulation simulation;
     private List<Machine> snapshotters;
@@ -62,6 +68,29 @@ class AbsentSnapshottersTest {
 
         venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> Long.MAX_VALUE));
         snapshotters.forEach(Machine::start);
+        simulation.awaitEveryNode();
+        assertArchivesReachBackTo(killedAt);
+    }
+
+    /** The stream shrinks only after the replay, so the replay's output must fit beside it. */
+    @Test
+    void norWhenTheSnapshottersComeBackToSuchDisks() {
+        changed.put(Setting.OUTPUT_ARCHIVE_MB, 32L);
+        openAndKillTheSnapshotters(1, Layout.COMPACT);
+        while (venue.oracle.sequence() < 6_000) { // Well beyond the chain values that witnesses keep.
+            simulation.advance();
+        }
+        venue.clients.process().kill(); // So small an archive has no room for a subscriber's market data.
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> 0));
+        for (Machine snapshotter : snapshotters) {
+            snapshotter.limitReplay(400);
+            snapshotter.start();
+        }
+        runFor(30);
+        assertThat(oldestRecord()).isLessThanOrEqualTo(killedAt);
+
+        venue.machines.forEach(machine -> machine.host().setFreeBytes(() -> Long.MAX_VALUE));
+        runFor(15);
         simulation.awaitEveryNode();
         assertArchivesReachBackTo(killedAt);
     }
@@ -209,11 +238,8 @@ class AbsentSnapshottersTest {
 
         assertThat(oldestRecord()).isGreaterThan(killedAt);
         assertThat(venue.trace.events()).contains("unarchived_history_dropped");
-        // History goes on being dropped until they answer, so only their archives can say how much went.
-        venue.oracle.onOutputLostThrough(() -> snapshotters.stream()
-                .mapToLong(snapshotter -> snapshotter.admin().number("archived_after"))
-                .min()
-                .orElseThrow());
+        // History goes on being dropped until they answer.
+        venue.oracle.onOutputLostThrough(this::droppedByTheWitnessesThrough);
         snapshotters.forEach(Machine::start);
         simulation.awaitEveryNode();
     }
@@ -274,6 +300,7 @@ class AbsentSnapshottersTest {
         venue = new Venue(seed, layout, Fabric.Tap.NONE, drawn -> {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
             settings.put(Setting.RETAIN_MB, 64L);
+            settings.putAll(changed);
             if (dropsUnarchivedHistory) {
                 settings.put(Setting.DROP_UNARCHIVED_HISTORY, 1L);
             }
@@ -303,21 +330,37 @@ class AbsentSnapshottersTest {
                         + machine.admin().number("archived_after")));
     }
 
+    /** Not asked of the archives, or a gap that they had made themselves would excuse itself. */
+    private long droppedByTheWitnessesThrough() {
+        return venue.trace.story().stream()
+                .map(HISTORY_DROPPED::matcher)
+                .filter(Matcher::find)
+                .mapToLong(event -> Long.parseLong(event.group(1)))
+                .max()
+                .orElse(0);
+    }
+
     private long thinnedInBothArchives() {
-        return snapshotters.stream()
-                .map(snapshotter -> snapshotter
-                        .config()
-                        .directory()
-                        .resolve("output")
-                        .toFile()
-                        .list())
-                .mapToLong(names -> Stream.of(names)
-                        .filter(name -> name.endsWith(".undelivered"))
-                        .mapToLong(name -> Long.parseLong(name.split("-")[1]))
-                        .max()
-                        .orElse(0))
-                .min()
-                .orElseThrow();
+        return snapshotters.stream().mapToLong(this::thinnedForWantOfRoom).min().orElseThrow();
+    }
+
+    /** An archive that has thinned more than it had to has no excuse. A chunk is about a sixteenth of it. */
+    private long thinnedForWantOfRoom(Machine snapshotter) {
+        List<File> files = List.of(
+                snapshotter.config().directory().resolve("output").toFile().listFiles());
+        long wholeBytes = files.stream()
+                .filter(file -> file.getName().contains(".output"))
+                .mapToLong(File::length)
+                .sum();
+        if (wholeBytes < venue.cluster.bytes(Setting.OUTPUT_ARCHIVE_MB) * 7 / 8) {
+            return 0;
+        }
+        return files.stream()
+                .map(File::getName)
+                .filter(name -> name.endsWith(".undelivered"))
+                .mapToLong(name -> Long.parseLong(name.split("-")[1]))
+                .max()
+                .orElse(0);
     }
 
     private long oldestRecord() {

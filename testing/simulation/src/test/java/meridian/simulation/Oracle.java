@@ -71,7 +71,6 @@ final class Oracle implements RecordHandler {
         judging = false;
     }
 
-    /** Throws unless the promise was kept. */
     /** The test has destroyed all that the output of records up to this number could be had from. */
     void onOutputLostThrough(LongSupplier sequence) {
         lostThrough = sequence;
@@ -91,6 +90,7 @@ final class Oracle implements RecordHandler {
                 && Envelope.sequence(new UnsafeBuffer(stream.get((int) number - 1)), 0) <= lostThrough.getAsLong();
     }
 
+    /** Throws unless the promise was kept. */
     void demand(boolean kept, Supplier<String> what) {
         Violation.unless(kept || !judging, what);
     }

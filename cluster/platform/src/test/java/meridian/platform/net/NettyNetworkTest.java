@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @ParameterizedClass
@@ -106,6 +107,27 @@ class NettyNetworkTest {
         pollUntil(() ->
                 client.heard.contains("after") || (client.heard.contains("close") && server.heard.contains("close")));
         assertThat(client.heard.stream().filter(frame -> !frame.equals(filler))).containsExactly("open", "close");
+    }
+
+    /** The test carries the bytes from one socket to the other, as the kernels and the wire would. */
+    @Test
+    @ExpectedToFail(value = "R3: without TLS, SoupBinTCP has no checksum", withExceptions = AssertionError.class)
+    void norIsOneThatIsDamagedBeyondTheSocket() {
+        connect(Wire.SOUP, Wire.RAW);
+        server.say("700");
+        pollUntil(() -> String.join("", client.heard).contains("700"));
+        String written = String.join("", client.heard.subList(1, client.heard.size()));
+        InetSocketAddress farEnd = new InetSocketAddress("127.0.0.1", FreePorts.next());
+        Recorder wire = new Recorder();
+        Recorder trader = new Recorder();
+        serverSide.listen(farEnd, Wire.RAW, wire);
+        clientSide.connect(farEnd, Wire.SOUP, trader);
+        pollUntil(() -> wire.link != null && trader.link != null);
+
+        wire.say(written.replace("700", "704"));
+
+        pollUntil(() -> trader.heard.size() > 1);
+        assertThat(trader.heard).doesNotContain("704");
     }
 
     /** A FIX engine sends its Reject once, and hangs up. */

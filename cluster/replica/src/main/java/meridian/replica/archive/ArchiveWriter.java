@@ -86,9 +86,9 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         }
     }
 
-    /** False while the disk is several batches behind. The archive may have no gap, so the core must then pause. */
+    /** False while the disk is several batches behind, or has no room. The archive may have no gap, so the core must then pause. */
     public boolean hasRoom() {
-        return unwritten.size() < MOST_UNWRITTEN_BATCHES;
+        return unwritten.size() < MOST_UNWRITTEN_BATCHES && !store.awaitsRoom();
     }
 
     /** Ends the chunk after this record. Done at each snapshot, it lets a restart resume from that snapshot. */

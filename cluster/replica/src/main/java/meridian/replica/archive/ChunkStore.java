@@ -40,6 +40,7 @@ final class ChunkStore implements ArchivedFiles {
     private volatile BiConsumer<Chunk, String> onDamage = (chunk, damage) -> {};
     private volatile Holdings holdings;
     private volatile long venueSecond;
+    private volatile boolean awaitsRoom;
 
     ChunkStore(Path directory, long maxBytes) throws IOException {
         this.directory = Files.createDirectories(directory);
@@ -89,6 +90,15 @@ final class ChunkStore implements ArchivedFiles {
 
     void venueSecond(long second) {
         venueSecond = second;
+    }
+
+    /** Whether the disk has no room for more uncertified output. */
+    boolean awaitsRoom() {
+        return awaitsRoom;
+    }
+
+    void awaitsRoom(boolean awaits) {
+        awaitsRoom = awaits;
     }
 
     void onDamage(BiConsumer<Chunk, String> listener) {

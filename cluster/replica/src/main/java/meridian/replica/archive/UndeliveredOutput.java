@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import meridian.platform.Admin;
@@ -27,6 +28,7 @@ final class UndeliveredOutput {
     private final LongSupplier freeBytes;
     private final long keepSeconds;
     private final long reserveBytes;
+    private final boolean mayDropUncertified;
     /** By a chunk's last record. */
     private final Map<Long, Long> warnedAtNanos = new HashMap<>();
 
@@ -42,6 +44,10 @@ final class UndeliveredOutput {
         admin = node.admin();
         keepSeconds = node.cluster().get(Setting.UNDELIVERED_KEEP_S);
         reserveBytes = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
+        mayDropUncertified = node.cluster().get(Setting.DROP_UNARCHIVED_HISTORY) != 0;
+        admin.readiness(
+                "archive",
+                () -> store.awaitsRoom() ? Optional.of("waiting for room in " + store.directory()) : Optional.empty());
         admin.gauge(
                 "undelivered_bytes",
                 "Archived output that is kept only because its owners have not been sent it",
@@ -58,6 +64,8 @@ final class UndeliveredOutput {
         List<Chunk> thinned = store.holdings().thinned;
         boolean anyOwed = thinned.stream().anyMatch(chunk -> !chunk.isEmpty()) || store.owesUncertified();
         long free = anyOwed ? freeBytes.getAsLong() : Long.MAX_VALUE;
+        // The stream still has the records of uncertified output, so waiting loses nothing.
+        store.awaitsRoom(free < reserveBytes && thinned.isEmpty() && !mayDropUncertified);
         boolean shortOfRoom = free < WARNING_RESERVES * reserveBytes;
         if (shortOfRoom != (shortSinceNanos != NEVER)) {
             shortSinceNanos = shortOfRoom ? nowNanos : NEVER;
@@ -104,7 +112,7 @@ final class UndeliveredOutput {
             drop(thinned.get(0), reason, nowNanos);
             return true;
         }
-        Chunk uncertified = store.dropUncertified();
+        Chunk uncertified = mayDropUncertified ? store.dropUncertified() : null;
         if (uncertified != null) {
             countDropped(uncertified, reason, nowNanos);
         }

@@ -168,7 +168,7 @@ class UndeliveredOutputTest {
 
     @Test
     void whileItIsUncertifiedItStillRaisesTheAlertAndMakesWayOnAFullDisk() {
-        startWithUncertifiedOutput();
+        startWithUncertifiedOutput(layout().set(Setting.DROP_UNARCHIVED_HISTORY, 1));
 
         leaveFree(3 * RESERVE_BYTES);
         assertThat(atRisk()).isTrue();
@@ -178,8 +178,49 @@ class UndeliveredOutputTest {
         assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isOne();
     }
 
+    /** As when the stream has filled the disk while no snapshotter ran, and only enough has been freed for the nodes to start. */
+    @Test
+    void byDefaultTheCoreWaitsForRoomInstead() {
+        startWithUncertifiedOutput();
+        leaveFree(RESERVE_BYTES * 3 / 4);
+        venue.runMillis(MINUTES.toMillis(2));
+        leaveFree(0);
+        assertThat(venue.snapshotters[0].gauge("undelivered_chunks_dropped")).isZero();
+        assertThat(venue.snapshotters[0].writer.hasRoom()).isFalse();
+        assertThat(venue.snapshotters[0].node.admin().whyNotReady())
+                .hasValueSatisfying(reason -> assertThat(reason).contains("waiting for room"));
+
+        leaveFree(100 * RESERVE_BYTES);
+        assertThat(venue.snapshotters[0].writer.hasRoom()).isTrue();
+        venue.certifiedAtMost = Long.MAX_VALUE;
+        venue.runMillis(5_000);
+
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+    }
+
+    @Test
+    void aClientThatSendsNoReceiptsDoesNotFillTheDisk() {
+        venue = new SimulatedArchives(layout().set(Setting.OUTPUT_RESERVE_MB, 1));
+        venue.diskBytes = 4 << 20;
+
+        for (int chunk = 0; chunk < 250; chunk++) {
+            venue.produce(RESPONSE, BUSY, 800);
+            venue.cut();
+            assertThat(venue.diskBytes - venue.snapshotters[0].usedBytes()).isGreaterThan(1 << 18);
+        }
+
+        assertThat(atRisk()).isTrue();
+        assertThat(venue.read(RESPONSE, BUSY, 1, 1).oldestRetained)
+                .as("what is kept is more than the archive's own size")
+                .isBetween(2L, 200 * 800L);
+    }
+
     private void startWithUncertifiedOutput() {
-        venue = new SimulatedArchives(layout());
+        startWithUncertifiedOutput(layout());
+    }
+
+    private void startWithUncertifiedOutput(ClusterLayout layout) {
+        venue = new SimulatedArchives(layout);
         venue.certifiedAtMost = 0;
         venue.produce(RESPONSE, AWAY, 10);
         overfill();
