@@ -22,5 +22,19 @@ A reboot was the loss of a sequencer's shared memory. Archives and retention wer
 
 Where a runbook says to restart nodes one at a time for a new setting, they were restarted together, in the course of another runbook.
 
-These were not done: the console's own pages and the alerts, which have tests; the events in the first runbook's table, and two copies that really differ; keys that really expire; moving `stream-archive/`;
-a `throttled` session; witnesses that all differ; a fenced sequencer; replacing a witness with a spare; and the return of an old machine's sequencer and front ends.
+## A second pass
+
+Most of the steps that had been left out were then followed on 15 nodes with TLS, among them a spare matching replica.
+
+| Step | Result |
+|---|---|
+| Records lost for good, with the snapshotters' snapshots lost too | As it was written, no replica or front end became ready ([S26](bugs/S26-the-runbook-threw-away-undelivered-output.md)). As it is now, all were ready in 12 s. Each archive kept its 40 `.undelivered` files, and had no gap |
+| A `throttled` session | As it says |
+| A node's key really expires | `status` warned, and then showed the node as down, which the runbook now says. It was ready again with a new key and no restart |
+| A fenced sequencer, which led | As it says |
+| Replacing a witness with a spare | As it says |
+| The old machine's sequencer and front end come back | Trading went on. The gateway replicas reported the front end. The sequencer took no part, and no event named it |
+| Moving `stream-archive/` | A sequencer and a relay carried on. The run ended before they needed a new one |
+| Witnesses that all differ | Two were made to misplace a switch, in opposite directions. Each was outvoted at its own record, and came back by itself. The replay for want of any majority was not reached |
+
+These were not done: the console's own pages and the alerts, which have tests; the events in the first runbook's table; and two copies that really differ.

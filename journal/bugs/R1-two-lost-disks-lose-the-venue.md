@@ -54,7 +54,7 @@ The file is now checked with the other snapshots, and written again (`aStateThat
 That check could itself lose the venue. It set the file aside after one failed read, also when the process had restarted and no core was left to save it again. The file now stays until a sound one has
 taken its place (`theOnlyStateIsNotGivenUpBecauseItCouldNotBeReadForAWhile`).
 
-A survivor that the returning witnesses outvoted kept its wrong state on offer until a newer snapshot existed. It now sets it aside when it is fenced (`aStateThatTheWitnessesHaveOutvotedIsNotKeptOnOffer`).
+A survivor that the returning witnesses or its own replay showed to be wrong kept its wrong state on offer until a newer snapshot existed. It now sets it aside when it is fenced (`aStateThatTheWitnessesHaveOutvotedIsNotKeptOnOffer`).
 
 The reserve also made restarts slower. While no snapshotter ran, a replica replayed everything since its own reserve, although the witnesses had saved newer snapshots. It now asks every replica then
 (`AbsentSnapshottersTest.aReplicaThatRestartsMeanwhileMovesToTheWitnessesSnapshot`). See also [R19](R19-a-slow-replay-was-not-skipped.md), and [S26](S26-the-runbook-threw-away-undelivered-output.md) for a runbook that left the reserves behind.

@@ -17,6 +17,7 @@ A replica that started from a snapshot has timed that load, and times its replay
 ## Test
 
 The test had been given a looser limit for this scene. It has its first limit and scene again. `norDoThoseThatHaveStartedFromAnOldReserve` sets the age of the copy, so that it does not depend on the schedule, and failed first.
+The first test still depends a little on the schedule: no skip can help if the newest snapshot is already behind the replay, and far enough from the head.
 
 ## Cost
 

@@ -16,7 +16,7 @@ On rules that it lacks, in a snapshot or in the stream, any replica tries the ne
 
 ## Test
 
-`MissedRollbackTest`, on real processes, and `ReplicaReturnTest.aSnapshotterGetsPastRulesThatItLacksByALaterSnapshot`. S15's reproduction says that the bug is gone. R8's can no longer set its scene, which switches the rules while a witness that lacks them is down: that is now refused (R2). The snapshotter's part of that scene can still happen, and was only simulated. It is now the second half of `MissedRollbackTest`, with the real older binary.
+`MissedRollbackTest`, on real processes, and `ReplicaReturnTest.aSnapshotterGetsPastRulesThatItLacksByALaterSnapshot`. S15's reproduction says that the bug is gone. R8's can no longer set its scene, which switches the rules while a witness that lacks them is down: that is now refused (R2). The snapshotter's part of that scene can still happen, and was only simulated. It is now the second half of `MissedRollbackTest`, with the real older binary. That half fails if the later snapshot is not looked for.
 
 ## Cost
 
