@@ -15,24 +15,29 @@ The penalty was looked at when a login was put to the replicas, and began only w
 The penalty is looked at again when the verdict comes. During it no verdict counts, right or wrong, and the login is asked again later. A port's threads share one table (`Guesses`).
 A refusal from a replica that is behind is not passed on, but now starts the penalty too, since the right password would have got in.
 
-The port for orders now keeps the same table, for all its desks. The oldest login that has waited out the second is judged next, so somebody who guesses on one connection
-at a time does not crowd out a neighbour.
+## Tried and undone: the same limit at the port for orders
 
-It makes one exception: the address from which the session last logged in at this front end. There every login is delayed by half a second and then judged, as before.
-A limit of one a second and the promise that the right password gets in exclude each other there. A desk cannot tell the owner from a guesser at the same address, so if every right password gets in within a second,
-every guess is answered within a second. Passwords that the commands make have 60 random bits, which a thousand guesses a second do not find in a million years.
+For a while that port judged one login a second for an address and a session, except at the address from which the session had last logged in there.
+A review found that a guesser at the owner's address, with five sockets, then kept her out of any front end that she had not yet used, which is where a failover takes her.
+
+The limit and the promise that the right password gets in exclude each other. A desk cannot tell the owner from a guesser at her address, so if every right password is judged within a second, so is every guess.
+Telling all front ends where she last logged in would only move the lockout to her first login from a new address, and leave the guesser next to her without a limit.
+A trader who cannot cancel is worse off than one whose password can be tried a thousand times a second: those that the commands make have 60 random bits. So the port again delays each wrong password by half a second, and judges all.
+
+The other ports had the same lockout, and commands ask for reference data before they halt a market. There an operator's login now waits for one second, and is then judged.
 
 ## Test
 
-`StrangersTest.guessesMadeAtOnceAreStillAnsweredOneASecond`, in the harness. `LoginTest.guessesMadeAtOnceAreAnsweredOneASecond` and the two tests after it. `F12-many-guesses-a-second` says gone.
-
-`LoginTest.guessingIsSlowedDown...` required a hundred guesses from a stranger's address to be answered in a second, which was the bug. It now makes the same demands of the owner's address.
+`StrangersTest.guessesMadeAtOnceAreStillAnsweredOneASecond` and `aGuesserAtTheOperatorsAddressDoesNotKeepHerFromThePortForQueries`, in the harness. `LoginTest.aGuesserAtTheOwnersAddressDoesNotKeepHerOutOfAnotherFrontEnd`.
+`F12-many-guesses-a-second` says gone.
 
 ## Cost
 
-Somebody who guesses from a trader's own address can keep that trader's logins to this port waiting. At the port for orders he can do so only at a front end where the session has not yet logged in from there, which took 512 connections and now takes a few. A session that is newer than a lagging replica waits a second.
+At the ports for market data, queries and drop copy, somebody who guesses from a trader's or a firm's own address can keep its logins waiting. An operator's password can be tried there once a second on each connection.
+At the port for orders the replicas' own limit ([S5](S5-a-front-ends-key-ruled-the-venue.md)) has the owner wait behind the guesses from her address, 10 ms for each. By that reckoning, 200 sockets can cost her a `try_again`, where it took 512.
+A session that is newer than a lagging replica waits a second.
 
 ## Still open
 
-At the address from which a session last logged in, the port for orders answers up to a thousand guesses a second at each desk, because a limit there would lock the owner out:
-`LoginTest.guessesFromTheOwnersAddressAreAnsweredOneASecondToo`.
+The port for orders delays each wrong password by half a second, but over parallel connections one address still has up to a thousand guesses a second answered at each desk, because a limit would let a guesser at the owner's address lock her out:
+`LoginTest.guessesMadeAtOnceAreAnsweredOneASecond`.

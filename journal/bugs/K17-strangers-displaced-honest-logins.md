@@ -27,7 +27,7 @@ a slow client a chance only by taking it from a prompt one. It needs something t
 
 ## Cost
 
-A port keeps an address for each session.
+A port keeps an address for each session. A flood from an address that has shown a password keeps half the room too, so a crowd that is new to the port then has only the other half.
 
 ## Still open
 

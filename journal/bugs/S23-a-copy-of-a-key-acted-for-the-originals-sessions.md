@@ -16,21 +16,31 @@ Numbering took a session's requests from any submitter of the node that had logg
 A login is held by the submitter that wrote it. In a cluster with keys, a submitter's ID is 53 random bits, which only it and the sequencers know.
 A login that `put-back` returns to the sequence has lost its submitter, and is held by its node until the session next logs in.
 
-Reading is not shut. A replica must send two links of one desk the same responses, and decides that from the sequence, where nothing tells two holders of a key apart.
-The login's token was the place for a secret, but clients and other desks see it, and it has only 32 bits to spare. Showing each password on each link, as clearing front ends do,
-would have a desk show thousands before a new replica was of any use, within the half second that it waits for one.
+A review found that a copy could still have those sessions logged out, and their orders cancelled. Gateway replicas looked now and then at a node's newest announcement, and the copy hid the original's behind its own.
+Each core now notes the last eight starts of each node, outside its state (`RecentStarts`). While a node announces more than that, none of its sessions is logged out.
 
-By reading, a copy can also announce itself so often that gateway replicas never see the original's announcement. They then take the original for dead and log its sessions out. The event `twin` does not tell of that.
+Any front end's key could also keep a dead one's orders from being cancelled. Each start that fell silent began the sweep for sessions afresh, so with ever new starts it never reached the low IDs. A sweep is now finished before the next begins.
+
+## What is left
+
+Reading is not shut, and no fix has been built. It is hard, not impossible. A replica decides from the sequence where a session's responses go, and nothing there tells two holders of a key apart. There are two ways.
+
+- Each start of a front end makes a secret, and its logins and announcements carry a hash of it, which the core keeps. A link shows the secret when it greets. The incarnation cannot be that hash, since 32 bits can be searched in minutes.
+  So this changes the rules, the state and the reference model. If the leader also asked for the secret with each announcement, the copy could no longer pass for a dead original.
+- A desk shows each new link the tickets of its logins, which only it has. Its two links may then differ, so responses would have to be merged by number, as firms' reports are, on the path of every order.
+
+The first is the better.
 
 ## Test
 
-`StolenKeyTest.aSessionThatAnotherProcessHoldsCanBeNeitherUsedNorEnded` and `NumberingTest.aLoginIsHeldByItsSubmitterAndByNoOtherOfThatNode`. There is no reproduction.
+`StolenKeyTest.aSessionThatAnotherProcessHoldsCanBeNeitherUsedNorEnded`, `NumberingTest.aLoginIsHeldByItsSubmitterAndByNoOtherOfThatNode`, `FrontEndFaultTest.aCopyOfItsKeyCannotHaveAFrontEndTakenForDead`
+and `anotherFrontEndsKeyCannotKeepADeadOnesOrdersFromBeingCancelled`. There is no reproduction.
 
 ## Cost
 
-Sequencers' checkpoints have format 2, with 8 bytes more for each session and submitter.
+Sequencers' checkpoints have format 2, with 8 bytes more for each session and submitter. A flood of new starts puts off the cancelling of that front end's orders until it ends, as announcing the dead start always could.
 
 ## Still open
 
-Until it is revoked, a copy of a running front end's key can read the responses of the sessions that have logged in at that front end, though it cannot send their requests. It may also be able to have them logged out, which no test shows yet:
-`StolenTicketTest.aCopyOfAKeyReadsNoResponsesOfSessionsThatLoggedInAtTheOriginal`.
+Until it is revoked, a copy of a running front end's key can read the responses of the sessions that have logged in at that front end, and can keep their orders from being cancelled when it dies. It can neither send their requests nor log them out:
+`StolenTicketTest.aCopyOfAKeyReadsNoResponsesOfSessionsThatLoggedInAtTheOriginal` and `FrontEndFaultTest.norCanItHaveOneTakenForAlive`.

@@ -39,16 +39,23 @@ Two more were shut after that, and [S23](S23-a-copy-of-a-key-acted-for-the-origi
   Two links may then differ, so the front end knows these messages by their numbers (`PrivateCopies`), and has a hole replayed. Putting each logon in the sequence would have
   changed the rules and the core's state, and enciphering the reports would still have shown which firm made each trade.
 - A key could guess at the replicas without limit. After a wrong password, its checks of that session now wait in line, at 100 a second (`GuessLines`). Nothing is refused, because honest front ends pass
-  strangers' guesses on. They keep the line short (`Guesses`), and a link with far more in it is closed. Guesses spread over many sessions gain nothing, since each password is random.
+  strangers' guesses on. They keep the line short (`Guesses`), and a link with far more in it is closed.
+
+A second review found four faults in that limit.
+
+- Guesses that were spread over sessions had none, though each is as likely to hit as any other. A key now has 10,000 wrong passwords a second in all (`WrongPasswords`). Right ones are free, so 16,000 sessions that move at once do not wait.
+- Any number could queue for an operator's slow hash before the first was found wrong. The line now begins with the first.
+- One new address could take all of a port's places for a session, so a few dozen kept its owner out. Each now has one.
+- With `feeds_connections_per_account` in the hundreds, a change of password had an honest front end's links closed. The line now has room for those connections.
 
 ## What a front end's key still allows
 
 It can act for whoever logs in through it. It is sent that session's responses until the next login elsewhere, even after a change of password.
-Any front end can cost the venue time: nothing limits its links, batches or open questions, and with many links it can have the lead moved. A replica's, relay's or sequencer's key is trusted further, as docs/deploying.md lists.
+Any front end can cost the venue time: nothing limits its links, batches or open questions, with many links it can have the lead moved, and it can call its queries an operator's. A copy of its key can hold up the original's logins by guessing. A replica's, relay's or sequencer's key is trusted further, as docs/deploying.md lists.
 
 ## Test
 
-`KeyRightsTest` tries thirteen kinds of key with each kind of message, with every node in its own process. `DropCopyTest` has the holes, and the harness's `StrangersTest` the owner's wait.
+`KeyRightsTest` tries thirteen kinds of key with each kind of message, with every node in its own process. `DropCopyTest` has the holes, `GuessLinesTest` the limits, and the harness's `StrangersTest` and `LoginTest.guessersWhoEachTry...` the owner's wait.
 Also `StolenKeyTest`, `StolenTicketTest`, `InputRightsTest`, `NumberingTest.aLoginThatIsPutBackStaysWithItsFrontEnd`, and `KeyChangeTest` for revocation. `S5-front-end-key-rules-the-venue` says gone.
 
 `TlsTest.eachPortCanHaveItsOwnAddressWhichTheNodesKeyThenNames` called with the key of a node that its cluster file lacked. That node is now in the file.

@@ -17,10 +17,6 @@ public final class HomeAddresses {
         }
     }
 
-    public synchronized boolean isFromHome(Guesses.Attempt attempt) {
-        return attempt.source().equals(bySession.get(attempt.sessionId()));
-    }
-
     public synchronized boolean isAnybodysHome(Object source) {
         return sessionsByAddress.containsKey(source);
     }

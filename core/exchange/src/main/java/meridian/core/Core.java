@@ -158,6 +158,11 @@ public final class Core extends ExchangeView implements RecordHandler {
         return state.visits;
     }
 
+    /** What this copy has seen since it was made or loaded. */
+    public RecentStarts recentStarts() {
+        return nodeRecords.recentStarts;
+    }
+
     /** Checks every record and recomputes the state hash. It takes as long as a snapshot. */
     public void verify() {
         state.store.verify();

@@ -17,6 +17,8 @@ import meridian.protocol.sbe.SnapshotMarkerDecoder;
 
 /** Records that the venue's own nodes write. They have no outcome, and one that makes no sense is ignored. */
 final class NodeRecords {
+    final RecentStarts recentStarts = new RecentStarts();
+
     private final Input input;
     private final State state;
     private final Administration admin;
@@ -62,6 +64,7 @@ final class NodeRecords {
         if (input.isWhole(NodeAliveDecoder.TEMPLATE_ID, NodeAliveDecoder.heapMegabytesEncodingOffset())) {
             input.zeroIfAbsent(NodeAliveDecoder.heapMegabytesEncodingOffset(), NodeAliveDecoder.BLOCK_LENGTH);
             state.nodes.announce(node, alive, state.venue.nowNanos());
+            recentStarts.onAnnouncement(node, alive.incarnation(), state.venue.nowNanos());
             state.footprint.onAnnouncement();
         } else if (input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.BLOCK_LENGTH)) {
             liquidations.onLiquidate(liquidate);

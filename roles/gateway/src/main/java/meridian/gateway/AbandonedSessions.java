@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import meridian.core.Core;
+import meridian.core.RecentStarts;
 import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
 import meridian.platform.NodeConfig;
@@ -42,9 +44,14 @@ final class AbandonedSessions {
     private static final int COMEBACKS_OF_A_TWIN = 3;
 
     /** One life of a front end. */
-    private record Start(int nodeId, int incarnation) {}
+    private record Start(int nodeId, long incarnation) {
+        /** A copy of a front end's key can announce so many starts that the real one is among these. */
+        Start forgottenOfItsNode() {
+            return new Start(nodeId, RecentStarts.FORGOTTEN);
+        }
+    }
 
-    /** What the core held at one moment: the newest announcement under each ID, and the sessions being swept. */
+    /** What the core held at one moment: the newest announcement of each recent start, and the sessions being swept. */
     private record Look(
             long venueNanos, int highestSessionId, Map<Start, Long> announced, List<SessionView> sessions) {}
 
@@ -72,7 +79,10 @@ final class AbandonedSessions {
     /** The sweep runs downwards and is over at 0. */
     private int nextSessionId;
 
-    /** A twin's announcement may hide another's, so the first sweep waits until each has had time to be heard. */
+    /** Beginning afresh each time would let a stream of new starts keep the sweep from ever reaching the low IDs. */
+    private boolean sweepsAgain;
+
+    /** A core that has just been loaded knows only one start of each node, so the first sweep waits until each could be heard. */
     private boolean sweptOnce;
 
     AbandonedSessions(ReplicaContext replica) {
@@ -82,6 +92,10 @@ final class AbandonedSessions {
     }
 
     void poll(long nowNanos) {
+        if (sweepsAgain && nextSessionId == 0) {
+            sweepsAgain = false;
+            nextSessionId = highestSessionId;
+        }
         boolean sweeps = nextSessionId > 0 && replica.current();
         boolean hurries = sweeps || (!overdue.isEmpty() && replica.current());
         if (looking || nowNanos - lookedNanos < (hurries ? SWEEP_INTERVAL_NANOS : REVIEW_INTERVAL_NANOS)) {
@@ -102,13 +116,16 @@ final class AbandonedSessions {
                 .filter(Objects::nonNull)
                 .filter(SessionView::loggedIn)
                 .toList();
-        Map<Start, Long> announced = new HashMap<>();
+        Map<Start, Long> announced = new LinkedHashMap<>();
         // A front end may be newer than this replica's cluster file.
         IntStream.concat(
                         frontEnds.stream().mapToInt(NodeConfig::id),
                         sessions.stream().mapToInt(session -> startOf(session).nodeId()))
                 .distinct()
                 .forEach(nodeId -> {
+                    core.recentStarts()
+                            .of(nodeId)
+                            .forEach(heard -> announced.put(new Start(nodeId, heard.incarnation()), heard.nanos()));
                     NodeView node = core.control().node(nodeId);
                     if (node != null) {
                         announced.put(new Start(nodeId, node.incarnation()), node.lastAliveNanos());
@@ -129,16 +146,18 @@ final class AbandonedSessions {
         tickedNanos = look.venueNanos() == venueNanos ? tickedNanos : lookedNanos;
         venueNanos = look.venueNanos();
         look.announced().forEach((start, aliveNanos) -> {
-            if (!isSilent(aliveNanos)) {
+            if (!isSilent(aliveNanos) && !aliveNanos.equals(present.get(start))) {
                 lookForTwin(start);
                 present.put(start, aliveNanos);
             }
         });
+        present.keySet().removeIf(this::isAmongTheForgotten);
+        overdue.keySet().retainAll(present.keySet());
+        comebacks.keySet().retainAll(present.keySet());
         present.forEach(this::reviewSilence);
         if (present.values().removeIf(this::isSilent) || (!sweptOnce && isSilent(0))) {
             sweptOnce = true;
-            comebacks.keySet().retainAll(present.keySet());
-            nextSessionId = highestSessionId;
+            sweepsAgain = true;
         }
         for (SessionView session : look.sessions()) {
             if (sweptOnce && !present.containsKey(startOf(session))) {
@@ -156,12 +175,22 @@ final class AbandonedSessions {
             overdue.getOrDefault(start, List.of()).forEach(this::logOut);
             overdue.remove(start);
         } else if (overdue.putIfAbsent(start, new ArrayList<>()) == null) {
-            nextSessionId = highestSessionId;
+            sweepsAgain = true;
         }
     }
 
+    private boolean isAmongTheForgotten(Start start) {
+        Long forgottenNanos = present.get(start.forgottenOfItsNode());
+        return start.incarnation() != RecentStarts.FORGOTTEN
+                && forgottenNanos != null
+                && present.get(start) <= forgottenNanos;
+    }
+
     private void logOut(SessionView session) {
-        replica.ingress().logout(session.id(), session.epoch());
+        Long forgottenNanos = present.get(startOf(session).forgottenOfItsNode());
+        if (forgottenNanos == null || isSilent(forgottenNanos)) {
+            replica.ingress().logout(session.id(), session.epoch());
+        }
     }
 
     private void lookForTwin(Start announced) {

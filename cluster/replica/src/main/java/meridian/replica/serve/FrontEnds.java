@@ -16,6 +16,7 @@ import meridian.delivery.Question;
 import meridian.delivery.Replay;
 import meridian.platform.LoginTickets;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.protocol.Channel;
 import meridian.protocol.PasswordMark;
 import meridian.replica.History;
@@ -38,7 +39,7 @@ public final class FrontEnds {
     private final Consumer<Question> ownTopics;
     private final Outlets outlets;
     private final PasswordChecks passwords;
-    private final GuessLines guesses = new GuessLines();
+    private final GuessLines guesses;
     private final UnsafeBuffer verdictBytes = new UnsafeBuffer(new byte[LoginVerdict.BYTES]);
 
     private BiPredicate<Question, Integer> mayRead = (question, key) -> true;
@@ -57,6 +58,7 @@ public final class FrontEnds {
                 replica::venueNanos,
                 this::onQuestion);
         passwords = new PasswordChecks(task -> replica.node().background().execute(task), outlets::post);
+        guesses = new GuessLines(replica.node().cluster().get(Setting.FEEDS_CONNECTIONS_PER_ACCOUNT));
         outlets.beginCyclesWith(guesses::poll);
     }
 
@@ -102,9 +104,8 @@ public final class FrontEnds {
             return Result.LATER;
         }
         Result result = passwords.check(session.credential(), claim.password(), question::isWanted, askAgain);
-        if (result == Result.WRONG) {
-            guesses.onWrongPassword(question, session.id());
-        } else if (result == Result.RIGHT && !session.disabled()) {
+        guesses.onCompared(question, session.id(), result);
+        if (result == Result.RIGHT && !session.disabled()) {
             question.notePasswordShown(session.id(), mark);
         }
         return result;

@@ -25,6 +25,7 @@ final class Login {
     private final ClientConnection connection;
     private final FrontEnd frontEnd;
     private final Guesses.Attempt attempt;
+    private final long sinceNanos;
     private State state = State.HELD;
     private Check check;
 
@@ -39,6 +40,7 @@ final class Login {
         this.frontEnd = frontEnd;
         claim = new LoginClaim(SESSION_ID.matcher(username).matches() ? Integer.parseInt(username) : 0, password);
         attempt = new Guesses.Attempt(connection.source, claim.sessionId());
+        sinceNanos = frontEnd.clock().nanoTime();
     }
 
     LoginVerdict verdict() {
@@ -85,7 +87,8 @@ final class Login {
     }
 
     private boolean mustWait() {
-        return frontEnd.port.guesses.waitNanos(attempt, frontEnd.clock().nanoTime()) > 0;
+        return frontEnd.port.guesses.mustWait(
+                attempt, sinceNanos, frontEnd.clock().nanoTime());
     }
 
     private void ask() {
@@ -105,7 +108,7 @@ final class Login {
                 connection.onAccessLost();
             }
         } else if (!frontEnd.port.guesses.takeVerdict(
-                        attempt, answer.admits(), frontEnd.clock().nanoTime())
+                        attempt, answer, sinceNanos, frontEnd.clock().nanoTime())
                 || (!answer.admits() && !answer.current())) {
             state = State.HELD;
         } else {

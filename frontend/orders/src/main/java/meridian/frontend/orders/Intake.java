@@ -27,7 +27,7 @@ final class Intake {
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
     /** The leader ticks every 100 ms. */
     private static final long RECENT_RECORD_NANOS = SECONDS.toNanos(1);
-    /** A replica sees only a node's newest announcement, so a twin's may hide several of ours. */
+    /** The timeout runs from the newest announcement, so most of it must be left when a front end is held up. */
     private static final int ANNOUNCEMENTS_PER_TIMEOUT = 8;
 
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
@@ -232,7 +232,7 @@ final class Intake {
     /** A silent front end's sessions are ended. The first announcement goes ahead of this desk's first login. */
     private void stayAlive() {
         if (nowNanos - nextAliveNanos >= 0 && hearsLeader()) {
-            // Out of step with any twin, so that neither's announcements can keep hiding behind the other's.
+            // Out of step with the other desks, and with any twin.
             nextAliveNanos = nowNanos + aliveIntervalNanos / 2 + jitter.nextLong(aliveIntervalNanos);
             new NodeAliveEncoder()
                     .wrapAndApplyHeader(scratch, 0, header)

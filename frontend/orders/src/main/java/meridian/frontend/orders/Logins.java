@@ -25,7 +25,7 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /** Takes a Login Request through the password check, and into the sequence. */
 final class Logins {
-    /** A wrong password waits this long for its verdict. */
+    /** A wrong password, and whatever follows it from that host for that session, waits this long for its verdict. */
     private static final long PENALTY_NANOS = MILLISECONDS.toNanos(500);
 
     private static final int PENALIZED_PER_HOST = 512;
@@ -52,10 +52,10 @@ final class Logins {
 
     private record Delayed(LoginAttempt attempt, long untilNanos) {}
 
-    /** @param isFinal whether its verdict will be acted on, whatever others have failed meanwhile */
+    /** @param isFinal whether it has waited out its penalty by then */
     private record Held(LoginAttempt attempt, long untilNanos, boolean isFinal) {}
 
-    /** Of those that wait out one penalty, the oldest goes first. */
+    /** Of those that are due together, the oldest goes first. */
     private static final Comparator<Held> DUE_FIRST = (one, other) -> Long.signum(
             one.untilNanos() != other.untilNanos()
                     ? one.untilNanos() - other.untilNanos()
@@ -109,10 +109,10 @@ final class Logins {
         String session = attempt.request().session();
         if (!session.isEmpty() && !session.equals(OrderEntry.SESSION_NAME)) {
             attempt.connection().close(Code.PROTOCOL_ERROR, 0, "the only session is " + OrderEntry.SESSION_NAME);
-        } else if (guesses.waitNanos(attempt.guess(), clock.nanoTime()) == 0) {
+        } else if (!guesses.hasJustFailed(attempt.guess(), clock.nanoTime())) {
             waiting.add(attempt);
         } else {
-            holdForAnothersFailure(attempt);
+            penalize(attempt);
         }
     }
 
@@ -150,19 +150,17 @@ final class Logins {
             attempt.tryAgain("the venue is unavailable");
         } else if (attempt.connection().isClosed()) {
             return;
-        } else if (!isFinal && guesses.waitNanos(attempt.guess(), clock.nanoTime()) > 0) {
-            holdForAnothersFailure(attempt);
+        } else if (!isFinal && guesses.hasJustFailed(attempt.guess(), clock.nanoTime())) {
+            penalize(attempt);
         } else if (!guesses.beginCheck(attempt.guess(), clock.nanoTime())) {
-            hold(attempt, clock.nanoTime() + CROWDED_NANOS, isFinal);
+            // All that found no place are due together, so they get one in the order in which they came.
+            hold(attempt, (Math.floorDiv(clock.nanoTime(), CROWDED_NANOS) + 1) * CROWDED_NANOS, isFinal);
         } else {
             checks++;
             attempt.askStanding(replicas, () -> true, standing -> {
                 checks--;
                 guesses.endCheck(attempt.guess());
-                boolean admits = standing.verdict().admits();
-                if (!isFinal && !guesses.takeVerdict(attempt.guess(), admits, clock.nanoTime())) {
-                    holdForAnothersFailure(attempt);
-                } else if (admits) {
+                if (standing.verdict().admits()) {
                     homes.onAdmitted(attempt.guess());
                     onAdmitted(attempt, standing);
                 } else {
@@ -174,14 +172,10 @@ final class Logins {
 
     /** It is checked again after its penalty, since that replica may not have seen the session opened or enabled. */
     private void onRefused(LoginAttempt attempt, LoginVerdict verdict, boolean isFinal) {
+        guesses.onFailure(attempt.guess(), clock.nanoTime());
         if (!isFinal) {
-            hold(attempt, clock.nanoTime() + PENALTY_NANOS, true);
-            return;
-        }
-        if (homes.isFromHome(attempt.guess())) {
-            guesses.onFailure(attempt.guess(), clock.nanoTime());
-        }
-        if (!verdict.current()) {
+            penalize(attempt);
+        } else if (!verdict.current()) {
             // A client takes a refusal as final, so it must not come from a core that is older than the penalty.
             attempt.tryAgain("the venue is behind");
         } else if (verdict.access() == LoginVerdict.Access.DISABLED) {
@@ -268,20 +262,11 @@ final class Logins {
     }
 
     /**
-     * The right password is delayed like a wrong one, or the delay itself would be the answer. One login a second is judged, so
-     * a guesser can crowd out the others at his address. At the session's own address that would be its owner, so there every
-     * login is judged, and only delayed.
+     * The right password is delayed like a wrong one, or the delay itself would be the answer. Every login is then judged. If only one
+     * a second were, a guesser at the owner's address would take every turn.
      */
-    private void holdForAnothersFailure(LoginAttempt attempt) {
-        long nowNanos = clock.nanoTime();
-        long untilNanos = nowNanos + guesses.waitNanos(attempt.guess(), nowNanos);
-        if (homes.isFromHome(attempt.guess())) {
-            hold(attempt, nowNanos + PENALTY_NANOS, true);
-        } else if (untilNanos + PENALTY_NANOS - attempt.receivedNanos() >= STALE_NANOS) {
-            attempt.tryAgain("too many logins have failed");
-        } else {
-            hold(attempt, untilNanos, false);
-        }
+    private void penalize(LoginAttempt attempt) {
+        hold(attempt, clock.nanoTime() + PENALTY_NANOS, true);
     }
 
     private void hold(LoginAttempt attempt, long untilNanos, boolean isFinal) {

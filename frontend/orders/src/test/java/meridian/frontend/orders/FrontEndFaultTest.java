@@ -20,6 +20,7 @@ import meridian.client.Response;
 import meridian.platform.Admin;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrontEndFaultTest {
     private final SteppedVenue venue = new SteppedVenue();
@@ -323,6 +325,70 @@ class FrontEndFaultTest {
         venue.runMillis(3_100);
         assertThat(openOrders()).isZero();
         assertThat(bob.closed).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void aCopyOfItsKeyCannotHaveAFrontEndTakenForDead(int announcementsAtOnce) {
+        BareClient cautious = withARestingOrder();
+        announceEverNewStarts(1, announcementsAtOnce, 1, 7_000);
+        venue.runMillis(7_000);
+        assertThat(cautious.closed).isFalse();
+        assertThat(openOrders()).isOne();
+
+        venue.frontEnd(1).kill();
+        venue.runMillis(3_100);
+        assertThat(openOrders()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S23: a copy of a front end's key can pass for it after its death",
+            withExceptions = AssertionError.class)
+    void norCanItHaveOneTakenForAlive() {
+        withARestingOrder();
+        SteppedFrontEnd dead = venue.frontEnd(1);
+        dead.kill();
+        venue.stepAlso(nowNanos -> announce(1, dead.incarnation()));
+        venue.runMillis(4_000);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 400})
+    void anotherFrontEndsKeyCannotKeepADeadOnesOrdersFromBeingCancelled(int everyMillis) {
+        venue.openSession(100_000);
+        announceEverNewStarts(2, 1, everyMillis, 10_000);
+        venue.runMillis(3_000);
+        withARestingOrder();
+        venue.frontEnd(1).kill();
+        venue.runMillis(3_000);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    /** They are sequenced after the front end's own of the same millisecond, so that its own is never the newest for a look. */
+    private void announceEverNewStarts(int frontEnd, int atOnce, long everyMillis, long forMillis) {
+        long endNanos = venue.nanoTime() + MILLISECONDS.toNanos(forMillis);
+        venue.sequence.recordsPerMilli = 1_000;
+        venue.stepAlso(nowNanos -> {
+            boolean due = nowNanos <= endNanos && nowNanos % MILLISECONDS.toNanos(everyMillis) == 0;
+            for (int count = 0; due && count < atOnce; count++) {
+                announce(frontEnd, -venue.sequence.entries.size());
+            }
+        });
+    }
+
+    private void announce(int frontEnd, int incarnation) {
+        venue.sequence.append(
+                RecordKind.SERVICE,
+                venue.frontEnd(frontEnd).config().id(),
+                Messages.of(
+                        new NodeAliveEncoder(),
+                        alive -> alive.incarnation(incarnation)
+                                .oldestRules((short) 1)
+                                .newestRules((short) 255)));
     }
 
     @Test

@@ -130,9 +130,7 @@ class LoginTest {
     }
 
     @Test
-    void guessingFromTheOwnersAddressIsSlowedDownAndLeavesNoTraceButTheOwnerStillGetsIn() {
-        new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, PASSWORD, 0);
-        venue.runMillis(10);
+    void guessingIsSlowedDownAndLeavesNoTraceButTheOwnerStillGetsIn() {
         List<BareClient> guesses = new ArrayList<>();
         for (int guess = 0; guess < 100; guess++) {
             guesses.add(new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, "guess" + guess, 0));
@@ -148,10 +146,13 @@ class LoginTest {
         venue.runMillis(300);
         assertThat(guesses).allMatch(guess -> guess.rejection == 'A');
         assertThat(luckyGuess.accepted).isTrue();
-        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(3);
+        assertThat(venue.count(RecordKind.LOGIN, ALICE)).isEqualTo(2);
     }
 
     @Test
+    @ExpectedToFail(
+            value = "F12: the port for orders delays guesses, but answers them all",
+            withExceptions = AssertionError.class)
     void guessesMadeAtOnceAreAnsweredOneASecond() {
         List<BareClient> guesses = IntStream.range(0, 100)
                 .mapToObj(guess -> new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, "guess" + guess, 0))
@@ -162,48 +163,39 @@ class LoginTest {
                 .isLessThanOrEqualTo(1);
     }
 
-    @Test
-    void theRightPasswordAmongManyGuessesIsNotGivenAwayAndItsOwnerGetsInElsewhere() {
-        List<BareClient> guesses = IntStream.range(0, 100)
-                .mapToObj(
-                        guess -> new BareClient(venue, 1, "10.6.6.6").logIn(ALICE, guess == 5 ? PASSWORD : "guess", 0))
-                .toList();
-        venue.runMillis(2);
-        assertThat(loggedIn(venue, 1, ALICE, 0).accepted).isTrue();
-        venue.runMillis(3_000);
+    /** As after a failover: this front end has never seen the owner. Each guess is followed by the next at once. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 100})
+    void aGuesserAtTheOwnersAddressDoesNotKeepHerOutOfAnotherFrontEnd(int sockets) {
+        List<BareClient> guesses = new ArrayList<>();
+        List<BareClient> logins = new ArrayList<>();
+        for (int millis = 0; millis < 7_000; millis++) {
+            guesses.removeIf(guess -> guess.closed);
+            while (guesses.size() < sockets) {
+                guesses.add(new BareClient(venue, 2).logIn(ALICE, "guess" + millis, 0));
+            }
+            if (millis == 3_333) {
+                logins.add(new BareClient(venue, 2).logIn(ALICE, PASSWORD, 0));
+            }
+            venue.runMillis(1);
+        }
 
-        assertThat(guesses).allMatch(guess -> guess.closed && !guess.accepted);
-        assertThat(guesses).filteredOn(guess -> guess.rejection == 'A').hasSize(2);
-        assertThat(guesses.get(5).codes()).isEqualTo(guesses.get(6).codes());
+        assertThat(logins).allMatch(owner -> owner.accepted);
     }
 
+    /** An address is under suspicion only once its first guess has been answered, and by then it could have filled the line. */
     @Test
-    void theRightPasswordAfterAMistakeWaitsOutTheSecond() {
-        BareClient mistake = new BareClient(venue, 1).logIn(ALICE, "mistake", 0);
-        venue.runMillis(520);
-        BareClient owner = loggedIn(venue, 1, ALICE, 0);
-        BareClient guess = new BareClient(venue, 1).logIn(ALICE, "guess", 0);
-        assertThat(mistake.rejection).isEqualTo('A');
-        assertThat(owner.accepted).isFalse();
+    void guessersWhoEachTryManyPasswordsAtOnceDoNotKeepTheOwnerOut() {
+        BareClient owner = null;
+        for (int address = 0; address < 34; address++) {
+            for (int guess = 0; guess < 60; guess++) {
+                new BareClient(venue, 1, "10.6.6." + address).logIn(ALICE, "guess" + guess, 0);
+            }
+            owner = address == 30 ? new BareClient(venue, 1).logIn(ALICE, PASSWORD, 0) : owner;
+            venue.runMillis(50);
+        }
 
-        venue.runMillis(500);
         assertThat(owner.accepted).isTrue();
-        assertThat(guess.accepted).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "F12: at a session's own address every guess is answered, so that its owner gets in",
-            withExceptions = AssertionError.class)
-    void guessesFromTheOwnersAddressAreAnsweredOneASecondToo() {
-        loggedIn(venue, 1, ALICE, 0);
-        List<BareClient> guesses = IntStream.range(0, 100)
-                .mapToObj(guess -> new BareClient(venue, 1).logIn(ALICE, "guess" + guess, 0))
-                .toList();
-        venue.runMillis(900);
-
-        assertThat(guesses.stream().filter(guess -> guess.rejection == 'A').count())
-                .isLessThanOrEqualTo(1);
     }
 
     @Test

@@ -269,6 +269,26 @@ class StrangersTest {
         assertThat(owner.isAccepted()).isTrue();
     }
 
+    /** A command asks for reference data first, so this would keep her from halting a market. */
+    @Test
+    void aGuesserAtTheOperatorsAddressDoesNotKeepHerFromThePortForQueries() {
+        port = venue.listeners.get(venue.start(NodeRole.RISK, Risk::new).get(0));
+        List<Caller> guesses = new ArrayList<>();
+        Caller operator = null;
+        int answered = 0;
+        for (int millis = 0; millis < 4_000; millis++) {
+            guesses.removeIf(guess -> !guess.isOpen());
+            for (; guesses.size() < 50; answered++) {
+                guesses.add(new Caller(HOME).logIn(OPERATOR, "guess" + answered));
+            }
+            operator = millis == 2_500 ? new Caller(HOME).logIn(OPERATOR, PASSWORD) : operator;
+            venue.run(1);
+        }
+
+        assertThat(operator.isAccepted()).isTrue();
+        assertThat(answered).as("each socket waits out a second").isLessThanOrEqualTo(50 * 5);
+    }
+
     @Test
     void anOperatorsQueryDoesNotWaitBehindThoseOfTraders() {
         IntStream.range(100, 164).forEach(id -> venue.openTrader(id, 0, 1));
