@@ -17,7 +17,10 @@ has less room than `output_reserve_mb`, and say `unarchived_history_dropped`. A 
 
 ## Test
 
-`AbsentSnapshottersTest`, and a case in `RetentionTest`. The room on the disks is simulated; no real disk was filled.
+`AbsentSnapshottersTest`, and a case in `RetentionTest`. The room on the disks is simulated.
+
+A review filled a real file system once, of 290 MB in memory, with twelve nodes on it and both snapshotters killed. The sequencers and relays stopped, and `meridian status` said that the disk was full and named the runbook. Once it had been enlarged, `meridian up` made
+all twelve ready, with no gap in an archive. The clients' records were not checked in that run. `FullDiskTest` shows a node that waits for room and then goes on by itself. `RoleUnavailable` and `DiskNearlyFull` page beforehand, the second only if the last tenth of the disk lasts over two minutes.
 
 ## Cost
 
