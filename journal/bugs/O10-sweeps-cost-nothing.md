@@ -25,7 +25,7 @@ to cut orders short at a few meetings while the backlog is over a second. That l
 
 ## Test
 
-`LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. In the reproduction the quiet trader now waits 0.8 s on busy processors. It still reports the bug, because it counts the rejected sweeps ahead of that trader as if they had executed. A copy that leaves those out finds 51 ahead, and says that the bug is gone.
+`LimitsTest.evenByASessionWithoutARateLimit`, which failed before, and the differential test. In the reproduction the quiet trader now waits 0.8 s on busy processors. It still reports the bug, because it counts the rejected sweeps ahead of that trader as if they had executed. A copy that leaves those out finds 51 ahead, and says that the bug is gone. A review counted them again: 51 executed, 949 got `RateLimit`, and the quiet trader waited 410 ms.
 
 A review found that the first test was less strict than the reproduction. `SweepsTest` now sends the reproduction's 1,000 sweeps at one instant: 51 execute, where the reproduction allows 500. Its cases of twenty sessions, a huge burst, a hundred accounts and closing failed before the account had an allowance.
 
