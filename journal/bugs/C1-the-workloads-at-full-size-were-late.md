@@ -8,7 +8,7 @@ Status: partly fixed.
 
 ## Cause
 
-The likely causes are [O7](O7-waits-had-no-bound.md), [O8](O8-late-requests-waited-for-timely-ones.md) and [O6](O6-behind-once-behind-for-ever.md), and for the failover [O3](O3-clients-gave-up-their-scouts.md) and [O11](O11-a-failover-waited-for-replays.md). Nobody knows why the one run gave no report, and seven later ones all did.
+The likely causes are [O7](O7-waits-had-no-bound.md), [O8](O8-late-requests-waited-for-timely-ones.md) and [O6](O6-behind-once-behind-for-ever.md), and for the failover [O3](O3-clients-gave-up-their-scouts.md) and [O11](O11-a-failover-waited-for-replays.md).
 
 ## Fix
 
@@ -19,8 +19,10 @@ Those of these five. The load keeps to the windows, and counts a refusal as shed
 `BoundedWaitTest` has the same overloads and failovers in simulated time. On a calm host `peak.toml`, `crash.toml`, `flood.toml` and `storm.toml` have each passed once, and on a slower machine `failover.toml`
 and `outage.toml`. There `crash.toml` still had five late outcomes: see [the figures](../../docs/performance.md#on-a-calm-host).
 
-No test shows K26, and nothing shows that it was a hang. That run was stopped from outside. A whole run of `crash.toml` takes 150 to 175 s on a fairly calm host, about half of it outside the phases, so one on a busy host can well
-take over 240 s. That is a guess.
+A later `crash.toml` on the calm host was in time, but failed for [its risk replicas](C2-risk-replicas-fall-behind.md), and shed 6.4 million. Both have been worked on since, and only a shortened run has been repeated.
+
+We take K26 for no bug, though that one run left nothing to prove it by. It was stopped from outside after 240 s. The same commit needs 197 s on a calm and faster host, and is silent for the last 96 of them, while the checker works.
+A host a quarter slower explains it, and no run since has hung.
 
 ## Cost
 
@@ -29,4 +31,5 @@ and other fixes have made each request dearer for it.
 
 ## Still open
 
-On a slow machine that also makes the load, `crash.toml` still has a few outcomes after up to 2.4 s. That needs the whole machine, and no test in simulated time shows it.
+On a slow machine that also makes the load, `crash.toml` has had a few outcomes after up to 2.4 s. In simulated time, an election in the first second of an overload gives up to 2.25 s if it is long, or if the desks are short of
+processor time: `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`.

@@ -19,7 +19,9 @@ it names counterparties for every account below maintenance, for the whole posit
 That brought a bug of its own. The venue admits what the witnesses can apply, so a replica that went on giving a fifth of its thread to looks fell further behind: 4.7 s in `crash.toml`, which had passed before.
 While it is behind, its looks now get a twenty-fifth of the time, and it looks for a proposal's result every 100 ms instead of every 10.
 
-The lag itself has no bound. That needs front ends to count it when they admit orders, and they do not hear from risk replicas. It has not been tried.
+Admission now counts the lag. Risk replicas attest, without a vote, and a gateway replica tells its desks while even the foremost is some 300 ms behind (`RiskLag`). The desks then give turns only to late requests for
+800 ms of each second. Pauses of 300 or 400 ms in each 500 were tried first, and were too weak, since the credits refill the queue between them. A replica that is dead, stopped or starting does not count,
+nor one that is 3 to 6 s behind even so. The slower of two does not count either: it is not needed, and one sick machine must not set the venue's pace.
 
 Four things were tried for 5,000 accounts on either side, with no bids and 3 s of lag. Spares cut the loss from $4,329 to about a dollar, and stayed. Waiting longer before a repeat ($424), guessing the next liquidation
 count ($457) and a second message of spares ($0.72) did not end it. In a fall of 1% a second an account goes from half of its margin to nothing in 2.5 s, so with more lag than that any second try is too late.
@@ -42,12 +44,17 @@ being behind, and so silent, but we did not measure that.
 `KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
 Their looks take no time. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. The workload has not been run with that limit.
 
+`SlowRiskTest.theFasterRiskReplicaKeepsUpWithAnOverload` failed before admission counted the lag, with 2.1 and 2.6 s and rising. It now stays at 0.5 to 1 s. `RiskBehindTest` follows the word from the risk replicas to the desks.
+In a shortened `crash.toml`, from before the limit on looks, the risk replicas were over 2 s behind in all three runs without it, and in neither of two with it ([the figures](../../docs/performance.md#on-a-calm-host)).
+The outsider's `overload` has since run only on processors that were full before any flood. Queries were answered through all four floods, but six took 2 to 3.7 s and 16 were refused, so P19 is not shown to be gone.
+
 ## Cost
 
 A replica that is behind spends up to a twenty-fifth of its core's thread on looks, so it catches up a little more slowly than one that did nothing, and liquidates more slowly than one that is current. With looks of 0.4 ms each, 40,000 accounts and no bids, the fund lost $7,466. Its choice of counterparties is as old as its lag, and its spares are in no order of merit.
+While every risk replica is behind, an order or a cancel can wait 800 ms for its turn, and orders are shed that the witnesses could have carried. A risk replica's key can cause that too. A replica's answer to a ping has one more field.
 Traders below maintenance may get more `Liquidated` notices with a quantity of 0.
 
 ## Still open
 
-Nothing bounds how far the risk replicas fall behind in a falling market at full load. Queries are then refused. Liquidation goes on, but more than 2 s behind, or with no bids while all of them stay behind, a fall of 1% a second can cost the insurance fund money:
+Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused. Liquidation goes on, but more than 2 s behind, or with no bids while all of them stay behind, a fall of 1% a second can cost the insurance fund money:
 `KeepingUpTest.orOlderThanHalfOfThatWithNoBids`, `KeepingUpTest.orWhereThereAreNone` and `KeepingUpTest.orOlderThanTheFallTakesToUseUpAMargin`.

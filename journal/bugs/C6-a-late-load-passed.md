@@ -19,6 +19,8 @@ ends with `NOT SHOWN` and exits 1. Beside an outage the time is known only to a 
 
 `TimeLimitsTest.aWaitOfOverTwoSecondsFromWhenItWasDueIsNoPass` and `theTwoSecondsStartAfreshAfterAnOutage`.
 
+A review checked that this leaves no way to pass. Whatever the checker finds fails the run by itself, a load that is behind skips nothing that was due, and refusals are timed too.
+
 ## Cost
 
 None to the venue. Fewer runs pass on a machine that is short of processors.

@@ -21,4 +21,4 @@ The venue has just carried all that such sessions send. When the total has not g
 
 ## Cost
 
-A part of the venue can be earned by sending orders in the calm for no other reason. It is lost by sending more, and by moving to another front end.
+A part of the venue can be earned by sending orders in the calm for no other reason. It is lost by sending more, and by moving to another front end. It is no help against a crowd that is only at other desks.

@@ -17,10 +17,10 @@ The library refuses an order, before it has an ID, while its session's oldest re
 The window is a time and not a count. Counts that add up to a second of capacity give each of 60,000 sessions five requests, where the busiest needs thousands, and granting them by demand would refuse a burst on an idle venue.
 
 A fixed time was not enough, since 1.25 s of twice the capacity takes 2.5 s. So each desk measures what the venue answers for it (`Capacity`), and says `overloaded` when more than a second of that
-is waiting, also in the middle of an election. At first it said so from the first shed order on, which came too late there, and refused orders where shedding alone kept up.
+is waiting, also in the middle of an election. It also says so from the first shed order on, which alone came too late there.
 Requests that come from a frozen front end were taken for new ones. They now go by their deadlines (`FirstSent`).
 
-Late requests go oldest first, so the backlog of clients that keep no window stood in front of everybody's. A desk now notices a session that sends beyond its window, and gives it only what the
+Late requests go oldest first, so the backlog of clients that keep no window stood in front of everybody's. A desk now notices a session that sends beyond its window, and gives it little more than the
 others leave (`Overdraft`). Cancels are never refused, but a session that has piled them up in an outage is treated in the same way.
 
 ## Test
@@ -28,7 +28,7 @@ others leave (`Overdraft`). Cancels are never refused, but a session that has pi
 `BoundedWaitTest`, whose cases for overload and for outages failed before, and `AwaitOutcomesTest`. At twice capacity, with a rejection as dear as an order, the worst wait is about 1.2 s. The stepped reproductions send regardless of any window, and waits still grow for such a client. With traders that count a refusal as an outcome they say that the bugs are gone: 0.9 s at 1.5 times capacity, and 0.14 s after any outage. After a power cut of 18 s on full processors, the outsider's clients were answered in time if they kept windows, and up to about 4 s after the venue was ready if they did not (P5). The workloads at full size have [a file of their own](C1-the-workloads-at-full-size-were-late.md).
 
 `whenTwiceCapacityBeginsWithAnElection` failed before, with 2.1 to 2.7 s. It now has 1.3 to 1.95 s, so there is little to spare after an election of 0.9 s.
-`nothingIsRefusedWhileSheddingKeepsUp`, `clientsWhoKeepNoWindowDelayOnlyThemselves` and `soDoThoseWithABacklogOfCancels` failed before too.
+`clientsWhoKeepNoWindowDelayOnlyThemselves` and `soDoThoseWithABacklogOfCancels` failed before too.
 In the first reproduction, where nobody keeps a window, the quiet half now waits 1.8 s instead of 6.3, and the busiest 10 s instead of 6.5.
 
 A review found that a client's own stall [filled its window](O17-a-stalled-client-refused-its-own-orders.md), and that `bench` counted refusals in `rate_achieved`, so that a venue which had stopped seemed to keep up. They are now only shed and timed (`StopwatchTest`).
@@ -39,7 +39,21 @@ Orders are refused in a stall of over 1.25 s, and `TraderClient` fails them as `
 
 In an overload the venue executes as many orders with windows as without, to within 2% (`BoundedWaitTest.windowsCostTheVenueNoOrders`). But a client cannot know that a stall is about to end, so some orders are refused that would have been answered in time. In a stall of 1.6 s at a tenth of capacity, 634 were refused and 363 fewer of 13,800 executed.
 
-In a lasting overload a desk keeps only a third of a second waiting, so that a failover on top of it still fits into 2 s. It then has orders refused that it could have shed in time.
+A desk that sheds has orders refused that it could have shed in time. One that has been idle knows only what the venue has lately answered for it. So when traffic grew fivefold with an election of 0.9 s, and still
+needed only a fifth of the venue, 11,700 orders were refused that would all have been in time. To that desk, the same second looks just like the start of an overload on a slower venue.
+
+## What a review found
+
+It tried some forty other rates, seeds and timings in simulated time. Each of the first four has a test in `BoundedWaitTest` that failed before.
+
+- **A desk kept the highest capacity that it had ever measured.** After one client's burst on an idle venue that was three times its share, and the next election at twice capacity gave waits of 2.9 s. The figure now wears off in a few seconds.
+- **Firms that cancelled through an outage were starved** by an overload after it, for 2.4 to 2.8 s. The last line now has an eighth of the late turns, shortest backlog first.
+- **After a power cut nobody was seen to be beyond a window,** since a resent backlog comes all at once, and the others waited 3.5 s. Its deadlines now tell, and they wait 1.8 s.
+- **Saying `overloaded` only by capacity was worse than saying it from the first shed order on.** An election one second into an overload gave 2.1 s. In `crash.toml` fewer orders were refused, but many more were shed.
+  That part is undone, and `nothingIsRefusedWhileSheddingKeepsUp` is now expected to fail.
+- Hundreds of firms that send five times the venue's capacity in cancels, for under 2 s, are within their windows and delay the others by 3.3 s. That is beyond twice capacity, and is not mended.
+
+The first reproduction's scene is now `whenAnOverloadLasts`, with and without windows, and the outages go up to a minute, as in the second.
 
 ## What cannot be mended
 
@@ -47,6 +61,10 @@ A client that keeps no window can number any amount of requests in an outage. Ea
 Folding many rejections into one record would only move that length ([184](../184-shedding-without-folds.md)). The same goes for single cancels of millions of open orders, unless the library refused them.
 That would keep the 2 s by leaving the orders on the book, and the protocol promises that no cancel is rejected for overload.
 
+This holds for the protocol as it is. One response for a whole range of IDs would bound the work for orders, but only for a client that was changed to understand it, and such a client can as well keep a window.
+
 ## Still open
 
-After a long outage, a session that kept no window, or that cancelled very many orders one by one, can itself wait over 2 s. No venue can prevent that, and other sessions are answered first: `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`.
+In a long overload or after a long outage, a session that kept no window, or that cancelled very many orders one by one, can itself wait over 2 s, which no venue can prevent: `BoundedWaitTest.evenThoseOfClientsWhoKeepNoWindow`
+and `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`. The library also refuses some orders that could have had an outcome in time: `BoundedWaitTest.nothingIsRefusedWhileSheddingKeepsUp` and
+`BoundedWaitTest.nothingIsRefusedWhenABurstMeetsAnElectionOnAnIdleVenue`.

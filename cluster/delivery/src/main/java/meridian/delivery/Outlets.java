@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
@@ -32,6 +33,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     private BiPredicate<Link, Integer> mayHear = (link, audience) -> true;
     private LongConsumer firstInCycle = nowNanos -> {};
+    private BooleanSupplier riskIsBehind = () -> false;
     private boolean closed;
 
     /** @param certified the role has had all output up to this number, and none beyond */
@@ -51,6 +53,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** For a role whose audiences each belong to one front end. */
     public void keepAudiencesTo(IntUnaryOperator nodeOfAudience) {
         mayHear = (link, audience) -> link.maySpeakFor(nodeOfAudience.applyAsInt(audience));
+    }
+
+    /** For a role whose front ends admit orders. They are told in the answers to their pings. */
+    public void tellWhetherRiskIsBehind(BooleanSupplier isBehind) {
+        riskIsBehind = isBehind;
     }
 
     public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
@@ -158,6 +165,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     long venueNanos() {
         return venueNanos.getAsLong();
+    }
+
+    boolean riskIsBehind() {
+        return riskIsBehind.getAsBoolean();
     }
 
     void handle(Question question) {

@@ -162,6 +162,11 @@ public final class ReplicaPair {
         return nowNanos - advancedNanos;
     }
 
+    /** As the replica that has got further last said. */
+    public boolean riskIsBehind() {
+        return foremost().saysThatRiskIsBehind();
+    }
+
     /** How long the better link takes there and back, its queues included. It is very long if there is none. */
     public long roundTripNanos(long nowNanos) {
         long best = Long.MAX_VALUE;

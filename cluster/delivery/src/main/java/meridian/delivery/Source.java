@@ -38,6 +38,7 @@ final class Source implements LinkHandler {
     private long pingedNanos;
     private boolean awaitsPong;
     private long roundTripNanos;
+    private boolean riskIsBehind;
 
     Source(ReplicaPair pair, NodeConfig replica, int audience, FirstCopies.Cursor copies, Clock clock) {
         this.pair = pair;
@@ -71,6 +72,7 @@ final class Source implements LinkHandler {
         if (incoming.kind() == Kind.PONG) {
             awaitsPong = false;
             roundTripNanos = heardNanos - pingedNanos;
+            riskIsBehind = incoming.first() != 0;
             return;
         }
         if (incoming.kind() == Kind.OUTPUT) {
@@ -151,6 +153,10 @@ final class Source implements LinkHandler {
 
     long silentNanos(long nowNanos) {
         return nowNanos - heardNanos;
+    }
+
+    boolean saysThatRiskIsBehind() {
+        return isServing() && riskIsBehind;
     }
 
     long through() {

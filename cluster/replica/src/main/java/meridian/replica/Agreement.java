@@ -10,6 +10,7 @@ import meridian.replica.host.RoleLine;
 import meridian.replica.host.Standing;
 import meridian.replica.peer.PeerClient;
 import meridian.stream.StreamTail;
+import org.agrona.collections.IntHashSet;
 
 /** The replica's thread's part in one core's output: attests it, hears the witnesses, and tells the roles what they may have. */
 final class Agreement {
@@ -23,7 +24,11 @@ final class Agreement {
     private final RoleLine[] lines;
     private final Progress progress;
     private final ChainInquiry inquiry;
-    private final Attester attester; // Matching replicas only.
+    private final Attester attester; // Matching and risk replicas only.
+    private final boolean matches;
+    private final IntHashSet riskReplicas = new IntHashSet();
+    private final RiskLag riskLag = new RiskLag();
+    private final StreamTail.AttestationHandler hear = this::onAttestation;
 
     Agreement(Node node, StreamTail relays, PeerClient peers, Follower follower, List<RoleLine> lines) {
         this.node = node;
@@ -34,23 +39,27 @@ final class Agreement {
         standing = follower.standing();
         progress = new Progress(node.clock().nanoTime(), follower);
         inquiry = new ChainInquiry(node, peers, follower);
-        attester = node.config().has(NodeRole.MATCHING) ? new Attester(relays, follower.chains()) : null;
+        matches = node.config().has(NodeRole.MATCHING);
+        attester = matches || node.config().has(NodeRole.RISK) ? new Attester(relays, follower.chains()) : null;
+        node.cluster().nodes(NodeRole.RISK).forEach(risk -> riskReplicas.add(risk.id()));
     }
 
     void poll(long nowNanos, long head, boolean ringHalfFull) {
-        if (attester != null && progress.reachedHead()) {
+        // A risk replica has no vote. It attests only to say how far it has got, and not while it is replaying.
+        if (attester != null && (matches ? progress.reachedHead() : standing.live())) {
             attester.poll(nowNanos, isWitness());
         }
         if (!standing.live()) {
             certifier.adoptNewestWitnesses();
         }
-        relays.pollAttestations(certifier);
+        relays.pollAttestations(hear);
         boolean news = certifier.advance() > standing.certified();
         progress.update(nowNanos, follower, head);
         if (standing.live() && isBehindWitnesses()) {
             inquiry.poll(nowNanos, ringHalfFull, progress.stalledNanos(nowNanos));
         }
         standing.onCertified(certifier.certified(), progress.current(nowNanos) && !follower.isLentOut());
+        standing.setRiskBehind(riskLag.isTooLong(nowNanos, certifier.certified()));
         if (news) {
             for (RoleLine line : lines) {
                 line.onCertified();
@@ -59,8 +68,15 @@ final class Agreement {
         follower.chains().prepareMemory();
     }
 
+    private void onAttestation(int nodeId, long sequence, long chain) {
+        certifier.onAttestation(nodeId, sequence, chain);
+        if (riskReplicas.contains(nodeId)) {
+            riskLag.onProgress(sequence);
+        }
+    }
+
     boolean isWitness() {
-        return attester != null && certifier.isWitness(node.config().id());
+        return matches && certifier.isWitness(node.config().id());
     }
 
     /**

@@ -10,7 +10,7 @@ final class Progress {
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final RecentHead recentHead = new RecentHead();
+    private final RecentHead recentHead = new RecentHead(RECENT_NANOS);
     private boolean everCertified;
     private boolean reachedHead;
     private boolean closeBehind;

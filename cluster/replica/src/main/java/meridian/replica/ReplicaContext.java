@@ -38,5 +38,10 @@ public interface ReplicaContext {
     /** Whether the replica has heard from the witnesses lately and is close behind the head of the sequence. */
     boolean current();
 
+    /** See {@link RiskLag}. */
+    default boolean riskIsBehind() {
+        return false;
+    }
+
     History history();
 }

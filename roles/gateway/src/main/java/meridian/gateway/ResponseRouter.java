@@ -83,6 +83,7 @@ final class ResponseRouter implements Role {
             } else {
                 frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answer);
                 frontEnds.outlets().keepAudiencesTo(DeskAddress::nodeId);
+                frontEnds.outlets().tellWhetherRiskIsBehind(replica::riskIsBehind);
                 frontEnds.keepReplaysTo(this::frontEndOf);
             }
         });

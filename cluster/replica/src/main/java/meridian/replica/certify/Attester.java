@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import meridian.platform.Miniature;
 import meridian.stream.StreamTail;
 
-/** A matching replica's voice: tells every machine its chain value. */
+/** A replica's voice: tells every machine its chain value. */
 public final class Attester {
     /** Every witness attests each multiple of this, so that even under load their words can be compared. */
     private static final int CHECKPOINT = Miniature.size(4096, 16);

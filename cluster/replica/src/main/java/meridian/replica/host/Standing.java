@@ -11,6 +11,7 @@ public final class Standing {
     private volatile long certified;
     private volatile boolean live;
     private volatile boolean current;
+    private volatile boolean riskBehind;
     private volatile RuntimeException failure;
 
     public Standing(long sequence, long timeNanos) {
@@ -34,6 +35,11 @@ public final class Standing {
     /** For the replica's thread. */
     public void setLive(boolean isLive) {
         live = isLive;
+    }
+
+    /** For the replica's thread. */
+    public void setRiskBehind(boolean isBehind) {
+        riskBehind = isBehind;
     }
 
     /** For any thread that finds that this core cannot go on. */
@@ -63,6 +69,10 @@ public final class Standing {
 
     boolean current() {
         return current;
+    }
+
+    boolean riskIsBehind() {
+        return riskBehind;
     }
 
     /** Null while all is well. */

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * How many requests the venue is measured to answer for this desk in a second. No more than that may await an outcome, if each is to
- * have one within 2 s, so beyond it the desk shortens its clients' windows. Below it nobody need be refused, even while orders are shed.
+ * have one within 2 s, so beyond it the desk shortens its clients' windows. In an election nothing else shows that.
  */
 final class Capacity {
     private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -15,9 +15,6 @@ final class Capacity {
 
     /** A desk that has never been busy knows nothing, and a burst must not find it full. */
     private static final int LEAST = 2 * Credits.USUAL;
-
-    /** An overload may last, and must leave most of the 2 s for a failover that comes on top of it. */
-    private static final double SHARE_IN_OVERLOAD = 1 / 3.0;
 
     private double perSecond;
     private long startedNanos;
@@ -47,15 +44,17 @@ final class Capacity {
         double shown = (wasFull ? 1 : HEADROOM) * outcomes * SECOND_NANOS / intervalNanos;
         if (shown > perSecond) {
             perSecond += (shown - perSecond) / 2;
-        } else if (wasFull && !stalled) {
-            perSecond += (shown - perSecond) / 4;
+        } else if (!stalled) {
+            // What a desk could do while the others were idle says little about its share, so even a quiet spell wears
+            // the figure down.
+            perSecond += (shown - perSecond) / (wasFull ? 4 : 16);
         }
         startedNanos = nowNanos;
         outcomes = 0;
         stalled = false;
     }
 
-    boolean isExceededBy(int unanswered, boolean shedding) {
-        return unanswered > Math.max(LEAST, perSecond * (shedding ? SHARE_IN_OVERLOAD : 1));
+    boolean isExceededBy(int unanswered) {
+        return unanswered > Math.max(LEAST, perSecond);
     }
 }

@@ -18,6 +18,7 @@ final class DeskStatus {
     private volatile int inFlight;
     private volatile int held;
     private volatile int credits;
+    private volatile boolean riskIsBehind;
     private volatile long freePlaces;
     private volatile long shed;
     private volatile long requests;
@@ -34,6 +35,10 @@ final class DeskStatus {
                 "credits",
                 "How many requests may be in flight, besides late ones and those of quiet sessions",
                 sum(desks, desk -> desk.credits));
+        admin.gauge(
+                "risk_behind",
+                "1 while fewer orders are admitted, so that the risk replicas can catch up",
+                () -> desks.stream().anyMatch(desk -> desk.riskIsBehind) ? 1 : 0);
         admin.counter(
                 "orders_shed",
                 "Orders that waited too long for a turn, and were rejected",
@@ -75,6 +80,7 @@ final class DeskStatus {
     /** @param whyNotReady null if it is */
     void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
         credits = intake.turns().credits(Turns.Lane.ORDINARY).limit();
+        riskIsBehind = intake.turns().makesWayForRisk();
         shed = intake.shedOrders();
         sessions = sessionCount;
         connections = connectionCount;

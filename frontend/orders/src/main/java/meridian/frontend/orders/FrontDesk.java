@@ -133,6 +133,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private void step(long nowNanos) {
         intake.setVenueNanos(replicas.venueNanos(), replicas.stalledNanos(nowNanos));
         intake.turns().setSessions(sessions.size());
+        intake.turns().makeWayForRisk(replicas.riskIsBehind(), intake.venueNanos());
         health.review(nowNanos);
         if (!health.works()) {
             intake.onStall();

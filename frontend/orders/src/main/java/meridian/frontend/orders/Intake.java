@@ -110,9 +110,9 @@ final class Intake {
         capacity.onStall();
     }
 
-    /** Whether more requests await an outcome here than can be answered in good time. */
+    /** Whether orders are being shed, which takes time from those that execute, or more await an outcome than can be answered in good time. */
     boolean isOverfull() {
-        return capacity.isExceededBy(pages.requests() + inFlight, patience.hasLongBeenShedding(nowNanos));
+        return patience.isShedding(nowNanos) || capacity.isExceededBy(pages.requests() + inFlight);
     }
 
     Backlog newBacklog() {

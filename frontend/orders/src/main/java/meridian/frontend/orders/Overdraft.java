@@ -17,10 +17,26 @@ final class Overdraft {
 
     private static final long CAUGHT_UP_NANOS = MILLISECONDS.toNanos(100);
 
-    private int room = FURTHER_REQUESTS;
+    private static final long NONE = Long.MAX_VALUE;
 
-    /** @param behindNanos for how long the session's oldest request has been waiting */
-    void onRequest(boolean isOrder, long behindNanos) {
+    private int room = FURTHER_REQUESTS;
+    private long firstPassedDeadline = NONE;
+    private long resentSpanNanos;
+
+    void onEmptyBacklog() {
+        firstPassedDeadline = NONE;
+        resentSpanNanos = 0;
+    }
+
+    /** A backlog that is resent after a move comes all at once, and only its deadlines show for how long it was gathering. */
+    void onExpiredOrder(long deadline) {
+        firstPassedDeadline = Math.min(firstPassedDeadline, deadline);
+        resentSpanNanos = deadline - firstPassedDeadline;
+    }
+
+    /** @param waitedNanos for how long the session's oldest request has been waiting here */
+    void onRequest(boolean isOrder, long waitedNanos) {
+        long behindNanos = Math.max(waitedNanos, resentSpanNanos);
         if (behindNanos < CAUGHT_UP_NANOS) {
             room = FURTHER_REQUESTS;
         } else if (behindNanos > (isOrder ? FOR_ORDERS_NANOS : FOR_CANCELS_NANOS)) {

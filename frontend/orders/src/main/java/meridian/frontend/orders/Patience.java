@@ -22,7 +22,6 @@ final class Patience {
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(500);
 
     private long overNanos;
-    private long sheddingSinceNanos;
     private long stalledNanos;
 
     Patience(long nowNanos) {
@@ -34,12 +33,7 @@ final class Patience {
         stalledNanos = nowNanos;
     }
 
-    /** The first orders to be shed have waited long, so only now does the backlog show whether shedding keeps up. */
-    boolean hasLongBeenShedding(long nowNanos) {
-        return isShedding(nowNanos) && nowNanos - sheddingSinceNanos > USUAL_NANOS;
-    }
-
-    private boolean isShedding(long nowNanos) {
+    boolean isShedding(long nowNanos) {
         return nowNanos - overNanos < OVERLOAD_ENDS_NANOS;
     }
 
@@ -47,7 +41,6 @@ final class Patience {
         boolean hurried = !quietSession && isShedding(nowNanos);
         long fullNanos = quietSession || nowNanos - stalledNanos < RECOVERY_NANOS ? AFTER_STALL_NANOS : USUAL_NANOS;
         boolean over = waitedNanos >= (hurried ? IN_OVERLOAD_NANOS : fullNanos);
-        sheddingSinceNanos = isShedding(nowNanos) ? sheddingSinceNanos : nowNanos;
         overNanos = over ? nowNanos : overNanos;
         return over;
     }

@@ -115,15 +115,24 @@ final class RequestFlow {
         } else {
             backlog = backlog == null ? intake.newBacklog() : backlog;
             long readNanos = intake.clockNanos();
-            overdraft.onRequest(
-                    Envelope.isSheddable(request, offset, length),
-                    waiting == 0 ? 0 : readNanos - backlog.oldestReadNanos());
+            countAgainstWindow(request, offset, length, readNanos);
             long firstSentNanos = firstSent.of(request, offset, length, readNanos, intake.venueNanos());
             backlog.add(readNanos, firstSentNanos, request, offset, length);
             waiting++;
             mark = intake.turns().count(mark);
         }
         review();
+    }
+
+    private void countAgainstWindow(DirectBuffer request, int offset, int length, long readNanos) {
+        if (waiting == 0) {
+            overdraft.onEmptyBacklog();
+        }
+        boolean isOrder = Envelope.isSheddable(request, offset, length);
+        if (isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos()) {
+            overdraft.onExpiredOrder(Envelope.deadline(request, offset, length));
+        }
+        overdraft.onRequest(isOrder, waiting == 0 ? 0 : readNanos - backlog.oldestReadNanos());
     }
 
     boolean isBeyondWindow() {

@@ -34,6 +34,11 @@ final class Turns {
     /** One that stops flooding is soon quiet again. */
     private static final int LONGEST_MEMORY = 16;
 
+    /** It is shorter than a quiet session's patience, and leaves some time in every second for trading, however slow the risk replicas are. */
+    private static final long PAUSE_NANOS = MILLISECONDS.toNanos(800);
+
+    private static final long PAUSE_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
+
     private final Credits ordinary;
     private final Credits forQuiet;
     private final Credits forLate;
@@ -47,6 +52,8 @@ final class Turns {
 
     private int sessions = 1;
     private long emptyNanos;
+    private boolean riskIsBehind;
+    private boolean paused;
 
     Turns(long nowNanos) {
         ordinary = new Credits(Credits.USUAL / 8, 1, nowNanos);
@@ -67,8 +74,21 @@ final class Turns {
         sessions = Math.max(1, count);
     }
 
+    /**
+     * While the risk replicas are behind, only late requests have turns for part of the time. All desks pause together, by venue time, or
+     * the others' credits would grow to fill the gap.
+     */
+    void makeWayForRisk(boolean isBehind, long venueNanos) {
+        riskIsBehind = isBehind;
+        paused = isBehind && Math.floorMod(venueNanos, PAUSE_INTERVAL_NANOS) < PAUSE_NANOS;
+    }
+
+    boolean makesWayForRisk() {
+        return riskIsBehind;
+    }
+
     boolean mayGoAtOnce() {
-        return ordinary.areLeft() && waiting() == 0;
+        return !paused && ordinary.areLeft() && waiting() == 0;
     }
 
     /** Counts a request that has to wait. Returns its session's new mark, given the last. */
@@ -97,14 +117,14 @@ final class Turns {
         while (!late.isEmpty() && forLate.areLeft()) {
             late.giveTurn();
         }
-        while (!quiet.isEmpty() && forQuiet.areLeft()) {
+        while (!paused && !quiet.isEmpty() && forQuiet.areLeft()) {
             if (quiet.element().isStillQuiet(quietMark)) {
                 quiet.remove().takeTurn();
             } else {
                 busy.add(quiet.remove()); // At the start of a crowd everybody looks quiet.
             }
         }
-        while (!busy.isEmpty() && ordinary.areLeft()) {
+        while (!paused && !busy.isEmpty() && ordinary.areLeft()) {
             busy.remove().takeTurn();
         }
         if (waiting() == 0) {

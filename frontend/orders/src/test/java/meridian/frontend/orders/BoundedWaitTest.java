@@ -34,6 +34,28 @@ class BoundedWaitTest {
         assertThat(crowd.refusals()).isPositive();
     }
 
+    @Test
+    void whenAnOverloadLasts() {
+        expectOutcomesInTimeAtOneAndAHalfTimesCapacity(true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "O7: only a client's window bounds its backlog", withExceptions = AssertionError.class)
+    void evenThoseOfClientsWhoKeepNoWindow() {
+        expectOutcomesInTimeAtOneAndAHalfTimesCapacity(false);
+    }
+
+    private void expectOutcomesInTimeAtOneAndAHalfTimesCapacity(boolean keepsWindows) {
+        Crowd crowd = new Crowd(venue, 1_500);
+        crowd.keepsWindows = keepsWindows;
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(4, 1_000);
+        for (int second = 0; second < 12; second++) {
+            crowd.trade(30, 1_000);
+            assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"election", "killed", "frozen"})
     void throughAFailoverAtTwiceCapacity(String fault) {
@@ -68,8 +90,74 @@ class BoundedWaitTest {
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
+    /** One client's burst had the whole venue to itself, so its desk once measured three times its share. */
+    @Test
+    void evenAtADeskThatHasKnownBetterTimes() {
+        Crowd crowd = new Crowd(venue, 1_500);
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.sequence.recordsPerMilli = 20;
+        for (int order = 1; order <= 30_000; order++) {
+            alice.send(Messages.immediateOrder(0));
+            venue.runMillis(order % 20 == 0 ? 1 : 0);
+        }
+        venue.runMillis(3_000);
+        crowd.trade(10, 1_000);
+        elect(crowd, 40, 900);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
+    void whenALongElectionComesASecondIntoAnOverload() {
+        Crowd crowd = new Crowd(venue, 1_500);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(18, 1_000);
+        crowd.trade(40, 1_000);
+        elect(crowd, 40, 900);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** As on a machine that also makes the load. */
+    @Test
+    @ExpectedToFail(
+            value = "C1: slow desks, an overload that has just begun and an election leave nothing of the 2 s",
+            withExceptions = AssertionError.class)
+    void evenIfTheDesksAreShortOfProcessorTime() {
+        Crowd crowd = new Crowd(venue, 1_500);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(18, 1_000);
+        venue.frontEnds().forEach(frontEnd -> frontEnd.cycleMillis = 150);
+        crowd.trade(40, 500);
+        elect(crowd, 40, 500);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** Traffic grows to a fifth of what the venue can carry. */
+    @Test
+    @ExpectedToFail(
+            value = "O7: a desk knows only what the venue has lately answered",
+            withExceptions = AssertionError.class)
+    void nothingIsRefusedWhenABurstMeetsAnElectionOnAnIdleVenue() {
+        Crowd crowd = new Crowd(venue, 600);
+        venue.sequence.recordsPerMilli = 100;
+        crowd.trade(4, 1_000);
+        elect(crowd, 20, 900);
+
+        assertThat(crowd.refusals()).isZero();
+    }
+
+    private void elect(Crowd crowd, int requestsPerMilli, int millis) {
+        venue.quorum = false;
+        crowd.trade(requestsPerMilli, millis);
+        venue.quorum = true;
+        crowd.trade(requestsPerMilli, 3_500);
+    }
+
     /** Outcomes take longer than the short window, but far less than 2 s. */
     @Test
+    @ExpectedToFail(value = "O7: windows are short from the first shed order on", withExceptions = AssertionError.class)
     void nothingIsRefusedWhileSheddingKeepsUp() {
         Crowd crowd = new Crowd(venue, 1_500);
         setSpeed(30);
@@ -139,7 +227,7 @@ class BoundedWaitTest {
 
     /** The venue is nine tenths full, and a rejection saves it nothing. */
     @ParameterizedTest
-    @ValueSource(ints = {4_000, 30_000})
+    @ValueSource(ints = {4_000, 30_000, 60_000})
     void theBacklogOfAnOutageOfAnyLengthIsAnsweredInTime(int outageMillis) {
         expectBacklogAnsweredInTime(outageMillis, true);
     }
@@ -152,7 +240,7 @@ class BoundedWaitTest {
 
     /** Every other session keeps none. What those have sent takes many seconds. */
     @ParameterizedTest
-    @CsvSource({"outage, 15000, 18", "overload, 6000, 40"})
+    @CsvSource({"outage, 15000, 18", "power cut, 15000, 18", "overload, 6000, 40"})
     void clientsWhoKeepNoWindowDelayOnlyThemselves(String trouble, int millis, int requestsPerMilli) {
         Crowd crowd = new Crowd(venue, 600);
         crowd.ignoresWindow = rank -> rank % 2 == 1;
@@ -162,8 +250,11 @@ class BoundedWaitTest {
                 .toList();
         venue.sequence.recordsPerMilli = 20;
         crowd.trade(18, 500);
-        venue.quorum = !trouble.equals("outage");
+        venue.quorum = trouble.equals("overload");
         crowd.trade(requestsPerMilli, millis);
+        if (trouble.equals("power cut")) {
+            IntStream.rangeClosed(1, 3).forEach(venue::restart);
+        }
         if (!venue.quorum) {
             others.forEach(LibraryClient::startWaitsAfresh);
         }
@@ -196,6 +287,29 @@ class BoundedWaitTest {
         crowd.trade(12, 3_000);
 
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** They have broken no rule, and the overload that follows the outage leaves no turns over. */
+    @Test
+    void butFirmsThatCancelThroughAnOutageAreNotStarved() {
+        Crowd crowd = new Crowd(venue, 600);
+        List<LibraryClient> firms = IntStream.range(FIRST_OF_CROWD, FIRST_OF_CROWD + 30)
+                .mapToObj(id -> LibraryClient.connecting(venue, id))
+                .toList();
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(12, 1_000);
+        venue.quorum = false;
+        for (int order = 1; order <= 100; order++) {
+            for (LibraryClient firm : firms) {
+                firm.send(Messages.cancel(0, order));
+            }
+            crowd.trade(30, 40);
+        }
+        firms.forEach(LibraryClient::startWaitsAfresh);
+        venue.quorum = true;
+        crowd.trade(30, 3_000);
+
+        assertThat(LibraryClient.worstWaitMillis(firms)).isLessThan(2_000);
     }
 
     private void expectBacklogAnsweredInTime(int outageMillis, boolean keepsWindows) {

@@ -21,6 +21,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.sbe.RejectReason;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
+import meridian.replica.RiskLag;
 import meridian.replica.Role;
 import meridian.simulator.Host;
 import meridian.stream.ingress.Ingress;
@@ -39,6 +40,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
             EnumSet.of(RejectReason.Overloaded, RejectReason.DeadlinePassed, RejectReason.UnknownOrder);
 
     final Host host;
+    final RiskLag riskLag = new RiskLag();
     boolean cutFromStream;
     long lagNanos;
     /** How many it can apply, if all are orders that it accepts. */
@@ -61,6 +63,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     private final List<Runnable> questions = new ArrayList<>();
     private Role role;
     private long budget;
+    private boolean riskIsBehind;
 
     SteppedReplica(SteppedVenue venue, NodeConfig config, int incarnation) {
         super(venue, config, incarnation);
@@ -91,6 +94,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     void cycle(long nowNanos) {
         network.poll(0);
         follow();
+        riskIsBehind = riskLag.isTooLong(nowNanos, core.sequence());
         busyCycles += budget <= 0 ? 1 : 0;
         if (!replaysWait) {
             waitingReplays.forEach(Runnable::run);
@@ -202,6 +206,11 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     @Override
     public boolean current() {
         return !cutFromStream && lagNanos < CURRENT_WITHIN_NANOS;
+    }
+
+    @Override
+    public boolean riskIsBehind() {
+        return riskIsBehind;
     }
 
     @Override

@@ -1,0 +1,111 @@
+package meridian.frontend.orders;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No outcome waits for a risk replica, and yet the desks admit no more than one can follow. The other replicas carry 20 orders a millisecond. */
+class SlowRiskTest {
+    private static final int REPORT_MILLIS = 50;
+
+    private final SteppedVenue venue = new SteppedVenue();
+    private final Crowd crowd = new Crowd(venue, 600);
+    private final List<RiskReplica> risk = new ArrayList<>();
+
+    SlowRiskTest() {
+        venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, 40", "15, 19"})
+    void theFasterRiskReplicaKeepsUpWithAnOverload(int ordersPerMilli, int offeredPerMilli) {
+        RiskReplica slow = startRisk(ordersPerMilli);
+        crowd.trade(offeredPerMilli, 10_000);
+
+        assertThat(slow.worstLagMillis).isLessThan(1_200);
+        assertThat(slow.replica.busyCycles).as("no more is shed than it needs").isGreaterThan(9_000);
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: only the faster risk replica sets the pace", withExceptions = AssertionError.class)
+    void soDoesTheSlower() {
+        startRisk(20);
+        RiskReplica slower = startRisk(10);
+        crowd.trade(25, 5_000);
+
+        assertThat(slower.worstLagMillis).isLessThan(2_000);
+    }
+
+    /** One is dead, or its core has stopped and it repeats itself, or it is slow beside one that is not. */
+    @ParameterizedTest
+    @ValueSource(strings = {"dead", "stopped", "slower"})
+    void noOrderWaitsForOneThatCannotBeHelpedOrIsNotNeeded(String trouble) {
+        RiskReplica troubled = startRisk(20);
+        crowd.trade(15, 500);
+        switch (trouble) {
+            case "dead" -> troubled.replica.frozen = true;
+            case "stopped" -> troubled.replica.cutFromStream = true;
+            default -> {
+                troubled.replica.recordsPerCycle = 5;
+                startRisk(200);
+            }
+        }
+        crowd.trade(15, 2_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(50);
+    }
+
+    @Test
+    void theOnlyOneCannotStopTradingHoweverSlowItIs() {
+        startRisk(1);
+        crowd.trade(8, 8_000);
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+
+        crowd.traders.forEach(trader -> trader.longestWaitMillis = 0);
+        crowd.trade(8, 2_000);
+        assertThat(crowd.worstWaitMillis()).as("once it has been given up").isLessThan(50);
+    }
+
+    private RiskReplica startRisk(int ordersPerMilli) {
+        risk.add(new RiskReplica(90 + risk.size(), ordersPerMilli));
+        return risk.get(risk.size() - 1);
+    }
+
+    private final class RiskReplica {
+        private final SteppedReplica replica;
+        private long worstLagMillis;
+
+        RiskReplica(int id, int ordersPerMilli) {
+            NodeConfig config = new NodeConfig(
+                    id, "risk-" + id, Set.of(NodeRole.GATEWAY), "10.0.3." + id, 100 * id, Path.of("unused"));
+            replica = new SteppedReplica(venue, config, id);
+            replica.closeRole();
+            replica.recordsPerCycle = ordersPerMilli;
+            venue.stepAlso(this::step);
+        }
+
+        private void step(long nowNanos) {
+            replica.step(nowNanos);
+            long applied = replica.core().sequence();
+            if (applied < venue.sequence.entries.size()) {
+                long sequencedNanos = venue.sequence.entries.get((int) applied).timeNanos();
+                worstLagMillis = Math.max(worstLagMillis, NANOSECONDS.toMillis(venue.epochNanos() - sequencedNanos));
+            }
+            if (!replica.frozen && NANOSECONDS.toMillis(nowNanos) % REPORT_MILLIS == 0) {
+                venue.replicas().forEach(gateway -> gateway.riskLag.onProgress(applied));
+            }
+        }
+    }
+}
