@@ -17,7 +17,7 @@ Each node has its own 8,192 places, and only its own new submitters take them. A
 ## Test
 
 `NumberingTest.aSleepingNodesBatchIsNumberedOnceHoweverManySubmittersOtherNodesStart`, which failed before. The reproduction said that the bug was gone, but it uses one node ID for all its 4,200 submitters, so it showed only the larger table. Since D21 it cannot set its scene, because it sends 200 submitters over each link.
-A review found that the test above is not its case, and added `aBatchThatIsResentAfterThousandsOfItsOwnNodesSubmittersIsNumberedOnce`, which is, with 8,191 others in place of 4,200.
+A review found that the test above is not its case, and added `aBatchThatIsResentAfterThousandsOfItsOwnNodesSubmittersIsNumberedOnce`, which is, with 8,191 others in place of 4,200. On real processes, with a link for each of the 4,200, the message was numbered once.
 
 ## Cost
 

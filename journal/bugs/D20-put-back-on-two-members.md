@@ -16,7 +16,7 @@ Of the members with the best log, only that with the lowest ID takes the command
 
 ## Test
 
-`RelayAheadTest.onlyOneMemberPutsRecordsBackWhenAllAreToldToAtOnce`, which failed before. Asking one member twice has no test. There is no reproduction.
+`RelayAheadTest.onlyOneMemberPutsRecordsBackWhenAllAreToldToAtOnce`, which failed before. Asking one member twice has no test; a review did so four times, and one answer came each time. That review found D24. There is no reproduction.
 
 ## Cost
 

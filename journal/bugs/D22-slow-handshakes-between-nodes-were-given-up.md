@@ -22,6 +22,9 @@ A front end that neither replica serves still tries another for its second link 
 `SlowHandshakeTest`, for sequencers, submitters and relays, the replica's test of the same name, and `ReplicaPairTest.aReplicaIsReplacedAlsoWhenEveryHandshakeIsSlow`, which all failed before. `HandshakeTest` shows that a real link reports its handshake.
 The first 20 rounds of that seed were run again with all of the fix but the replica's part, and held. The late round took 18 s in all, against 45. The other work on the processors was not the same, so that proves little.
 
+A review asked whether a paused peer, whose kernel still accepts connections, can now hold anybody up. `ReplicaPairTest.aHandshakeWithAPausedReplicaIsNotAwaitedOnceNobodyServes` shows that it cannot hold up a front end.
+In the outsider with TLS, the worst wait was 0.7 s with the leader paused, and under 0.2 s with a replica or relays paused. That run was late before any fault, for one session, while a client's own part of a handshake took 5.6 s on full processors.
+
 ## Cost
 
-With TLS only. A partition that begins within a handshake can delay that link by 1.6 s after it ends. A front end that dials a paused replica for its second link now waits 4 s before it tries another, while the first serves it. A replica that asks a paused one for its snapshots waits 4 s, not 0.7.
+With TLS only. A partition that begins within a handshake can delay that link by 1.6 s after it ends. A front end that dials a paused replica for its second link now waits 4 s before it tries another, while the first serves it. A replica that asks a paused one for its snapshots waits 4 s, not 0.7, and it asks before it loads one. So a restart or a rebuild beside a paused snapshotter takes that much longer, and so does an outage that waits for it.

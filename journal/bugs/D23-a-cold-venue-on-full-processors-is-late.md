@@ -29,7 +29,7 @@ None here. Neither fix has been found at fault, and the backlog is O7's to bound
 
 ## Test
 
-`BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow` shows such a backlog in simulated time, and is expected to fail. These runs were made before the last fixes of O7. The slow handover has no test of its own.
+`BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow` shows such a backlog in simulated time, and is expected to fail. These runs were made before the last fixes of O7. The slow handover has no test of its own. A review found no way to one that fails every time: the simulation has no Ratis, and real sequencers are slow in this way only while they are starved.
 
 ## Cost
 

@@ -16,7 +16,8 @@ Each member left the quick election to a fitter one that it heard, so it fell to
 
 ## Test
 
-`FranchiseTest.aYesToOneThatCannotWinIsNotTakenForASignOfTheLeader`, which fails if Ratis answers. The outsider's act then held four times in a row at 2,000 requests a second, with a worst wait of 0.9 s. It does not always make the fourth member the fittest.
+`FranchiseTest.aYesToOneThatCannotWinIsNotTakenForASignOfTheLeader`, which fails if `Franchise` asks Ratis. A review found that it still passed when the server bypassed `Franchise`, and added `theServerLeavesNoPreVoteToRatis`, which does not.
+Safety does not rest on a pre-vote: in Ratis 3.2.2 one changes only a timer, the binding vote is as it was, and the Spin models have none, so their members stand unasked. The outsider's act then held four times in a row at 2,000 requests a second, with a worst wait of 0.9 s. It does not always make the fourth member the fittest.
 
 ## Cost
 
