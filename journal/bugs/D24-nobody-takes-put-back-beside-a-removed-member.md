@@ -17,7 +17,7 @@ None was tried, for lack of time. A member could start from the removed one's ch
 
 ## Test
 
-There is none yet. The scene is `RelayAheadTest`'s with four members: remove the leader while trading, wipe the other three, start all four and ask each. If the leaver was dismissed before it was sent its removal, it takes the command.
+`RelayAheadTest.recordsArePutBackAlthoughOnlyARemovedMemberHasKeptItsDisk` is expected to fail. It has four members: remove the leader while trading, wipe the other three, start all four and ask each. If the leaver was dismissed before it was sent its removal, it takes the command, so the test then sets the scene anew.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 
 ## Still open
 
-If every member loses its disk and a removed sequencer that is still in the cluster file keeps its own, no sequencer takes `put-back` until that one is started with an empty directory, and then only if a relay holds all of history. No test shows it yet.
+If every member loses its disk and a removed sequencer that is still in the cluster file keeps its own, no sequencer takes `put-back` until that one is started with an empty directory, and then only if a relay holds all of history: `RelayAheadTest.recordsArePutBackAlthoughOnlyARemovedMemberHasKeptItsDisk`.

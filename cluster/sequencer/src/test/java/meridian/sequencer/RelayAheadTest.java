@@ -3,6 +3,7 @@ package meridian.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every sequencer that held some acknowledged requests has lost them, and a relay has not. */
 @Timeout(180)
@@ -114,6 +116,54 @@ class RelayAheadTest {
                     .containsExactly(relay.admin().sequence());
             overrideAll(cluster);
             goOn(cluster, relay);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "D24: the best log is that of a removed sequencer, which may not put records back",
+            withExceptions = AssertionError.class)
+    void recordsArePutBackAlthoughOnlyARemovedMemberHasKeptItsDisk() throws Exception {
+        for (int scene = 0; scene < 5; scene++) {
+            if (putBackBesideARemovedMember(directory.resolve("scene-" + scene))) {
+                return;
+            }
+        }
+        throw new IllegalStateException("no leaver was sent its removal");
+    }
+
+    /** False if the leaver was dismissed before it was sent its removal. It then thinks itself a member, which is another scene. */
+    private boolean putBackBesideARemovedMember(Path home) throws Exception {
+        try (Cluster cluster = Cluster.of(Files.createDirectories(home), 4);
+                LiveNode relay = startRelay(cluster)) {
+            List<String> all = cluster.names();
+            String removed = cluster.leader();
+            List<String> staying = cluster.followers();
+            cluster.traders().forEach(Trader::keepSendingFew);
+            cluster.changeMembers(staying);
+            cluster.traders().forEach(Trader::stopSending);
+            cluster.crash(removed);
+            tradeAndCrashAll(cluster, relay);
+            for (String member : staying) {
+                cluster.wipe(member);
+            }
+            for (String name : all) {
+                cluster.start(name);
+            }
+            for (String name : all) {
+                cluster.await(
+                        "it to hear the relay", () -> cluster.whyNotReady(name).contains("lacks"));
+            }
+            if (cluster.gauge(removed, "voters") != 3) {
+                return false;
+            }
+
+            assertThat(all.stream()
+                            .map(name -> cluster.ask(name, "/admin/put-back", Map.of("reason", "disks lost")))
+                            .flatMap(RelayAheadTest::putBackUpTo))
+                    .as("what the one that takes the command puts back")
+                    .contains(relay.admin().sequence());
+            return true;
         }
     }
 
