@@ -181,6 +181,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [191](191-the-evidence-for-the-first-design.md) The evidence for the first design: its runs, its review and its changed tests
 - [192](192-the-promises-checked-from-outside.md) The promises, checked from outside while the bugs were fixed
 - [193](193-following-the-runbooks.md) Following the runbooks
+- [195](195-two-hundred-rounds-of-faults.md) Two hundred rounds of random faults on real processes
 
 ## Relays, retention and diagnosis
 
@@ -214,24 +215,27 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 
 ### Open
 
-- [C2](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidate nothing
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
+- [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
+- [D24](bugs/D24-nobody-takes-put-back-beside-a-removed-member.md) When the best log is that of a removed sequencer, nobody takes `put-back`
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
-- [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session is shed first, however steady it is
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
+- [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
+- [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
+- [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 
 ### Partly fixed
 
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
+- [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
-- [K5](bugs/K5-undelivered-output-was-dropped-by-size.md) Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
-- [K10](bugs/K10-a-front-ends-twin-cancelled-orders.md) A front end that ran twice raised no event, and its twin's start cancelled its sessions' orders
 - [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
+- [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K33](bugs/K33-audience-faults-failed.md) `audience-faults.toml` failed, with the subscribers of a lost front end 3.3 to 12.7 s behind
@@ -240,13 +244,14 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
-- [M1](bugs/M1-an-old-price-counted-as-fresh.md) A price from before an outage counted as fresh after it
+- [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
 - [O10](bugs/O10-sweeps-cost-nothing.md) One client could put seconds of matching in front of everybody
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
+- [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
-- [S5, K14](bugs/S5-a-front-ends-key-ruled-the-venue.md) any node's key was good for every port and every ID, and could not be revoked
 - [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
+- [S23](bugs/S23-a-copy-of-a-key-acted-for-the-originals-sessions.md) a copy of a running front end's key could act as any session that had logged in there, the operator's too
 
 ### Fixed
 
@@ -265,6 +270,9 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [D17, K7](bugs/D17-a-forgotten-submitter.md) A node that slept while others started 4,096 submitters could have a message numbered twice
 - [D18](bugs/D18-new-cluster-on-a-wiped-member.md) A wiped member that was started with `--new-cluster` counted as intact
 - [D19](bugs/D19-ready-before-it-had-caught-up.md) A sequencer that had been away said that it was ready while its stream still lacked what it had missed
+- [D20](bugs/D20-put-back-on-two-members.md) `put-back` on several members at once made different checkpoints that passed for the same history
+- [D21](bugs/D21-a-new-submitter-in-every-batch.md) One link could send each batch under a new submitter's name, and have every sequencer search its whole table for each
+- [D22](bugs/D22-slow-handshakes-between-nodes-were-given-up.md) Nodes gave up TLS handshakes with each other that were only slow, and so made them slower
 - [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
 - [F2](bugs/F2-fix-numbers-passed-2-to-the-31.md) A firm's FIX numbers passed 2^31, and a stock engine got no report ever again
 - [F4](bugs/F4-refused-logons-skipped-reports.md) Each refused Logon made QuickFIX for C++ skip one report
@@ -277,12 +285,14 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [F13, K18](bugs/F13-hang-ups-queued-snapshots.md) One account delayed everybody's subscriptions by asking for snapshots
 - [F14](bugs/F14-a-move-waited-for-history.md) Subscribers to many books were 18 s behind after a move
 - [F15](bugs/F15-strangers-could-take-every-file.md) Strangers at the port for market data could hold more sockets than the process has files
+- [F16](bugs/F16-a-clearing-key-used-up-fix-numbers.md) A stolen clearing front end's key could use up any firm's FIX numbers
 - [K3](bugs/K3-nothing-looked-for-damage.md) Nothing looked for damage in stored history, and a damaged chunk was never mended
+- [K5](bugs/K5-undelivered-output-was-dropped-by-size.md) Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
 - [K6](bugs/K6-compact-headers-zeroed-passwords.md) With compact object headers, the benchmark sequenced wrong credentials, and the cause had only been guessed
 - [K8](bugs/K8-references-were-forgotten.md) A transfer's reference was forgotten after ten million others, and then moved money again
+- [K10](bugs/K10-a-front-ends-twin-cancelled-orders.md) A front end that ran twice raised no event, and its twin's start cancelled its sessions' orders
 - [K15](bugs/K15-admin-ports-told-strangers-too-much.md) admin ports showed the timeline and the venue's figures to anybody
 - [K16](bugs/K16-scratch-nodes-had-no-keys.md) the scratch nodes of a warm-up listened without TLS, even in a cluster with keys
-- [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
 - [K25](bugs/K25-restarting-for-ever.md) A node restarted for ever on a nearly full disk, or with a wrong JVM option
 - [K35](bugs/K35-a-client-that-was-not-heard-stayed.md) A client that heard its front end, but was not heard, stayed for 15 s
 - [K36](bugs/K36-a-long-level-had-no-snapshot.md) A snapshot of orders was refused for a book with nearly 600,000 orders at one price
@@ -291,6 +301,7 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [K41, L17](bugs/K41-the-build-depended-on-wall-time.md) `BenchTest` held every build to two seconds of wall time, and skipped tests went unnoticed
 - [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
 - [K43](bugs/K43-a-starved-leader-blamed-its-link.md) A leader that was short of processor time handed over because "its link is slow"
+- [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session was shed first, however steady it was
 - [L6](bugs/L6-a-seed-keeps-its-schedule.md) Chaos changed every seed's schedule after two seeds had failed
 - [L8](bugs/L8-the-simulations-two-seconds.md) The simulation's two seconds excused rejections, floods and a replica's return
 - [L9](bugs/L9-planted-bugs-accepted-any-alarm.md) Eight planted bugs counted as caught by any alarm, even one that they had not caused
@@ -299,8 +310,8 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [L12, P14](bugs/L12-the-audits-fifty-milliseconds.md) The audit's 50 ms for a replica's fault were measured from its worst calm, and left requests out
 - [L14](bugs/L14-no-damaged-response-while-both-replicas-serve.md) No test on real processes had a damaged response while both replicas served
 - [L15](bugs/L15-nothing-timed-an-upgrade.md) Nothing had checked the two seconds in an upgrade of this design
+- [M1](bugs/M1-an-old-price-counted-as-fresh.md) A price from before an outage counted as fresh after it
 - [M2](bugs/M2-collateral-left-on-a-distrusted-price.md) Collateral could leave at a mark that the venue itself distrusted
-- [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
 - [M4, K21](bugs/M4-accepted-input-exhausted-the-heaps.md) Scattered account IDs, a large capacity or many positions took every replica out of memory
 - [M8, K13](bugs/M8-one-order-leaned-the-mark.md) A small order that never traded moved other people's money
 - [M9](bugs/M9-each-withdrawal-visited-every-account.md) Each withdrawal visited every account, so a batch of them stopped trading
@@ -324,7 +335,9 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [P10](bugs/P10-a-newcomer-never-joined.md) A newcomer waited for the name server whenever it reopened its log, and so never joined
 - [P12](bugs/P12-a-narrow-link-hid-the-other-front-ends.md) A front end with a narrow link kept its traders, because it could not hear the others either
 - [P13](bugs/P13-both-risk-replicas-collected-at-once.md) Both risk replicas stopped to collect their heaps at the same moment, and queries waited 2.8 s
-- [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
+- [P15](bugs/P15-a-neighbour-hid-that-the-machine-was-cut-off.md) What a desk heard from its own machine hid that the machine was cut off
+- [P18](bugs/P18-one-that-could-not-win-kept-the-others-from-standing.md) A sequencer that could not win an election kept a majority from holding one
+- [P21](bugs/P21-an-interrupted-restore-passed-for-damage.md) A sequencer that was killed while it fetched a peer's checkpoint took its sound disk for a damaged one
 - [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
 - [R4, K9](bugs/R4-ready-while-far-behind.md) A witness that was seconds behind said "ready", and `ready-to-stop` let another be stopped
 - [R5, F5, K4](bugs/R5-gone-although-it-is-kept.md) Clients were told that output was gone while it was on a snapshotter that was away
@@ -340,10 +353,13 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [R15, K32](bugs/R15-saving-stops-the-core-too-long.md) Saving a snapshot stopped a risk replica for 2.7 s at five million orders
 - [R16](bugs/R16-no-attestations-for-a-replay.md) A replica that was behind had no attestations for what it replayed, and overfilled its rings
 - [R17](bugs/R17-a-relays-shared-memory-was-deleted.md) Once a relay's file in /dev/shm was deleted, no replica of that machine could start, and the relay said "ready"
+- [R18](bugs/R18-a-replaying-snapshotter-lost-output.md) Snapshotters that were restarted during a long replay lost output that the stream had held
+- [R19](bugs/R19-a-slow-replay-was-not-skipped.md) A replica went on with a slow replay although a later snapshot was on offer
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
 - [S4](bugs/S4-a-reference-depended-on-the-locale.md) A transfer's reference depended on the locale, so a repeat moved the money twice
+- [S5, K14](bugs/S5-a-front-ends-key-ruled-the-venue.md) any node's key was good for every port and every ID, and could not be revoked
 - [S7](bugs/S7-a-trader-forged-lines-in-replay.md) Any trader could forge lines in `replay`
 - [S8](bugs/S8-a-revoked-operator-returned.md) a machine set up as the runbook said obeyed operators whose keys were revoked
 - [S9, K19](bugs/S9-keys-expired-unannounced.md) all keys and authorities expired on one day, with no warning and no way to renew them
@@ -356,3 +372,6 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [S19](bugs/S19-an-order-was-said-to-rest.md) `order` said that an order rested, and then cancelled it by logging out
 - [S20](bugs/S20-tools-passed-without-hearing-the-nodes.md) `readdress` and `hashes` passed the runbooks' tests without having heard the nodes
 - [S22](bugs/S22-a-venue-with-no-front-end-was-ready.md) An upgrade from a build without front ends left a venue that was ready and served nobody
+- [S25](bugs/S25-a-refusal-was-reported-as-silence.md) A query that was refused was reported as "no front end answered"
+- [S26](bugs/S26-the-runbook-threw-away-undelivered-output.md) The runbook for records that are lost for good threw away all undelivered output
+- [S27](bugs/S27-a-revocation-that-reached-nobody.md) `status` did not warn of a revocation that had been copied to no machine
