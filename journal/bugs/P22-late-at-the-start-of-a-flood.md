@@ -1,0 +1,29 @@
+# P22: A session that kept its window waited over 2 s at the start of a flood
+
+Status: open.
+
+## How it showed
+
+Once, in the outsider's `overload-with-windows` ([run 83](../198-the-promises-checked-again.md#every-run)). Three requests of one busy session were due 0.35 s into a flood of twice the capacity, with no fault.
+They were sequenced after 1,924 ms, and rejected after 2,029 ms. No answer was wrong.
+
+## Cause
+
+Not proved. The session probably filled its long window of 1.25 s before its desk said `overloaded`, which that build did only by its measured capacity.
+
+## Fix
+
+None was made for this run. Just afterwards, the review of [O7](O7-waits-had-no-bound.md) had desks say `overloaded` from the first shed order on again. The same schedule then held, with a worst wait of 1.1 s.
+That is one run, and the plain `overload` had held twice on orders before the change, so it does not show that the cause is gone.
+
+## Test
+
+None repeats this run. `BoundedWaitTest.whenALongElectionComesASecondIntoAnOverload` has the likely cause, and passes. `evenIfTheDesksAreShortOfProcessorTime` is expected to fail, and is the nearest case that is known to be left.
+
+## Cost
+
+None.
+
+## Still open
+
+At the very start of a flood, a session that kept its window once waited 2.03 s. The likely cause has been mended since, but that is not proved, and no test repeats the run; the nearest is `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`.
