@@ -90,10 +90,12 @@ The venue polls, so its processors are about 75% busy at any rate, and above 95%
 | 88 | 20:22 | 20f5091 | `wild seed=208 disks=ext4 tls=1 acts=3 rate=3000` | 89 to 99 | 35 | Held |
 | 89 | 20:24 | 20f5091 | `overload` | 76 to 89 | 25 | Held |
 | 90 | 20:26 | 20f5091 | `wildest seed=209 acts=2` | 80 to 96 | 30 | Held |
+| 91 | 20:28 | 20f5091 | `tools` | 54 to 62 | 15 | Held |
+| 92 | 20:30 | 20f5091 | `tls` | 98 to 100 | 40 | **Broken**: `disconnected`, `late`, `rejected-in-calm`, `slow-restart`. P3. Waits reached 4.9 s, and a restart took 7.0 s. Before any fault they reached 2.5 s, and 131 sessions left for silence, which run 44 did not show without standbys |
 
 ## Not run
 
-- `tls` after the later changes to standbys, and P3's 32,000 sessions. Run 61 is the latest word on promise 34.
+- P3's 32,000 sessions under TLS, and `tls` with processors to spare.
 - `sequencer-links`, `relays`, `replicas`, `power`, `upgrade`, `way-back`, `witnesses`, `sequencer-pairs`, `snapshotters` and `fall`, for want of time. Other runs have some of their acts.
 - Most schedules on the last code, and more than one run of most.
 - A firm that rejects reports, a second price feed, sweeps that use up an account's allowance, a full archive and the Python client. The outsider has none of these, so those fixes rest on tests.
