@@ -39,6 +39,7 @@ Every kind of request and fault behind the known bugs had an act, except these.
 - The client keeps a standby under TLS, and half of its sessions send receipts. The model follows the new rules on accounts' allowances and suspect prices.
 
 `last-copy` was changed after run 56 had failed: no session stays away in it now. No other schedule was eased.
+A second reader agrees that those responses were truly gone, but not that the new schedule is as strict. It should keep the sessions that stay away, and accept only a `gone` that is true. Until then run 56's `model` break is unexplained.
 
 ## Every run
 

@@ -182,6 +182,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [192](192-the-promises-checked-from-outside.md) The promises, checked from outside while the bugs were fixed
 - [193](193-following-the-runbooks.md) Following the runbooks
 - [195](195-two-hundred-rounds-of-faults.md) Two hundred rounds of random faults on real processes
+- [198](198-the-promises-checked-again.md) The promises, checked again
 
 ## Relays, retention and diagnosis
 
@@ -225,6 +226,9 @@ One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its 
 - [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
+- [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
+- [P23](bugs/P23-two-gaps-in-standbys.md) Two gaps in standbys and waiting logins
+- [R20](bugs/R20-three-gaps-in-starting-from-snapshots.md) Three gaps in how a replica starts from a snapshot
 
 ### Partly fixed
 

@@ -19,17 +19,16 @@ Those of these five. The load keeps to the windows, and counts a refusal as shed
 `BoundedWaitTest` has the same overloads and failovers in simulated time. On a calm host `peak.toml`, `crash.toml`, `flood.toml` and `storm.toml` have each passed once, and on a slower machine `failover.toml`
 and `outage.toml`. There `crash.toml` still had five late outcomes: see [the figures](../../docs/performance.md#on-a-calm-host).
 
-A later `crash.toml` on the calm host was in time, but failed for [its risk replicas](C2-risk-replicas-fall-behind.md), and shed 6.4 million. Both have been worked on since, and only a shortened run has been repeated.
+A later `crash.toml` on the calm host was in time, but failed for [its risk replicas](C2-risk-replicas-fall-behind.md), and shed 6.4 million. Both have been worked on since. On the slower machine three runs of three then [still failed](../../docs/performance.md#with-the-present-admission), with 30, 1 and 1 late outcomes, but with the risk replicas in time.
 
 We take K26 for no bug, though that one run left nothing to prove it by. It was stopped from outside after 240 s. The same commit needs 197 s on a calm and faster host, and is silent for the last 96 of them, while the checker works.
 A host a quarter slower explains it, and no run since has hung.
 
 ## Cost
 
-That of O7. Under overload the venue also executes 8 to 18% fewer requests than before, and 27% fewer in one pair of runs in which the host withheld more from the newer code. The core's thread is as busy as it was,
-and other fixes have made each request dearer for it.
+That of O7. In `crash.toml` the venue also executes a third fewer requests than c2afe8e. Other fixes have made each request dearer for the core's thread, which cost 8 to 18% before admission was changed.
 
 ## Still open
 
-On a slow machine that also makes the load, `crash.toml` has had a few outcomes after up to 2.4 s. In simulated time, an election in the first second of an overload gives up to 2.25 s if it is long, or if the desks are short of
+On a slow machine that also makes the load, `crash.toml` fails with a few late outcomes, and executes a third fewer requests than before the fixes. In simulated time, an election in the first second of an overload gives up to 2.25 s if it is long, or if the desks are short of
 processor time: `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`.

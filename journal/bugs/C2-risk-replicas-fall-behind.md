@@ -42,7 +42,7 @@ being behind, and so silent, but we did not measure that.
 ## Test
 
 `KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
-Their looks take no time. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. The workload has not been run with that limit.
+Their looks take no time. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. With that limit, no risk replica was behind in [three runs of the whole workload](../../docs/performance.md#with-the-present-admission).
 
 `SlowRiskTest.theFasterRiskReplicaKeepsUpWithAnOverload` failed before admission counted the lag, with 2.1 and 2.6 s and rising. It now stays at 0.5 to 1 s. `RiskBehindTest` follows the word from the risk replicas to the desks.
 In a shortened `crash.toml`, from before the limit on looks, the risk replicas were over 2 s behind in all three runs without it, and in neither of two with it ([the figures](../../docs/performance.md#on-a-calm-host)).
