@@ -113,6 +113,8 @@ public class ColdStart {
             new Thread(() -> new BufferedReader(new InputStreamReader(member.getInputStream())).lines().forEach(line -> {
                 String[] words = line.split(" ");
                 STEPS.put(words[0] + words[1], Long.parseLong(words[2]));
+                // -Dsteps=true prints each step of a start, and has no gain to measure. It is off to keep the totals
+                // readable. Turn it on to see where a start's time goes (journal/017).
                 if (!fresh && Boolean.getBoolean("steps")) {
                     System.out.println(line);
                 }

@@ -4,11 +4,17 @@ package meridian.platform;
 public enum Setting {
     // Sequencer
     ELECTION_TIMEOUT_MS(250, 50, 60_000, "A leader that is silent for this long is replaced"),
+    // Fewer, larger entries save the sequencers processor time. At peak, 700 took the median wait from 3.05 to 2.87 ms
+    // on one machine and from 6.0 to 5.7 ms on another. It is off because sequencers with processors of their own would
+    // only wait longer, which was not measured. Set it where they share a few (journal/039).
     ENTRY_INTERVAL_US(
             0, 0, 10_000, "The least time between Raft entries; about 700 helps sequencers that lack processors"),
 
     // Stream
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),
+    // Keeps all history for audits and offline replay; there is no gain in speed to measure. It is off because nothing
+    // ever empties the archive, which grows by about 55 bytes a message. Turn it on if history must outlast retention,
+    // and somebody moves the files away (journal/095, journal/bugs/D3).
     ARCHIVE_STREAM(
             0, 0, 1, "1 moves stream files that are past retention into stream-archive instead of deleting them"),
     HISTORY_MB_PER_S(
@@ -21,6 +27,9 @@ public enum Setting {
     SNAPSHOT_EVERY_S(600, 1, 86_400, "or after this long"),
     RETAIN_MESSAGES(1_000_000_000, 0, Long.MAX_VALUE, "At least this much of the sequence stays online"),
     RETAIN_MB(65_536, 4, 1 << 30, "unless it is larger than this; history that no snapshot covers always stays"),
+    // Keeps the venue trading when the stream would fill a disk while no snapshotter runs. How much time that gains was
+    // not measured. It is off because it loses responses and reports that their owners have not been sent. Turn it on
+    // only if a stop would be worse than that loss (journal/bugs/K20).
     DROP_UNARCHIVED_HISTORY(0, 0, 1, "1 loses clients' output sooner than let a disk fill while no snapshotter runs"),
     OUTPUT_ARCHIVE_MB(
             4096,

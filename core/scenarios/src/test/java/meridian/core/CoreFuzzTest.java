@@ -30,6 +30,9 @@ class CoreFuzzTest {
     private static final byte[] OPENING = opening();
 
     /** The bytes choose how to spoil the records that follow, since bytes from nowhere would seldom pass the first check. */
+    // JAZZER_FUZZ=1 steers the inputs towards code that they have not reached; how much more that finds was not
+    // measured. It is off because the search is random and its agent slows every other test. Turn it on, for this test
+    // alone, after changing what it reads (journal/101).
     @EnabledIfEnvironmentVariable(
             named = "JAZZER_FUZZ",
             matches = "1",

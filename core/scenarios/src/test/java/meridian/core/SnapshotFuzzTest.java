@@ -24,6 +24,9 @@ class SnapshotFuzzTest {
     private static final Core ORIGINAL = new Core(Cores.DEAF);
     private static final byte[] SNAPSHOT = snapshot();
 
+    // JAZZER_FUZZ=1 steers the inputs towards code that they have not reached; how much more that finds was not
+    // measured. It is off because the search is random and its agent slows every other test. Turn it on, for this test
+    // alone, after changing what it reads (journal/101).
     @EnabledIfEnvironmentVariable(
             named = "JAZZER_FUZZ",
             matches = "1",

@@ -32,6 +32,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PeerFuzzTest {
     private static final int CHOICE_BYTES = 12;
 
+    // JAZZER_FUZZ=1 steers the inputs towards code that they have not reached; how much more that finds was not
+    // measured. It is off because the search is random and its agent slows every other test. Turn it on, for this test
+    // alone, after changing what it reads (journal/101).
     @EnabledIfEnvironmentVariable(
             named = "JAZZER_FUZZ",
             matches = "1",

@@ -38,7 +38,10 @@ public class NettyClientNetwork implements ClientNetwork {
     private static final long TASK_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     static {
-        // By default Netty takes a stack trace for one buffer in 128, on the order path.
+        // Netty's leak detector names the code that forgot to release a buffer. It is off because it takes a stack
+        // trace for one buffer in 128, on the order path. That cost was not measured, and no journal entry weighs it
+        // (journal/030 has the order path's use of Netty). Set this property to "paranoid" in a test if direct memory
+        // keeps growing.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
             ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         }

@@ -24,12 +24,20 @@ public final class BenchOptions {
             description = "The first of the cluster's ports. Default: free ones.")
     int basePort;
 
+    // Keeps logs to study a run that passed; there is no gain to measure, and no journal entry. It is off because a
+    // failed run keeps its logs anyway, and the rest would pile up. Turn it on to compare two runs.
     @Option(names = "--keep", description = "Keep the nodes' logs even if the run passes.")
     boolean keep;
 
+    // Tests the venue as it is deployed; it gains no speed. It is off because one machine cannot carry both ends of TLS
+    // at peak: failover.toml then had 398,855 late outcomes. Turn it on to test handshakes, keys and moves
+    // (journal/032, journal/bugs/P3).
     @Option(names = "--tls", description = "Give the cluster keys, so that clients and nodes use TLS.")
     boolean tls;
 
+    // Spread lets each role fail or restart alone; no gain in speed was found. It is off because it runs 13 copies of
+    // the core against 5, and in one run at peak its p99 was 1,163 ms against 344. Choose it when the roles have
+    // machines of their own, or to test that layout (journal/160).
     @Option(
             names = "--layout",
             paramLabel = "LAYOUT",

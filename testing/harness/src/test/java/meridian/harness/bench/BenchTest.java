@@ -14,6 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real processes, real sessions, a dead leader, and the checker's verdict on all of it. */
 class BenchTest {
     /** Waits say something about the venue only when it has the machine to itself, as in the last step of .ci/run. */
+    // It adds the checks of lateness, and has no gain to measure. It is off because beside other tests they failed now
+    // and then. Turn it on when nothing else runs (journal/bugs/K41).
     private static final boolean TIMED = Boolean.getBoolean("meridian.timed");
 
     private static final String KINDS_OF_LATENESS =

@@ -40,14 +40,23 @@ public final class NodeCommand extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "Its name in the cluster file.")
     private String name;
 
+    // Lets a sequencer with an empty disk vote at once, without which no cluster could form; there is no gain to
+    // measure. It is off because a member that has lost its disk must not vote as if it had promised nothing. Give it
+    // only on a founder's very first start (journal/011, journal/bugs/D18).
     @Option(
             names = "--new-cluster",
             description = "For each founding sequencer, on the cluster's very first start only.")
     private boolean newCluster;
 
+    // Saves making keys, and the cost of TLS, which has not been measured apart. It is off because anybody who reaches
+    // a port could then write to the sequence. Turn it on only for a test on a closed network (journal/032,
+    // journal/bugs/K15).
     @Option(names = "--insecure", description = "Listen beyond loopback although the cluster has no keys.")
     private boolean insecure;
 
+    // Lets a test corrupt or isolate a node, to see it fenced or cut off; there is no gain in speed to measure. It is
+    // off because whoever may use the admin port could then break the node. Turn it on for bench, chaos or a drill, and
+    // never with real money (journal/090).
     @Option(names = "--fault-injection", description = "For tests: let the admin port corrupt and isolate this node.")
     private boolean faultInjection;
 

@@ -114,6 +114,9 @@ public final class SequencerCommands {
         @Option(names = "--reason", required = true, description = "For the audit trail.")
         private String reason;
 
+        // Lets trading start again when a quorum's disks are gone for good; there is no gain to measure. It is off
+        // because acknowledged records may be lost. Give it only as docs/runbooks/lost-quorum.md says (journal/011,
+        // journal/bugs/D16).
         @Option(names = "--accept-data-loss", description = "Required.")
         private boolean accepted;
 

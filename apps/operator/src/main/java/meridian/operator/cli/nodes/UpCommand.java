@@ -42,6 +42,9 @@ public final class UpCommand extends ClusterCommand {
     private static final int USUAL_PORTS = 256;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
+    // Spread lets each role fail or restart alone; no gain in speed was found. It is off because it runs 13 copies of
+    // the core against 5, and in one run at peak its p99 was 1,163 ms against 344. Choose it when the roles have
+    // machines of their own, or to test that layout (journal/160).
     @Option(
             names = "--layout",
             paramLabel = "LAYOUT",
@@ -74,15 +77,24 @@ public final class UpCommand extends ClusterCommand {
             description = "current (the default), previous, or an unpacked release.")
     private String distribution = "current";
 
+    // Keeps strangers off the ports and damage off the wire. It is off because a local cluster listens only on
+    // loopback, and with keys a front end took 3.0 s to start against 1.3 s. Turn it on to try out keys; a real venue
+    // always has them (journal/032, journal/bugs/P20).
     @Option(names = "--tls", description = "Make keys, and speak TLS on every port.")
     private boolean tls;
 
+    // Lets a test corrupt or isolate a node, to see it fenced or cut off; there is no gain in speed to measure. It is
+    // off because whoever may use the admin port could then break the node. Turn it on for bench, chaos or a drill, and
+    // never with real money (journal/090).
     @Option(names = "--fault-injection", description = "Let the admin ports corrupt and isolate nodes.")
     private boolean faultInjection;
 
     @Option(names = "--empty", description = "Leave out the example venue.")
     private boolean empty;
 
+    // Gives the console and the feeds something to show; there is no gain to measure. It is off because the traders use
+    // processors, and would trade with your own orders. Turn it on for a demonstration or a drill. No journal entry
+    // weighs it (journal/180 has what a local cluster costs).
     @Option(names = "--traders", description = "Also run simulated traders, until 'down'.")
     private boolean traders;
 

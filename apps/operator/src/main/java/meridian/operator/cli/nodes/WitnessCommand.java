@@ -26,6 +26,8 @@ public final class WitnessCommand extends OperatorCommand {
     @Option(names = "--remove", paramLabel = "NODE", description = "A witness, running or not.")
     private String removed;
 
+    // Lets a witness go when there is no spare; there is no gain to measure. It is off because two witnesses cannot
+    // outvote a wrong one. Give it only until a third can be added (journal/004).
     @Option(names = "--fewer-than-three", description = "Go on although too few would be left to outvote a wrong one.")
     private boolean fewerThanThree;
 

@@ -45,6 +45,9 @@ public final class AccountCommands {
         @Option(names = "--account", paramLabel = "ID", description = "A trader's account.")
         private int accountId;
 
+        // Keeps a trader who has lost its connection from being filled at stale prices; that gain was not measured. It
+        // is off because every end of a connection then cancels, even a move to another front end. Turn it on for
+        // sessions that quote, and can place their orders again (journal/062, journal/065).
         @Option(names = "--cancel-on-disconnect", description = "Cancel its orders whenever it logs out.")
         private boolean cancelOnDisconnect;
 
