@@ -212,7 +212,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 
 ## Bugs
 
-One page for each bug, in [bugs/](bugs): how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
+One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
 
 ### Open
 

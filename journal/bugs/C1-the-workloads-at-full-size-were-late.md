@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the tester who ran the workloads at full size, at c2afe8e.
+
 ## How it showed
 
 `crash.toml` and `flood.toml` had late outcomes in twelve runs of twelve, and `failover.toml` in three of six, mostly when a front end was killed. One run of `crash.toml` gave no report in 240 s (K26).

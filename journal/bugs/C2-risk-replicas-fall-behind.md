@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the tester who ran the workloads at full size, at c2afe8e.
+
 ## How it showed
 
 `RISK_BEHIND` came in all seven runs of `workloads/crash.toml`, and 104 times in 150 s with 4.6 million resting orders. With all replicas on one processor and twice the load that it could carry, the outsider had no query answered for 12.8 s (P19).

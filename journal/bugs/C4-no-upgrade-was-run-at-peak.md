@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: the tester who ran the workloads at full size, at c2afe8e.
+
 ## Cause
 
 `upgrade.toml` runs only in the spread layout, which one machine cannot carry at peak.

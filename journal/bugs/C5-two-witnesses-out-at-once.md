@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the tester who ran the workloads at full size, at c2afe8e.
+
 ## How it showed
 
 Two faults in a row stopped all trading for 5 to 10 s.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who ran the workloads at full size, at c2afe8e.
+
 ## How it showed
 
 `failover.toml` and `flood.toml` each passed with a worst wait of 2.1 s.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 With one slow disk and one election while five members became three, two leaders committed different records under one number. `members --set` also took a single name, or a set whose majority was dead, and the venue stopped for good.

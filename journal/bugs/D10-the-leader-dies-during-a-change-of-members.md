@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 Four healthy members of five had no leader for as long as the fifth stayed dead, and an override did not help.

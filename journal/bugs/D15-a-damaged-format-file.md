@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 With that file zeroed or empty, a sequencer exited with the status that is not restarted.

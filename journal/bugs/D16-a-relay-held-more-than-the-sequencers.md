@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 One disk was lost and another silently lost its newest writes. The sequencers went on without an acknowledged deposit, which the relay still had.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 Each operator's action on any node is a new submitter, so it took no restarts.

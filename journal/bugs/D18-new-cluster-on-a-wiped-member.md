@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 By reading: if a second disk was lost while that member caught up, it and a laggard went on without an acknowledged order, where they should have waited.

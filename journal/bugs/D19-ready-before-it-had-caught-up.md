@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a failure of `DemoTest`.
+
 ## How it showed
 
 `DemoTest` failed once on a busy machine. The restarted leader was ready, and its stream ended before a burst that had finished before it started.

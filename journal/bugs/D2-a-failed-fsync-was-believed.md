@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 A follower halted on an I/O error, restarted, and completed a majority for an entry of which its disk held a third.

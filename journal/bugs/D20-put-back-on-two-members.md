@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a reviewer of the sequencers, by reading.
+
 ## How it showed
 
 By reading, and then in a test. Three members had lost their disks, and two reached only a relay that was behind. All three took the command, and the two could outvote the one that had every record.

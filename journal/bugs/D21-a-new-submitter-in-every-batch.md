@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a reviewer of the fix for D17.
+
 ## How it showed
 
 In an attack on the fix of D17. It takes a node's key, such as that of a front end that has been taken over.

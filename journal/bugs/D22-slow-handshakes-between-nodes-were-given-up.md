@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 In the outsider's `rounds seed=3 tls=1`, on processors that were full. After power cuts on three sequencers of five and on one machine of replicas, all were ready only 38 s later, against a limit of 30. Nothing was lost.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: a developer who reran the reproductions of P2 and P6.
+
 ## How it showed
 
 The reproductions of P2 and P6 each failed once after their fixes, on processors that were shared with builds, and then passed. Their logs were not kept. So both were run again, on six shared processors and then on three, of which the venue's 19 nodes had two.

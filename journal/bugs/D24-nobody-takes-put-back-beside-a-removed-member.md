@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: a reviewer of the fix for D20.
+
 ## How it showed
 
 In a review of D20, three times of three. One of four sequencers was removed but stayed in the cluster file, and then the three members lost their disks. All four named the removed one as the sequencer to ask.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 A relay that was started without its `stream/` moved an empty segment over the archived one that held Genesis. Moving `stream-archive/`
 away, as the runbook says, halted every sequencer and relay at the next retention.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 Two clocks that were wrong by different amounts did it in one second. So did one wrong clock on a member that restarted and was overridden.

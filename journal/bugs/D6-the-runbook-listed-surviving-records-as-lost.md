@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 A deposit was listed as lost, and was in the history after the override. Settled by hand, it would have been paid twice.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 A newcomer took over two minutes to catch up. The command exited with a timeout, and the newcomer became a voter afterwards. A stall of the leader's disk in that time stopped the sequence.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of sequencers, the stream and disks, at c2afe8e.
+
 ## How it showed
 
 `ready-to-stop` let one follower stop while the other's disk was stuck. And a member with a stuck log won an election, after which the sequence stood still for as long as the stall lasted.

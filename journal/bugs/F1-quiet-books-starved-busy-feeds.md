@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 256 subscribers moved to a front end that had restarted. Half of their feeds of busy books never brought anything again.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 `audience-faults.toml` failed when a front end was paused.

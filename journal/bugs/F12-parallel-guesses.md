@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 One address had 510 guesses at one session answered in 10 s, at a front end for market data.

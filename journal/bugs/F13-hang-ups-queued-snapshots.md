@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 One account asked for snapshots and hung up. Another's subscription to an empty book took 3.5 s. A flood without hanging up cost others 138 ms. The other parts of K18 are not about market data.

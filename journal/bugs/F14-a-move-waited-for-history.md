@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 64 subscribers to 400 books moved to a front end that had no subscribers, and each of their 25,600 subscriptions needed a replay.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a reviewer of the fix for F11.
+
 ## How it showed
 
 In a review of [F11](F11-a-mass-move-was-late.md). No release had it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a reviewer of the nodes' keys, by reading.
+
 ## How it showed
 
 By reading. With no password a thief could put gap fills without end into any firm's stream, and so push a firm that was away past a reset of its numbers. A negative token also made other front ends repeat old reports.

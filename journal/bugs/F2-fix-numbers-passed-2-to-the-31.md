@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 QuickFIX/J got 198 of 500 reports, and then could not parse a MsgSeqNum. A reset was refused.

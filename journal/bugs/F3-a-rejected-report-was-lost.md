@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 A front end's clock was wrong for 2 s, or a firm worked slowly through a resend. QuickFIX/J rejected reports for their SendingTime, which used up their numbers.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 After the venue was put back to older disks, a client was answered too low 102 times, logged on, and got none of 100 new reports.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 Another client's listener threw during a query. The next four calls each returned the account asked for before.

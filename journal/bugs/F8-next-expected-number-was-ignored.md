@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 QuickFIX/J with `EnableNextExpectedMsgSeqNum=Y` stayed logged on with none of 288 reports.

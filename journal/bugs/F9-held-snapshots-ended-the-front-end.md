@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of market data, queries and drop copy, at c2afe8e.
+
 ## How it showed
 
 23 slow readers of a book of 500,000 orders ended a front end with a heap of 512 MB.

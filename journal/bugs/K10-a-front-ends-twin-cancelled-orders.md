@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 When a replaced machine came back, the replacement's sessions were logged out, which cancelled the orders of those with cancel-on-disconnect. Nobody was told of the twin.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 By reading. With keys, `/status`, `/metrics` and the console gave anybody operators' names and actions, sessions' IDs, the insurance fund and the number of distressed accounts.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 A desk that had too many newcomers closed the oldest, whoever had sent the flood, and it took only 16 sockets in a cycle.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 For $37,476 in fees, two accounts took opposite positions as large as the limit. K18's floods are in [M11](M11-requests-walked-every-position.md) and [F13](F13-hang-ups-queued-snapshots.md).

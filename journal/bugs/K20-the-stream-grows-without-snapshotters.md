@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 By reading. In the compact layout the snapshotters are the two risk replicas.

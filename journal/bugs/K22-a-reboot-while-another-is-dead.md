@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 The rebooted member says that it waits for the dead one.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 The follower needs about a second for each minute that it was away, so the wait can pass 2 s.

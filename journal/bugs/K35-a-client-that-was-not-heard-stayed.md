@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 By reading. Any packet counted as a sign of life, so a client that kept getting fills never noticed that its requests did not arrive.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 The first replica of the roll stopped with "the venue needs rules version 2", and had to be restored. This file is about that part of K38 alone.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 All by reading, in journals 116, 144 and 191. Going back to an older binary, the fifth part of K38, has a file of its own.
 

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## What has been run since
 
 Power cuts of the file system, changes of members and rolls in both directions, below the peak: see [journal 192](../192-the-promises-checked-from-outside.md).

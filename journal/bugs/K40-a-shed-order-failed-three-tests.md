@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 On a busy machine one case failed with `Overloaded`, and two more failed on what it left behind. Its 10,000 orders at once had earlier been cut to waves of 500 for the same reason.

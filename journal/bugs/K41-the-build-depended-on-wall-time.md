@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 On a starved machine `BenchTest` failed with late outcomes and nothing else. A build without `strace` passed with the only proof of durability skipped.

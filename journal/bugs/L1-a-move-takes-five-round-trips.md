@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 `FrontEndFaultTest` had lost its cases with most front ends behind, and `SlowVenueTest` its case with 380 ms on the other front ends' links. Both failed when they were put back.

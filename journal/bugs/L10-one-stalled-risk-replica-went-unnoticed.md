@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 By reading. harness.md also still described an earlier and more forgiving `RiskWatch`.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 By reading. `AgreementTest.aCorruptedResponseIsNeverReplayed` kills the second replica, so that the damaged one is sure to be asked. The other two changes under this ID were as strict as before.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 A market maker that had long needed a fifth of the venue had orders shed when a crowd of smaller sessions flooded. The first design let it keep its part, and that test was weakened.

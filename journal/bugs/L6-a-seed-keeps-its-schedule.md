@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer who checked what the project's own documents admit, at c2afe8e.
+
 ## How it showed
 
 Seed 25 once isolated one witness and corrupted another, and failed. Later it isolated a relay, and passed. Seed 34 went the same way.

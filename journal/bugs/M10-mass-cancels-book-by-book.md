@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+
 ## How it showed
 
 150 requests of two accounts cancelled 1.5 million orders at once, which took the core for 3 s.

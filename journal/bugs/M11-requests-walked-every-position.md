@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+
 ## How it showed
 
 Seventeen default sessions of overdrawn accounts could take the whole core. Bursts that just missed the margin delayed others by 157 ms. K18's other parts are not this file's.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+
 ## How it showed
 
 While a feed was down or a price suspect, a long with no leverage withdrew $4,296,000, or bought coins with it. The fund then paid $940,548.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+
 ## How it showed
 
 - M3: 95 decoys used up every proposal, and the fund lost $1,019,849.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+
 ## How it showed
 
 31 accounts with IDs 33,000 apart, each with an order on 400 books, took 1.6 GB, and all five replicas died again at each restart. `set-capacity` took more than the heaps held, and nothing limited positions.

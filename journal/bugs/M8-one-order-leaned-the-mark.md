@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+
 ## How it showed
 
 A bid of $10,000 took $23,439 from a bystander at a delisting. An ask had a healthy account liquidated, at a loss of $33,778. A standing bid of $12,000 took $24,479 of funding in eight hours.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of the rules and the liquidator, at c2afe8e.
+
 ## How it showed
 
 An order waited over 20 s behind 5,000 withdrawals. The first withdrawal after a restart or a long move also visited every idle position, which took 160 ms. Of K37's other parts, replicas' collections are in P13's file.

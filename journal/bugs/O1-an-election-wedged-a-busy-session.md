@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 A session that sent 9,000 orders a second, of the 10,000 that it was allowed, never had an order accepted again after one election.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 A session without a rate limit sent 1,000 orders that each met 1,000 others. A quiet trader waited 4 s behind them.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 With 950 sessions of 1,000 resting orders each, an order waited 2.5 s after their front end was killed.

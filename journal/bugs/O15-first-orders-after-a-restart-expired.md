@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 A program took 2 s over the responses that it had missed, and its first order got `DeadlinePassed`.

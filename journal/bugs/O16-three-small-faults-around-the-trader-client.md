@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 By reading. After `completeOnTimeout`, `awaitOutcomes` returned with requests unanswered. A client that resent everything after a login, as protocol.md allows, was held back for up to 1.5 s. A runbook implied that a drain spares the orders of a session with cancel-on-disconnect.

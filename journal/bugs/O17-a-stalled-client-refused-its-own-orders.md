@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a reviewer of the fix for O7.
+
 ## How it showed
 
 A review of the [windows](O7-waits-had-no-bound.md) stopped a client's thread for 2 s, as a long collection or a slow listener does. Its next orders were refused as `Overloaded`, although the outcome that it was waiting for had been in its socket all the time.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 A machine that was cut off kept its traders for as long as that lasted, and so, for too long, did a front end that lost packets. Replicas that were slow, paused or far away made every front end throw everybody out.

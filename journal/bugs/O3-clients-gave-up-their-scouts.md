@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 When 1,500 sessions left a frozen front end, none got in after the first 2 s. Under TLS seven handshakes in ten were signed for nobody, and a distant client never finished one in time.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 A session that was sent 15,000 responses a second stopped reading for 0.4 s. It then fell a third of a second further behind each second.

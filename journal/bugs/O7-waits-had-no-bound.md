@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 When records were the limit, 1.5 times capacity added half a second of waiting each second. The backlog of a minute without a quorum took 7 s.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 At twice capacity, with desks whose cycle took 150 ms, the worst wait was 2.4 s.

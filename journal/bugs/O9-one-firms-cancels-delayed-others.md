@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of order entry, at c2afe8e.
+
 ## How it showed
 
 Eight sessions that sent cancels as fast as they were read made others wait 5.5 s. And a cancel always had to wait for a credit.

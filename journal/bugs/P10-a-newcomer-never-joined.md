@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 Once, under the outsider's `wilder` schedule. A wiped newcomer fetched a checkpoint and then said `opening its Raft log` for nine minutes, fetching another checkpoint whenever the leader's log moved on. Trading went on.

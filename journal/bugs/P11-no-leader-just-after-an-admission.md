@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 Once, in the outsider's `members-changed-as-the-leader-dies`, on a busy machine. Three members were growing to five, and the leader was killed within moments of logging the first newcomer's admission. Nobody led for 8 s, until it had been started again. Nothing was lost.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 The outsider narrowed a front end's inward link to 10 Mbit/s, and 1,140 outcomes took up to 2.24 s. The fix for [O2](O2-front-ends-guessed-whose-the-trouble-was.md) had brought this.

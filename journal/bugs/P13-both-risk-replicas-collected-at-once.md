@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 Once, in the outsider's `overload` schedule, which squeezes all five replicas onto one processor. Their full collections took 1.1 and 1.3 s there, and a tenth of that on idle processors.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a reviewer of the fixes for P1 and P12.
+
 ## How it showed
 
 By attacking the fixes for [P1](O2-front-ends-guessed-whose-the-trouble-was.md) and [P12](P12-a-narrow-link-hid-the-other-front-ends.md) in stepped time. With two front ends on one machine, as five on three machines must be, stock clients stayed without limit when it was cut off, and

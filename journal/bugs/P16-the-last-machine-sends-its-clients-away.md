@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: a reviewer of the fix for O2.
+
 ## How it showed
 
 By attacking the one guess that [O2's fix](O2-front-ends-guessed-whose-the-trouble-was.md) kept. With two machines of three lost, the third sends its clients away, although it is the best that there is. Their orders are cancelled on disconnect once the venue is back, and they have to log in again. No answer is wrong.

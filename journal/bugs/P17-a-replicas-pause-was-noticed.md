@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: a run of the audit.
+
 ## How it showed
 
 In one run of the audit, at five times as much load as processors, 57 requests waited up to 126 ms just after a paused replica was resumed. The calm had 36 ms, and 50 more are allowed. No answer was wrong, and nobody was disconnected.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 In the outsider's `fittest-of-five-reaches-too-few`. The leader of five was killed. Three of the others reached each other, and the fourth, whose log was the fittest, reached only one of them. Nobody led until the network was mended, 4.3 s later.

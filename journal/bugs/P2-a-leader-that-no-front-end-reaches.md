@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who wrote the outsider, at c2afe8e.
+
 ## How it showed
 
 With the leader parted from the front ends, nobody could trade until the network was mended. Parted from the replicas, it kept the lead and nobody was liquidated. And a front end that reached only one sequencer caused an election every second.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 In the outsider's `front-end-killed tls=1`, with 360 sessions and processors that were 75% busy, a restarted front end took logins after 3.0 s. It takes 1.3 s without keys. Of the 3.0 s, 2.2 passed before its first line of log, and the rest in its first handshakes with other nodes.

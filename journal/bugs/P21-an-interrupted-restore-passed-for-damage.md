@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 In the outsider's `wilder seed=1`. A newcomer was killed twice during a restore, and at each start reported `damage: the Raft log ends at entry -1 of term 0, short of its own stream`.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: the tester who runs the outsider.
+
 ## How it showed
 
 Once, in the outsider's `overload-with-windows` ([run 83](../198-the-promises-checked-again.md#every-run)). Three requests of one busy session were due 0.35 s into a flood of twice the capacity, with no fault.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: a reviewer of the fix for P3, by reading.
+
 ## How it showed
 
 Only by reading, in a review of [P3](P3-many-sessions-move-under-tls.md). Neither has been reproduced.

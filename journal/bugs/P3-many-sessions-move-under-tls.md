@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the tester who wrote the outsider, at c2afe8e.
+
 ## How it showed
 
 With 11,000 to 16,000 sessions, the loss of a front end gave waits of 2.3 to 11 s. On full processors they reached 48 s with 6,000, and in one act clients lost 62,000 connections before their handshakes had ended.

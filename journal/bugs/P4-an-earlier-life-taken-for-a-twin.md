@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who wrote the outsider, at c2afe8e.
+
 ## How it showed
 
 A replica that was restarted and then fenced logged `twin`.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the tester who wrote the outsider, at c2afe8e.
+
 ## How it showed
 
 Once in some hundreds of starts, the scratch replica halted with an `IndexOutOfBoundsException`.

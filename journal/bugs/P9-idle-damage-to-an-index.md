@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a developer who put back a dropped check (L16).
+
 ## How it showed
 
 By putting back a check that had been dropped (L16). A bit that was flipped in an account's index of orders survived any number of rounds of scrubbing, against the second half of

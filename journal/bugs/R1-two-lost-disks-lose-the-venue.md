@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 After history had been dropped, both snapshotters were given empty disks. They never came back, `ready-to-stop` let a witness be stopped, and that witness was then lost too.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 One bit of a relay's shared memory was wrong for 0.1 s. A replica that was later fenced stayed at "catching up: 1099511627325 behind".

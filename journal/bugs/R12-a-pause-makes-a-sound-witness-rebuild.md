@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 A pause of 3 s in one witness made a sound one rebuild: "the witnesses differ and none has a majority".

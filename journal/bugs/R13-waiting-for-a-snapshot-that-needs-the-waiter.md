@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 With one witness down and another fenced, loading took 4.0 s if the last snapshot was old.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 With 4.9 million orders the core stood still for 2.7 s. While the other risk replica was down, nobody liquidated meanwhile.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 After a pause its roles were closed, and their history in memory lost. This was nearly all of the simulation's overflows.

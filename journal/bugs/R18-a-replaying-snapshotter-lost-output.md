@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a reviewer of the fix for K20.
+
 ## How it showed
 
 In an attack on K20's fix, in simulation. Both snapshotters had been away, and the disks had room. They came back, and one or both were restarted before the end of their replay. The output of that time was then in neither archive.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a failure of `PowerCutTest`.
+
 ## How it showed
 
 `PowerCutTest.replicasThatStartBeforeTheSnapshottersDoNotReplayAllHistory` failed with some schedules and not with others. The witnesses had started from a stand-in's old copy, before the snapshotters were listening, and replayed over a quarter of all history.

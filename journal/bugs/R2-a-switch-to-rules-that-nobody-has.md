@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 An `Activate` for a version that nobody had waited through 6 s without a quorum. It was then accepted, and every replica exited at that record, again at each restart.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by: a reviewer of the fix for R1, by reading.
+
 ## How it showed
 
 Only by reading, in a review of [R1](R1-two-lost-disks-lose-the-venue.md). None has been reproduced.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 A fill of 700 came back as 4,796 when the trader resumed, and nothing raised an alarm.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 A witness whose core was starved was 6.9 s behind and ready. Once another witness had been stopped on that word, an order had no outcome for 15 s.

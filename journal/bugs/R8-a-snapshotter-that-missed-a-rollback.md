@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 It exited with "the venue needs rules version 2" at every start, although the runbook had been followed.

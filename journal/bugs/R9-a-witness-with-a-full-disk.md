@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of replicas and delivery, at c2afe8e.
+
 ## How it showed
 
 Every snapshot was "unusable: No space left on device" until room was made.

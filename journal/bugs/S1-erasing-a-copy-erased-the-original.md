@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 After `cp -r cluster backup`, erasing `backup` deleted all twelve node directories of `cluster`, and left the copy's.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 `keys` said "Made 0 keys", and all 12 certificates failed against the new authority.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 The first operator's salt and SHA-256 were in ten files of mode 0644, and in `replay --diff`. A front end would not start without them.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 With the only other front end full, `drain` succeeded, its sessions could log in nowhere, and neither could an operator.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 Both front ends were drained, both commands then failed, and nobody could log in. Two witnesses could likewise both be called ready to stop.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 With 64 accounts holding 16 connections each, `halt`, `set-index`, `fund-insurance` and `withdraw` said "this front end is full".

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 An instrument was listed as `3`. `delist 3` then closed BTC-PERP, which had the ID 3, for good.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 For a session with cancel-on-disconnect the command printed `rests in the book`, and the account had no open order.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 With the cluster file moved aside, `up` started on the old directories with a new password, failed, and deleted them all.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 `readdress` ended with `0 have not` while a node was paused. `hashes` said that all agreed on one answer of five. `witness --remove` went down to one witness without a word.

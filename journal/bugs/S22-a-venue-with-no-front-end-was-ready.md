@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 With the old cluster file edited just enough to be read, every node was replaced and said that it was ready. No node took clients.

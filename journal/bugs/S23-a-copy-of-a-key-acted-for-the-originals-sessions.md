@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by: a reviewer of the fix for S5, by reading.
+
 ## How it showed
 
 By reading, and then in a test. With the key of the front end at which the operator was logged in, and no password, another process had a deposit of hers sequenced.

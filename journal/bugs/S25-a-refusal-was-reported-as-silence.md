@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a developer who followed the runbooks.
+
 ## How it showed
 
 In following the runbook for a misbehaving trader. `meridian order` with a disabled session said "no front end answered; the last was ...: the session is disabled".

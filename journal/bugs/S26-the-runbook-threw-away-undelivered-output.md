@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a developer who followed the runbooks.
+
 ## How it showed
 
 In following it. Step 4 left out every file with a number beyond S in its name. That was all twelve `.undelivered` files of each snapshotter, although their records were well before S.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: a developer who followed the runbooks.
+
 ## How it showed
 
 In following the runbook for a stolen key. After `meridian keys --revoke`, and before the list was copied, the key still worked everywhere and `status` gave no warning.

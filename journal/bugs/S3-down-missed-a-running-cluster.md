@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 `down --erase -c link` said that it had stopped no nodes, and deleted their files. A deposit was then acknowledged with no log on any disk.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 A deposit with the reference `SEPA Müller 77` was credited under `LC_ALL=C`, and again under UTF-8. Two different Russian references were taken for one.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 With one front end's key and no password, a script read the stream, deposited 9,000,000 USD as the operator, and attested as two witnesses, so that every replica fenced itself.

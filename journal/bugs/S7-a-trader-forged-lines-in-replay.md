@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 A rejected request that claimed to be a `NodeAction` printed a line of its own, showing an operator's deposit, and sent escape codes to the terminal.

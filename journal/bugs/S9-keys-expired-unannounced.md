@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by: the reviewer of security and the operator's tools, at c2afe8e.
+
 ## How it showed
 
 `status` said that all was ready 9 s before the certificates ended. Afterwards nobody could connect, and `meridian keys` made nothing.
