@@ -19,12 +19,16 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Running the example venue from the command line, mistakes included. Each test has its own accounts and books. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class VenueCommandsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -117,6 +121,17 @@ class VenueCommandsTest {
         succeed("order sell 5000000000 PEPE-USD 0.00001001 --session 21");
         assertThat(succeed("order buy 1234567 PEPE-USD")).contains("filled 1234567 at 0.00001001");
         assertThat(refusal("order buy 0.0001 BTC-USD")).contains("NotionalTooSmall");
+    }
+
+    /** Last, since another test counts the suspect prices. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aPriceThatConfirmsOnlyPartOfAJumpIsNotCalledTheIndex() {
+        succeed("list-instrument ADA-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 600000");
+        refusal("set-index ADA-PERP 110");
+
+        assertThat(refusal("set-index ADA-PERP 130")).contains("is now 110.00", "not trusted", "send it again");
+        assertThat(succeed("set-index ADA-PERP 130")).contains("The index of ADA-PERP is now 130.00");
     }
 
     @Test

@@ -32,9 +32,7 @@ public abstract class OperatorCommand extends ClusterCommand {
 
     /** Makes the request and, if the venue accepts it, says so. */
     protected int request(String achievement, Function<OperatorClient, CompletableFuture<Response.Done>> request) {
-        long sequence = venue().request(request);
-        out().printf("%s (sequence %d).%n", achievement, sequence);
-        return 0;
+        return request(achievement, request, Map.of());
     }
 
     /** The same, for a request with rejections whose names alone would not tell an operator what to do. */
@@ -42,8 +40,16 @@ public abstract class OperatorCommand extends ClusterCommand {
             String achievement,
             Function<OperatorClient, CompletableFuture<Response.Done>> request,
             Map<RejectReason, String> explanations) {
+        out().printf("%s (sequence %d).%n", achievement, sequenceOf(request, explanations));
+        return 0;
+    }
+
+    /** Makes the request, and says nothing if the venue accepts it. */
+    protected long sequenceOf(
+            Function<OperatorClient, CompletableFuture<Response.Done>> request,
+            Map<RejectReason, String> explanations) {
         try {
-            return request(achievement, request);
+            return venue().request(request);
         } catch (RejectedException e) {
             RejectReason reason = e.rejection().reason();
             throw explanations.containsKey(reason)

@@ -15,6 +15,7 @@ import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.platform.Keys.Identity;
+import meridian.platform.disk.SharedDisk;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.openssl.PEMParser;
@@ -87,5 +88,6 @@ final class KeyFiles {
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
         Files.writeString(draft, text, WRITE, DSYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        SharedDisk.forceDirectory(file.getParent());
     }
 }

@@ -39,6 +39,10 @@ public final class KeyMaker {
 
     static int makeMissing(ClusterConfig cluster, List<String> operators, Instant now) {
         Keys keys = keysOf(cluster);
+        return KeysLock.holding(keys, () -> makeMissing(cluster, keys, operators, now));
+    }
+
+    private static int makeMissing(ClusterConfig cluster, Keys keys, List<String> operators, Instant now) {
         int made = 0;
         try {
             refuseIfRevocationsAreLost(cluster, keys);
@@ -73,6 +77,10 @@ public final class KeyMaker {
     /** The first step in replacing the authorities: new ones are trusted too, and have signed nothing yet. */
     public static void addAuthorities(ClusterConfig cluster) {
         Keys keys = keysOf(cluster);
+        KeysLock.during(keys, () -> addAuthorities(cluster, keys));
+    }
+
+    private static void addAuthorities(ClusterConfig cluster, Keys keys) {
         try {
             if (KeyFiles.certificates(keys.nodeAuthority().certificate()).size() != 1) {
                 throw new OperatorException(keys.nodeAuthority().certificate()
@@ -89,6 +97,10 @@ public final class KeyMaker {
     /** The last step: only the newest authorities stay trusted. */
     public static void retireOldAuthorities(ClusterConfig cluster) {
         Keys keys = keysOf(cluster);
+        KeysLock.during(keys, () -> retireOldAuthorities(cluster, keys));
+    }
+
+    private static void retireOldAuthorities(ClusterConfig cluster, Keys keys) {
         try {
             X509CertificateHolder forNodes = newestSignerOf(
                     cluster.nodes().stream().map(node -> keys.node(node.name())).toList(), keys.nodeAuthority());
@@ -123,6 +135,10 @@ public final class KeyMaker {
      */
     public static Path revoke(ClusterConfig cluster, String name) {
         Keys keys = keysOf(cluster);
+        return KeysLock.holding(keys, () -> revoke(cluster, keys, name));
+    }
+
+    private static Path revoke(ClusterConfig cluster, Keys keys, String name) {
         List<Identity> holders = Stream.of(keys.operator(name), keys.node(name))
                 .filter(files -> Files.exists(files.certificate()))
                 .toList();

@@ -3,6 +3,7 @@ package meridian.operator.cli.venue;
 import java.util.Map;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Instrument;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
 import meridian.protocol.sbe.RejectReason;
@@ -30,9 +31,20 @@ public final class SetIndexCommand extends OperatorCommand {
                 ("%s is more than %d bps from the index, which stays at %s. Until the next price it is suspect,"
                                 + " and a perpetual takes only closing orders. If it is right, send it again; if not, send %3$s")
                         .formatted(price, instrument.indexStepBps(), index);
-        return request(
-                "The venue has taken " + price + " for the index of " + instrument.symbol(),
-                operator -> operator.indexPrice(instrument.id(), units),
-                Map.of(RejectReason.SuspectIndex, suspect));
+        long sequence = sequenceOf(
+                operator -> operator.indexPrice(instrument.id(), units), Map.of(RejectReason.SuspectIndex, suspect));
+        out().printf("The venue has heard the price (sequence %d).%n", sequence);
+        out().flush();
+
+        // An accepted price need not be the index: two prices confirm a jump only as far as the nearer.
+        Instrument after = venue().query(queries -> queries.atLeast(sequence).reference())
+                .instrument(instrument.id())
+                .orElseThrow();
+        String result = "The index of " + after.symbol() + " is now " + Catalogue.price(after, after.indexPrice());
+        if (after.staleIndex()) {
+            throw new OperatorException(result + ", and is not trusted. If " + price + " is right, send it again");
+        }
+        out().println(result + ".");
+        return 0;
     }
 }
