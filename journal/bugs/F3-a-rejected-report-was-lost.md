@@ -26,9 +26,16 @@ A review found three faults in this, and they are mended:
 A second review found that under TLS, and on systems without epoll, a write that failed closed the connection with the firm's last Rejects unread. Such a connection is now read to its end.
 It also found that a connection which had asked for one old report took itself to have sent all later ones, and gap-filled their repeats (`DropCopyTest.aShortResendOfAnEarlierReportDoesNotCancelARepeat`, which failed before).
 
+A third review found three more ways to lose a rejection, and they are mended:
+
+- A BusinessMessageReject that was lost with its front end was never made good, although engines resend those. The venue now asks for the firm's last 65,536 messages at each Logon. For each rejection among them it reads the stream
+  from that report on, and makes a repeat only if it finds none (`ResentRejects`).
+- A connection was read no further while 4,096 repeats waited, as in an outage, and over 256 kB that are unread when a firm hangs up are dropped. Now 131,072 may wait.
+- The leader dropped a repeat whose [ticket](F16-a-clearing-key-used-up-fix-numbers.md) came from a secret that had just been retired. A repeat that has not been seen in the stream is now asked for again when the ticket changes.
+
 ## Why the rest cannot be fixed
 
-If the front end dies, or the connection breaks, before a Reject has been sequenced, the report is not repeated. Take two histories, in which the venue sends report N and then loses the front end with all that the firm has sent since.
+If the front end dies, or the connection breaks, before a session's Reject has been sequenced, the report is not repeated. Take two histories, in which the venue sends report N and then loses the front end with all that the firm has sent since.
 
 1. The engine takes N. It then makes two Logons that nobody answers, or sends two heartbeats.
 2. The engine stalls, finds N too old, and sends a Reject and a Logout.
@@ -43,8 +50,8 @@ Nor can the venue keep the second history from happening, since an engine can st
 - *A gap fill after each report*, whose rejection uses up no number, would narrow the doubt to one report. But an engine that is slow over a report would take it and reject the gap fill, and so get a duplicate. It also doubles the messages.
 - *Pacing a resend by TestRequests* does not work: every number in a resend is taken, and engines queue a TestRequest with a later one.
 
-A review found this sound for a session's Reject, but it shows only that a loss and a duplicate cannot both be avoided: the venue has chosen the loss. And it does not cover a BusinessMessageReject, which is an application message that engines do resend.
-The venue never asks a firm to resend, so a lost one is not made good, though it could be. By reading, a Reject is also lost if over 256 kB of a firm's messages are unread when it hangs up, or if its reservation has a [ticket](F16-a-clearing-key-used-up-fix-numbers.md) from a secret that has just been retired.
+A review found this sound for a session's Reject, but it shows only that a loss and a duplicate cannot both be avoided: the venue has chosen the loss.
+A BusinessMessageReject is lost in the same way only if the engine does not resend it, or if another of the session's engines has had the same report repeated.
 
 The report itself is not lost. No receipt covers it, so the archive [keeps it](../../docs/stream.md#what-is-dropped-first) for a day, and the firm, whose log has its number, can ask for it. An engine with `CheckLatency=N`, as drop-copy.md has it, does not reject for time.
 
@@ -53,6 +60,7 @@ The report itself is not lost. No receipt covers it, so the archive [keeps it](.
 `StockEnginesTest.whenReportsHaveWaitedSoLongInTheEngineThatItRejectsThem` failed on both engines with the repeat taken out. Four cases in `DropCopyTest`, about SendingTime and Rejects, failed before.
 So did the review's `StockEnginesTest.whenItRejectsReportsOnBothSidesOfAReset`, on both engines, and three more cases in `DropCopyTest`.
 So did `NettyNetworkTest.aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst`, and its twin in `TlsLinkTest`.
+So did `StockEnginesTest.whenItsBusinessRejectIsLostWithTheFrontEnd`, on both engines, `DropCopyTest.aBusinessRejectThatIsLostWithItsFrontEndCountsOnce` with the four cases after it, and `FirmTest.theOtherIsAskedForAgainWithANewTicket`.
 `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts` is expected to fail. Both reproductions say that the bug is gone.
 
 ## Cost
@@ -60,6 +68,9 @@ So did `NettyNetworkTest.aFirmsLastWordsAreHeardThoughAWriteToItFailsFirst`, and
 Protocol: reports with PossResend, out of order. A firm can cause a burst of 60,000 records and then 200 a second. A front end keeps up to 8 ended connections open for each firm.
 A report that an engine took, and whose resent copy it rejected, comes a second time with PossResend. So can one that another of the session's engines rejects while this one is between two parts of a resend.
 
+Each Logon of an engine costs one more number, and has the engine read up to 65,536 of its stored messages. If a frozen front end wakes and reads a BusinessMessageReject that another has made good, there are two repeats,
+and a firm that has logged on again between them gets both.
+
 ## Still open
 
-If a clearing firm's engine rejects a report, and the front end or the connection fails before the Reject is sequenced, that report is not repeated and the firm must ask for its number by hand. No venue can tell such an engine from one that took the report, and with `CheckLatency=N` an engine rejects nothing for being late: `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts`.
+If a clearing firm's engine rejects a report with a session's Reject, and the front end or the connection fails before the Reject is sequenced, that report is not repeated and the firm must ask for its number by hand. No venue can tell such an engine from one that took the report, and with `CheckLatency=N` an engine rejects nothing for being late: `DropCopyTest.aRejectThatIsLostWithItsFrontEndStillCounts`.

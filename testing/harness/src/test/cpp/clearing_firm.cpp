@@ -1,6 +1,6 @@
 // QuickFIX for C++ as a clearing firm, for StockEnginesTest. It prints each ExecID, and "logon" at each Logon.
 //   clearing_firm SETTINGS FIRST_EXPECTED_NUMBER
-// It obeys the lines "password WORD" and "stall MILLISECONDS", and ends with its input.
+// It obeys the lines "password WORD", "stall MILLISECONDS" and "refuse next", and ends with its input.
 #include <quickfix/Application.h>
 #include <quickfix/MessageStore.h>
 #include <quickfix/Session.h>
@@ -18,6 +18,7 @@ struct ClearingFirm : FIX::NullApplication {
   std::mutex passwordLock;
   std::string password;
   std::atomic<int> stallMillis{0};
+  std::atomic<bool> refusing{false};
 
   void onLogon(const FIX::SessionID&) override { std::cout << "logon" << std::endl; }
 
@@ -29,7 +30,12 @@ struct ClearingFirm : FIX::NullApplication {
     }
   }
 
-  void fromApp(const FIX::Message& report, const FIX::SessionID&) noexcept override {
+  void fromApp(const FIX::Message& report, const FIX::SessionID&)
+      throw(FIX::FieldNotFound, FIX::IncorrectDataFormat, FIX::IncorrectTagValue, FIX::UnsupportedMessageType) override {
+    if (refusing.exchange(false)) {
+      std::cout << "refused" << std::endl;
+      throw FIX::UnsupportedMessageType();
+    }
     std::cout << report.getField(FIX::FIELD::ExecID) << std::endl;
     std::this_thread::sleep_for(std::chrono::milliseconds(stallMillis.exchange(0)));
   }
@@ -44,6 +50,11 @@ int main(int, char** arguments) {
   for (std::string command, value; std::cin >> command >> value;) {
     if (command == "stall") {
       firm.stallMillis = std::stoi(value);
+      continue;
+    }
+    if (command == "refuse") {
+      firm.refusing = true;
+      std::cout << "refusing" << std::endl;
       continue;
     }
     std::lock_guard<std::mutex> guard(firm.passwordLock);

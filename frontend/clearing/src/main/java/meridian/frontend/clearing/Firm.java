@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -15,6 +16,9 @@ import meridian.delivery.Question;
 import meridian.delivery.ReplicaPair;
 import meridian.frontend.common.SharedStream;
 import meridian.platform.Allowance;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.ClearingNumberReservedDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -28,7 +32,12 @@ final class Firm {
     /** 60,000 repeats, which is more than sockets and an engine hold. One that waits here would be lost with this process. */
     private static final long REPEAT_BURST_NANOS = MINUTES.toNanos(5);
 
-    private static final int MAX_WAITING_REPEATS = 4_096;
+    /** Far more than sockets hold, since a connection is then read no further, and what is unread when it ends may be lost. */
+    private static final int MAX_WAITING_REPEATS = 1 << 17;
+
+    /** A new ticket comes within seconds of the old one's end. */
+    private static final long DOUBT_NANOS = MINUTES.toNanos(1);
+
     private static final int MAX_ENGINES = 64;
 
     final int sessionId;
@@ -37,6 +46,11 @@ final class Firm {
     private final Allowance reservations;
     private final Allowance repeats;
     private final Queue<Long> toRepeat = new ArrayDeque<>();
+    /** When each repeat was asked for that has not been seen in the stream, oldest first. The leader drops one whose ticket is out of date. */
+    private final Map<Long, Long> awaited = new LinkedHashMap<>();
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
     private final Queue<FixSession> leaving = new ArrayDeque<>();
 
     /** By SenderCompID: the MsgSeqNum that an engine expected, when this front end's was too low for it. Negative if it was beyond the stream. */
@@ -68,6 +82,9 @@ final class Firm {
 
     /** A replica sends only from when it is shown the password, so a message may follow a hole, or come late to fill one. */
     void onOutput(long number, DirectBuffer message, int offset, int length) {
+        if (!awaited.isEmpty() && Envelope.templateId(message, offset) == ClearingNumberReservedDecoder.TEMPLATE_ID) {
+            awaited.remove(-reserved.wrapAndApplyHeader(message, offset, header).token());
+        }
         if (number > stream.lastNumber()) {
             stream.skipThrough(number - 1);
             stream.append(number, message, offset, length);
@@ -84,6 +101,10 @@ final class Firm {
 
     void onAdmitted(LoginClaim admitted, LoginVerdict verdict) {
         claim = admitted;
+        if (verdict.ticket() != ticket) {
+            toRepeat.addAll(awaited.keySet());
+            awaited.clear();
+        }
         ticket = verdict.ticket();
     }
 
@@ -115,7 +136,14 @@ final class Firm {
 
     /** The number of a report for which another may be reserved now, or 0. */
     long nextToRepeat(long nowNanos) {
-        return !toRepeat.isEmpty() && spend(repeats, nowNanos) ? toRepeat.remove() : 0;
+        while (!awaited.isEmpty() && nowNanos - awaited.values().iterator().next() > DOUBT_NANOS) {
+            awaited.remove(awaited.keySet().iterator().next());
+        }
+        if (toRepeat.isEmpty() || !spend(repeats, nowNanos)) {
+            return 0;
+        }
+        awaited.putIfAbsent(toRepeat.element(), nowNanos);
+        return toRepeat.remove();
     }
 
     /** A machine that has died never closes its connection, so only the newest few are waited for. */

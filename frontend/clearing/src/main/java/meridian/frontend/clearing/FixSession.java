@@ -20,9 +20,9 @@ import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
 
 /**
- * The FIX session layer of one connection. Engines resend no session message, and a client sends no other, so its own numbering
- * may start anywhere and need only rise. For the same reason a Reject must be heard the first time: a connection that has carried
- * reports is read until the firm closes it.
+ * The FIX session layer of one connection. A client's own numbering may start anywhere and need only rise. Engines resend a
+ * BusinessMessageReject, and are {@linkplain ResentRejects asked to} at each Logon. They resend no session message, so a Reject must be
+ * heard the first time: a connection that has carried reports is read until the firm closes it.
  */
 final class FixSession extends ClientConnection {
     private static final int MAX_WAITING_MESSAGES = 16;
@@ -193,7 +193,7 @@ final class FixSession extends ClientConnection {
         } else if (!loggedIn()) {
             close();
         } else if (message.type() == Fix.REJECT || message.type() == Fix.BUSINESS_REJECT) {
-            onReject(message);
+            onReject(message, !isNew && message.flag(Tag.POSS_DUP_FLAG));
         } else if (isRetired()) {
             return;
         } else if (isNew) {
@@ -287,9 +287,15 @@ final class FixSession extends ClientConnection {
         }
     }
 
-    private void onReject(FixMessage reject) {
+    private void onReject(FixMessage reject, boolean resent) {
         boolean ofReport = !reject.has(Tag.REF_MSG_TYPE)
                 || reject.text(Tag.REF_MSG_TYPE).equals(String.valueOf(Fix.EXECUTION_REPORT));
+        if (resent) {
+            if (ofReport && reject.has(Tag.REF_SEQ_NUM) && reports.onRejectedEarlier(reject.integer(Tag.REF_SEQ_NUM))) {
+                waiveCostOfFrame();
+            }
+            return;
+        }
         boolean forItsTime = reject.has(Tag.SESSION_REJECT_REASON)
                 && reject.integer(Tag.SESSION_REJECT_REASON) == Fix.BAD_SENDING_TIME;
         hasRejected = true;

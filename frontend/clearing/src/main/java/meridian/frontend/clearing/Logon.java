@@ -16,6 +16,7 @@ import meridian.protocol.fix.Tag;
  */
 record Logon(
         String compId,
+        long msgSeqNum,
         long heartbeatSeconds,
         boolean resets,
         boolean lifelong,
@@ -32,6 +33,7 @@ record Logon(
         }
         return new Logon(
                 identifier(logon, Tag.SENDER_COMP_ID),
+                logon.integer(Tag.MSG_SEQ_NUM),
                 logon.integer(Tag.HEART_BT_INT),
                 logon.flag(Tag.RESET_SEQ_NUM_FLAG),
                 logon.has(Tag.TARGET_SUB_ID) && Fix.LIFELONG.equals(logon.text(Tag.TARGET_SUB_ID)),

@@ -27,6 +27,10 @@ final class Rejections {
         return originalOf.containsKey(number);
     }
 
+    boolean hasRepeated(long original) {
+        return repeatOf.containsKey(original);
+    }
+
     /** The number that the report under this one first had. */
     long original(long number) {
         return isRepeat(number) ? originalOf.get(number) : number;

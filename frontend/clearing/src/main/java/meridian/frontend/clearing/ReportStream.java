@@ -53,6 +53,11 @@ final class ReportStream {
     /** Finds the reports that are repeated. */
     private Cursor originals;
 
+    private ResentRejects resentRejects;
+
+    /** Null unless the firm has been, or is about to be, asked for what it sent before its Logon. */
+    private SessionMessage askForRejects;
+
     private Era era;
     private long token = NO_TOKEN;
     private long reservedAtNanos;
@@ -172,8 +177,7 @@ final class ReportStream {
 
     /** Returns whether a report is to be repeated for it. One that an engine cannot take at any time is repeated only once. */
     boolean onRejected(long msgSeqNum, boolean forItsTime) {
-        // After a reset, number 1 is the Logon that made it.
-        if (msgSeqNum < (era.base() > 0 ? 2 : 1) || msgSeqNum > highestSent - era.base()) {
+        if (!isOfStream(msgSeqNum)) {
             return false;
         }
         long number = era.base() + msgSeqNum;
@@ -190,11 +194,31 @@ final class ReportStream {
         return original != 0;
     }
 
+    /** For a rejection from before this Logon, which may have been heard then. Returns whether it is looked into. */
+    boolean onRejectedEarlier(long msgSeqNum) {
+        session.serveSoon();
+        return askForRejects != null && isOfStream(msgSeqNum) && resentRejects.add(era.base() + msgSeqNum);
+    }
+
+    private void onRejectLost(long original) {
+        if (!rejections.hasRepeated(original) && rejections.onRejected(original) != 0) {
+            receipts.onRejected(original, false);
+            clearing.onRejected(firm, original - Era.of(original).base(), false);
+            firm.repeat(original);
+        }
+    }
+
+    /** After a reset, number 1 is the Logon that made it. */
+    private boolean isOfStream(long msgSeqNum) {
+        return msgSeqNum >= (era.base() > 0 ? 2 : 1) && msgSeqNum <= highestSent - era.base();
+    }
+
     void onLive(long number, DirectBuffer message, int offset) {
         if (cursor == null && isOurReservation(message, offset)) {
             venueMinusLocalNanos = logon.answerTimeNanos(reserved.time()) - clock.nanoTime();
             cursor = new Cursor(session, firm.stream(), number);
             originals = new Cursor(session, firm.stream(), number);
+            resentRejects = new ResentRejects(new Cursor(session, firm.stream(), number), this::onRejectLost);
         }
         session.serveSoon();
     }
@@ -215,7 +239,11 @@ final class ReportStream {
             answerLogon(cursor.next());
         }
         int sent = started() ? sendSome(nowNanos) : 0;
-        if ((started() && cursor.isBehind()) || (token == NO_TOKEN && !waiting.isEmpty())) {
+        if (started() && session.isServed() && !firm.hasManyToRepeat()) {
+            resentRejects.poll(nowNanos);
+        }
+        if ((started() && (cursor.isBehind() || resentRejects.isSearching()))
+                || (token == NO_TOKEN && !waiting.isEmpty())) {
             session.serveSoon();
         }
         return sent;
@@ -238,6 +266,7 @@ final class ReportStream {
         if (cursor != null) {
             cursor.stop();
             originals.stop();
+            resentRejects.close();
         }
         firm.connections.remove(this);
     }
@@ -263,6 +292,12 @@ final class ReportStream {
         long lastMissed = loggedOnInEarlierEra ? highestSent : highestSent - 1;
         if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= lastMissed) {
             resend(logon.nextExpected(), 0);
+        }
+        if (!logon.lifelong() && logon.msgSeqNum() > 1) {
+            long last = logon.msgSeqNum() - 1;
+            askForRejects =
+                    SessionMessage.resendRequest(Math.max(1, last + 1 - ResentRejects.MESSAGES_ASKED_FOR), last);
+            enqueue(askForRejects);
         }
     }
 
@@ -304,9 +339,19 @@ final class ReportStream {
         }
         if (reset != Reset.FIRM_TESTED) {
             reset = Reset.FIRM_TESTED;
+            askForRejectsBeforeReset();
             session.send(writer.begin(Fix.TEST_REQUEST, spare++, sendingNanos()).text(Tag.TEST_REQ_ID, BEFORE_RESET));
         }
         return false;
+    }
+
+    /** A reset makes the engine forget what it has sent. A number may have been reserved for the question, so a heartbeat takes that. */
+    private void askForRejectsBeforeReset() {
+        if (waiting.remove(askForRejects)) {
+            waiting.add(SessionMessage.heartbeat());
+            askForRejects.body().accept(writer.begin(Fix.RESEND_REQUEST, spare++, sendingNanos()));
+            session.send(writer);
+        }
     }
 
     /** Returns false if the message has to wait. */

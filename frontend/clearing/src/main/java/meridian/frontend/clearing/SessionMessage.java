@@ -24,6 +24,11 @@ record SessionMessage(char type, Consumer<FixWriter> body) {
         return new SessionMessage(Fix.TEST_REQUEST, body -> body.text(Tag.TEST_REQ_ID, id));
     }
 
+    static SessionMessage resendRequest(long from, long through) {
+        return new SessionMessage(
+                Fix.RESEND_REQUEST, body -> body.integer(Tag.BEGIN_SEQ_NO, from).integer(Tag.END_SEQ_NO, through));
+    }
+
     static SessionMessage logout(String reason) {
         return new SessionMessage(Fix.LOGOUT, body -> body.text(Tag.TEXT, reason));
     }

@@ -13,11 +13,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /** QuickFIX for C++, in a process of its own. */
 final class CppInitiator implements StockEngine {
     private static final String LOGON = "logon";
+    private static final String REFUSED = "refused";
+    private static final String REFUSING = "refusing";
 
     private final Queue<String> lines = new ConcurrentLinkedQueue<>();
     private final Process process;
@@ -72,7 +76,9 @@ final class CppInitiator implements StockEngine {
 
     @Override
     public Collection<String> execIds() {
-        return lines.stream().filter(line -> !line.equals(LOGON)).toList();
+        return lines.stream()
+                .filter(line -> !Set.of(LOGON, REFUSED, REFUSING).contains(line))
+                .toList();
     }
 
     @Override
@@ -88,6 +94,19 @@ final class CppInitiator implements StockEngine {
     @Override
     public void stall(int millis) {
         commands.println("stall " + millis);
+    }
+
+    @Override
+    public void refuseNextReport() {
+        commands.println("refuse next");
+        while (!lines.remove(REFUSING) && process.isAlive()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    @Override
+    public int refusals() {
+        return (int) lines.stream().filter(REFUSED::equals).count();
     }
 
     @Override

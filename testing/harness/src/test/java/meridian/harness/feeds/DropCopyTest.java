@@ -46,6 +46,7 @@ class DropCopyTest {
     private final ScriptedVenue venue = new ScriptedVenue(2);
     private List<InetSocketAddress> frontEnds;
     private long firmsClockErrorNanos;
+    private long firmsLastNumber;
 
     @BeforeEach
     void twoFirmsHaveTwoFillsEach() {
@@ -443,6 +444,90 @@ class DropCopyTest {
     }
 
     @Test
+    void aBusinessRejectThatIsLostWithItsFrontEndCountsOnce() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        firm.expect("3 A", "1 8 again 1-1", "2 8 again 2-2", "3 4 again 4");
+        firm.send(Fix.BUSINESS_REJECT, body -> body.integer(Tag.REF_SEQ_NUM, 2));
+        firm.expect("4 8 repeat 2-2");
+        firm.send(Fix.BUSINESS_REJECT, body -> body.integer(Tag.REF_SEQ_NUM, 1));
+        venue.restartFrontEnds();
+
+        firmsLastNumber = 3;
+        firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("5 A", "6 2 1 3");
+        firm.rejectAgain(2, 2);
+        firm.rejectAgain(3, 1);
+        firm.expectOnlyReports("7 8 repeat 1-1");
+        firm.send(Fix.BUSINESS_REJECT, body -> body.integer(Tag.REF_SEQ_NUM, 7));
+        venue.restartFrontEnds();
+
+        firmsLastNumber = 5;
+        firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("8 A", "9 2 1 5");
+        firm.rejectAgain(2, 2);
+        firm.rejectAgain(3, 1);
+        firm.rejectAgain(5, 7);
+        firm.expectOnlyReports();
+    }
+
+    @Test
+    void evenFromBeforeAReset() {
+        tradeAcrossTheReset();
+        firmsLastNumber = 9;
+        Firm firm =
+                new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, LAST + 1));
+        firm.expect(LAST + 1 + " A", LAST + 2 + " 2 1 9", LAST + 3 + " 1 RESET");
+        firm.rejectAgain(9, LAST);
+        firm.send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, "RESET"));
+
+        firm.expectOnlyReports("2 8 5-1", "4 8 repeat 4-1");
+    }
+
+    @Test
+    void andBehindOneWhoseReportIsNoLongerRetained() {
+        venue.replicas.forEach(replica -> replica.oldestRetained = 2);
+        firmsLastNumber = 3;
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A", "4 2 1 3");
+        firm.rejectAgain(2, 1);
+        firm.rejectAgain(3, 2);
+
+        firm.expectOnlyReports("5 8 repeat 2-2");
+    }
+
+    @Test
+    void thousandsOfRejectsAreReadThoughNothingCanBeSequenced() {
+        int rejects = 10_000;
+        for (int count = 0; count < rejects; count++) {
+            venue.trade(10 + count % 2, 11 - count % 2, 1, MID, 1);
+        }
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 3_600));
+        firm.expect(rejects + 3 + " A");
+        ScriptedFrontEnd frontEnd = venue.frontEnds.get(0);
+        frontEnd.uncommittedBytes = 1 << 20;
+        LongStream.rangeClosed(1, rejects).forEach(number -> firm.reject(number, Fix.BAD_SENDING_TIME));
+        venue.runUntil(
+                "every Reject",
+                () -> frontEnd.admin.status().get("reports_rejected").equals((long) rejects));
+        firm.link.close();
+        frontEnd.uncommittedBytes = 0;
+
+        venue.runUntil(
+                "every repeat", () -> venue.stream(Channel.CLEARING, FIRM).size() == 2 * rejects + 3);
+    }
+
+    @Test
+    void aFirmsNumbersMayStartAnywhereAndItNeedNotResend() {
+        firmsLastNumber = 100_000;
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A", "4 2 34465 100000");
+        firm.send(Fix.TEST_REQUEST, body -> body.text(Tag.TEST_REQ_ID, "ping"));
+        firm.expect("5 0 ping");
+        firm.resend(2, 2);
+        firm.expect("2 8 again 2-2");
+    }
+
+    @Test
     void aFirmIsSentAwayOnlyIfAnotherFrontEndMayBeBetter() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
         firm.expect("3 A");
@@ -635,7 +720,7 @@ class DropCopyTest {
         private final FixReader reader = new FixReader(this::note);
         private final FixWriter writer = new FixWriter("FIRM", Fix.VENUE);
         private final Link link = venue.connect(frontEnds.get(0), Wire.RAW, this);
-        private long number = 40;
+        private long number = firmsLastNumber;
         private long sendingNanos;
 
         Firm(int sessionId, String password, Consumer<FixWriter> extra) {
@@ -658,6 +743,16 @@ class DropCopyTest {
             send(
                     Fix.REJECT,
                     body -> body.integer(Tag.REF_SEQ_NUM, rejected).integer(Tag.SESSION_REJECT_REASON, reason));
+        }
+
+        /** A BusinessMessageReject that it first sent under that number, before this Logon. */
+        void rejectAgain(long sentAs, long rejected) {
+            long last = number;
+            number = sentAs - 1;
+            send(
+                    Fix.BUSINESS_REJECT,
+                    body -> body.character(Tag.POSS_DUP_FLAG, 'Y').integer(Tag.REF_SEQ_NUM, rejected));
+            number = last;
         }
 
         void stay(int seconds, boolean reading) {
@@ -696,7 +791,9 @@ class DropCopyTest {
             line += message.flag(Tag.POSS_DUP_FLAG) ? " again" : "";
             line += message.flag(Tag.POSS_RESEND) ? " repeat" : "";
             sendingNanos = message.time(Tag.SENDING_TIME);
-            for (int tag : new int[] {Tag.EXEC_ID, Tag.NEW_SEQ_NO, Tag.TEST_REQ_ID, Tag.TEXT}) {
+            for (int tag :
+                    new int[] {Tag.EXEC_ID, Tag.BEGIN_SEQ_NO, Tag.END_SEQ_NO, Tag.NEW_SEQ_NO, Tag.TEST_REQ_ID, Tag.TEXT
+                    }) {
                 line += message.has(tag) ? " " + message.text(tag) : "";
             }
             heard.add(line);

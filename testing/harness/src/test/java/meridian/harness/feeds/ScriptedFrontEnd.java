@@ -16,6 +16,7 @@ import meridian.platform.admin.AdminRegistry;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.protocol.RecordKind;
+import org.agrona.DirectBuffer;
 
 /** A real front end of one thread, which the venue steps. */
 final class ScriptedFrontEnd implements Clock {
@@ -24,6 +25,10 @@ final class ScriptedFrontEnd implements Clock {
     final AdminRegistry admin;
     final NarrowNetwork network;
     boolean frozen;
+    /** Until it is started again, what it offers to the sequence is never committed. */
+    boolean losesInput;
+
+    long uncommittedBytes;
     long wallClockErrorNanos;
 
     private final ScriptedVenue venue;
@@ -48,6 +53,7 @@ final class ScriptedFrontEnd implements Clock {
     }
 
     void start() {
+        losesInput = false;
         Node node = Stubs.node(cluster, config, this, admin, ++incarnation);
         DeliveryStatus delivery = new DeliveryStatus(admin);
         duty = switch (config.role()) {
@@ -56,14 +62,14 @@ final class ScriptedFrontEnd implements Clock {
                 yield new Feeds(feedsPort, network, SNAPSHOT_BUDGET_BYTES);
             }
             case QUERIES -> new QueryFrontEnd(node, network, delivery);
-            default ->
-                new Clearing(
-                        node,
-                        network,
-                        delivery,
-                        Stubs.ingress(message ->
-                                venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity())));
+            default -> new Clearing(node, network, delivery, Stubs.ingress(this::offer, () -> uncommittedBytes));
         };
+    }
+
+    private void offer(DirectBuffer message) {
+        if (!losesInput) {
+            venue.sequence(RecordKind.SERVICE, config.id(), message, 0, message.capacity());
+        }
     }
 
     /** One more thread for subscribers, which the caller must step. Its handler is noted, but has no socket. */

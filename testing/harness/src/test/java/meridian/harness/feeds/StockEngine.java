@@ -14,6 +14,12 @@ interface StockEngine extends AutoCloseable {
     /** The application will take this long over the next report. */
     void stall(int millis);
 
+    /** The application will not take the next report, and the engine will say so in a BusinessMessageReject. */
+    void refuseNextReport();
+
+    /** How many it has not taken. */
+    int refusals();
+
     @Override
     void close();
 }

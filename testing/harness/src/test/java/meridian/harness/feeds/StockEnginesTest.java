@@ -108,6 +108,32 @@ class StockEnginesTest {
 
     @ParameterizedTest
     @EnumSource
+    void whenItsBusinessRejectIsLostWithTheFrontEnd(Engine engine) throws Exception {
+        start(engine);
+        trade(1);
+        awaitEveryReportOnce();
+        firm.refuseNextReport();
+        trade(1);
+        awaitEveryReportOnce();
+
+        // The front end writes the report, but dies before it has had anything more sequenced.
+        firm.refuseNextReport();
+        venue.frontEnds.forEach(frontEnd -> frontEnd.losesInput = true);
+        trade(1);
+        runUntil(() -> firm.refusals() == 2);
+        runFor(100);
+        for (int restart = 0; restart < 2; restart++) {
+            int logons = firm.logons();
+            venue.restartFrontEnds();
+            keepRealTime();
+            runUntil(() -> firm.logons() > logons);
+            runFor(500);
+            awaitEveryReportOnce();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void whenItsNumbersRunOut(Engine engine) throws Exception {
         venue.earlierClearingMessages = NEARLY_OUT_OF_NUMBERS;
         start(engine);

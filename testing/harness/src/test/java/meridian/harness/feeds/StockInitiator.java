@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
@@ -19,6 +20,7 @@ import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.ThreadedSocketInitiator;
+import quickfix.UnsupportedMessageType;
 import quickfix.field.ExecID;
 import quickfix.field.Password;
 import quickfix.field.Username;
@@ -35,6 +37,8 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     private final Initiator initiator;
     private final AtomicInteger logons = new AtomicInteger();
     private final AtomicInteger stallMillis = new AtomicInteger();
+    private final AtomicBoolean refusing = new AtomicBoolean();
+    private final AtomicInteger refusals = new AtomicInteger();
     private volatile String password = Listings.PASSWORD;
 
     StockInitiator(List<InetSocketAddress> replicas, int sessionId) throws ConfigError, IOException {
@@ -80,7 +84,11 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     }
 
     @Override
-    public void fromApp(Message report, SessionID session) throws FieldNotFound {
+    public void fromApp(Message report, SessionID session) throws FieldNotFound, UnsupportedMessageType {
+        if (refusing.getAndSet(false)) {
+            refusals.incrementAndGet();
+            throw new UnsupportedMessageType();
+        }
         execIds.add(report.getString(ExecID.FIELD));
         try {
             Thread.sleep(stallMillis.getAndSet(0));
@@ -112,6 +120,16 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     @Override
     public void stall(int millis) {
         stallMillis.set(millis);
+    }
+
+    @Override
+    public void refuseNextReport() {
+        refusing.set(true);
+    }
+
+    @Override
+    public int refusals() {
+        return refusals.get();
     }
 
     @Override

@@ -3,6 +3,7 @@ package meridian.harness.feeds;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import meridian.platform.Admin;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
@@ -28,6 +29,10 @@ final class Stubs {
     }
 
     static Ingress ingress(Consumer<DirectBuffer> services) {
+        return ingress(services, () -> 0);
+    }
+
+    static Ingress ingress(Consumer<DirectBuffer> services, LongSupplier pendingBytes) {
         return stub(Ingress.class, (proxy, method, arguments) -> switch (method.getName()) {
             case "service" -> {
                 services.accept(
@@ -35,7 +40,7 @@ final class Stubs {
                 yield null;
             }
             case "available" -> true;
-            case "pendingBytes" -> 0L;
+            case "pendingBytes" -> pendingBytes.getAsLong();
             case "poll" -> 0;
             case "close" -> null;
             default -> throw new UnsupportedOperationException(method.getName());
