@@ -1,22 +1,26 @@
 # P23: Two gaps in standbys and waiting logins
 
-Status: open.
+Status: fixed.
 
 Found by: a reviewer of the fix for P3, by reading.
 
 ## How it showed
 
-Only by reading, in a review of [P3](P3-many-sessions-move-under-tls.md). Neither has been reproduced.
+Only by reading, in a review of [P3](P3-many-sessions-move-under-tls.md). Tests then showed both.
 
 ## Cause
 
-1. If a client's configuration lists a front end twice, a standby may be leaked, and `Standby.onEnded` then throws.
-2. In an outage, a silent login that waits behind one that sends heartbeats is told to try again after up to 30 s, and not after 2.
+1. If a client's configuration lists a front end twice, a slow search ends with two scouts at the front end that it moves to. The spare one becomes the standby, the next search forgets it, and `Standby.onEnded` throws when it is closed.
+2. In an outage, a silent login that waits behind one that sends heartbeats is told to try again after up to 30 s, and not after 2. Only the head of the line was looked at.
 
 ## Fix
 
-None has been tried.
+A session's configuration keeps each address once. A desk looks at all its waiting logins ten times a second.
 
-## Still open
+## Test
 
-A client that lists a front end twice may leak a standby, and in an outage a silent login may wait 30 s for its `try_again`. These were found by reading, and have no test yet.
+`HandshakesTest.aFrontEndThatIsListedTwiceGetsNoSecondScout` and `butASilentOneDoesNotWaitBehindIt`, which both failed before.
+
+## Cost
+
+Listing a front end twice no longer sends it more sessions.

@@ -1,6 +1,7 @@
 package meridian.client;
 
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
 import meridian.platform.net.ClientNetwork;
@@ -23,7 +24,8 @@ public record SessionConfig(
     private static final int MAX_PASSWORD_LENGTH = 10;
 
     public SessionConfig {
-        gateways = List.copyOf(gateways);
+        // A session keeps at most one connection at each, and tells them apart by address.
+        gateways = List.copyOf(new LinkedHashSet<>(gateways));
         if (gateways.isEmpty()) {
             throw new IllegalArgumentException("a session needs at least one gateway");
         }

@@ -41,6 +41,7 @@ final class Logins {
     /** Under TLS one is kept while its client sends heartbeats. The handshake of its next try would add to whatever holds it up. */
     private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(30);
 
+    private static final long SWEEP_NANOS = MILLISECONDS.toNanos(100);
     private static final long RECHECK_NANOS = MILLISECONDS.toNanos(5);
     private static final long CROWDED_NANOS = MILLISECONDS.toNanos(20);
     private static final long SEARCH_NANOS = MILLISECONDS.toNanos(100);
@@ -77,6 +78,7 @@ final class Logins {
 
     private int checks;
     private long rationedNanos;
+    private long sweptNanos;
 
     /** @param justWoke whether this thread has been away for so long that clients may have given up on it */
     Logins(
@@ -98,7 +100,7 @@ final class Logins {
                 node.incarnation(),
                 deskAddress,
                 attempt -> retry(attempt, "another login to this session came first"));
-        rationedNanos = clock.nanoTime();
+        rationedNanos = sweptNanos = clock.nanoTime();
     }
 
     SequencedLogins sequenced() {
@@ -128,6 +130,10 @@ final class Logins {
         while (!searches.isEmpty() && nowNanos - searches.element().startNanos > SEARCH_NANOS) {
             searches.remove().onEnd();
         }
+        if (nowNanos - sweptNanos >= SWEEP_NANOS) {
+            sweptNanos = nowNanos;
+            sendAwayTheStale();
+        }
         int work = 0;
         for (; !waiting.isEmpty() && (isStale(waiting.element()) || (health.works() && checks < MOST_CHECKS)); work++) {
             check(waiting.remove(), false);
@@ -143,6 +149,18 @@ final class Logins {
             }
         }
         return work;
+    }
+
+    /** Under TLS they do not go stale in the order in which they came. */
+    private void sendAwayTheStale() {
+        for (int left = waiting.size(); left > 0; left--) {
+            LoginAttempt attempt = waiting.remove();
+            if (isStale(attempt)) {
+                attempt.tryAgain("the venue is unavailable");
+            } else {
+                waiting.add(attempt);
+            }
+        }
     }
 
     private void check(LoginAttempt attempt, boolean isFinal) {

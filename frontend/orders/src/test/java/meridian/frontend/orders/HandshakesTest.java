@@ -142,6 +142,45 @@ class HandshakesTest {
     }
 
     @Test
+    void butASilentOneDoesNotWaitBehindIt() {
+        venue.quorum = false;
+        venue.runMillis(1_000);
+        new LibraryClient(venue, ALICE, "10.0.1.2", List.of(venue.frontEnd(1).address()));
+        venue.runMillis(100);
+        BareClient silent = new BareClient(venue, 1).logIn(FIRST_OF_CROWD, PASSWORD, 0);
+        venue.runMillis(2_200);
+
+        assertThat(silent.closed).isTrue();
+        assertThat(silent.lastNotice().code()).isEqualTo(Code.TRY_AGAIN);
+    }
+
+    /** A slow search used to end with two scouts at the front end that it moved to, and the spare one was then forgotten. */
+    @Test
+    void aFrontEndThatIsListedTwiceGetsNoSecondScout() {
+        SteppedFrontEnd one = venue.frontEnd(1);
+        SteppedFrontEnd other = venue.frontEnd(2);
+        LibraryClient alice = new LibraryClient(
+                venue, ALICE, "10.0.1.2", List.of(one.address(), one.address(), other.address(), other.address()));
+        venue.runMillis(100);
+        alice.uplink.handshakeMillis = 700;
+        for (int move = 0; move < 2; move++) {
+            SteppedFrontEnd left = alice.frontEnd();
+            left.frozen = true;
+            alice.order();
+            venue.runMillis(2_000);
+            left.frozen = false;
+            venue.runMillis(500);
+        }
+        assertThat(alice.outcomes()).hasSize(2);
+        alice.session.close();
+        venue.runMillis(10_000);
+
+        assertThat(List.of(one, other))
+                .as("only the other front ends' scouts")
+                .allMatch(frontEnd -> frontEnd.gauge("connections") <= 2);
+    }
+
+    @Test
     void aFrontEndHasItsOwnScoutsReady() {
         venue.runMillis(10_000);
         int dials = venue.frontEnd(1).downlink.dialsToFrontEnds;

@@ -46,11 +46,14 @@ final class LibraryClient implements SessionListener, Clock {
     }
 
     private LibraryClient(SteppedVenue venue, int sessionId, String address) {
+        this(venue, sessionId, address, venue.addresses());
+    }
+
+    LibraryClient(SteppedVenue venue, int sessionId, String address, List<InetSocketAddress> frontEnds) {
         this.venue = venue;
         host = new Host(address);
         uplink = new Uplink(venue.newNetwork(host), venue);
-        session =
-                new Session(uplink, this, new SessionConfig(venue.addresses(), sessionId, SteppedVenue.PASSWORD), this);
+        session = new Session(uplink, this, new SessionConfig(frontEnds, sessionId, SteppedVenue.PASSWORD), this);
         venue.stepAlso(nowNanos -> {
             if (TimeUnit.NANOSECONDS.toMillis(nowNanos) % cycleMillis == 0) {
                 uplink.poll(0);
