@@ -1,6 +1,6 @@
 # S23: a copy of a running front end's key could act as any session that had logged in there, the operator's too
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a reviewer of the fix for S5, by reading.
 
@@ -19,30 +19,24 @@ A login is held by the submitter that wrote it. In a cluster with keys, a submit
 A login that `put-back` returns to the sequence has lost its submitter, and is held by its node until the session next logs in.
 
 A review found that a copy could still have those sessions logged out, and their orders cancelled. Gateway replicas looked now and then at a node's newest announcement, and the copy hid the original's behind its own.
-Each core now notes the last eight starts of each node, outside its state (`RecentStarts`). While a node announces more than that, none of its sessions is logged out.
+Each core now notes, outside its state, when each start that holds a login was last heard (`RecentStarts`). At first it noted the last eight starts, and a flood of new ones put off the cancelling of orders.
 
 Any front end's key could also keep a dead one's orders from being cancelled. Each start that fell silent began the sweep for sessions afresh, so with ever new starts it never reached the low IDs. A sweep is now finished before the next begins.
 
-## What is left
+A copy could also read the responses of the original's sessions, and announce the original after its death, since a start was named by its incarnation, which is in every token.
+A start now names itself in the sequence by a random secret, which no front end can read there. Its links show the secret when they greet, and responses and replays go only to a link that has shown the one in the session's login.
+Since every desk hears `LoggedIn`, the gateway role learns a login's secret from a message that never leaves the replica (`LoginMadeBy`).
 
-Reading is not shut, and no fix has been built. It is hard, not impossible. A replica decides from the sequence where a session's responses go, and nothing there tells two holders of a key apart. There are two ways.
-
-- Each start of a front end makes a secret, and its logins and announcements carry a hash of it, which the core keeps. A link shows the secret when it greets. The incarnation cannot be that hash, since 32 bits can be searched in minutes.
-  So this changes the rules, the state and the reference model. If the leader also asked for the secret with each announcement, the copy could no longer pass for a dead original.
-- A desk shows each new link the tickets of its logins, which only it has. Its two links may then differ, so responses would have to be merged by number, as firms' reports are, on the path of every order.
-
-The first is the better.
+The secret has the 31 bits that the state has room for, so neither rules nor snapshots change. Nothing that a front end sees is derived from it, so it can only be guessed at, and a replica takes one new secret a second from each key (`Greetings`).
+With three replicas a search takes 11 years on average, and raises `key_refused` if it is hurried. A guess in an announcement is not limited, but tells the guesser nothing, and must be right within the 3 s.
 
 ## Test
 
 `StolenKeyTest.aSessionThatAnotherProcessHoldsCanBeNeitherUsedNorEnded`, `NumberingTest.aLoginIsHeldByItsSubmitterAndByNoOtherOfThatNode`, `FrontEndFaultTest.aCopyOfItsKeyCannotHaveAFrontEndTakenForDead`
-and `anotherFrontEndsKeyCannotKeepADeadOnesOrdersFromBeingCancelled`. There is no reproduction.
+and `anotherFrontEndsKeyCannotKeepADeadOnesOrdersFromBeingCancelled`. For the secret, `StolenTicketTest.aCopyOfAKeyReadsNoResponsesOfSessionsThatLoggedInAtTheOriginal` and `norDoesItHearThemLive`, and three cases of `FrontEndFaultTest`
+from `norCanItHaveOneTakenForAlive` on. All five failed without it. There is no reproduction.
 
 ## Cost
 
-Sequencers' checkpoints have format 2, with 8 bytes more for each session and submitter. A flood of new starts puts off the cancelling of that front end's orders until it ends, as announcing the dead start always could.
-
-## Still open
-
-Until it is revoked, a copy of a running front end's key can read the responses of the sessions that have logged in at that front end, and can keep their orders from being cancelled when it dies. It can neither send their requests nor log them out:
-`StolenTicketTest.aCopyOfAKeyReadsNoResponsesOfSessionsThatLoggedInAtTheOriginal` and `FrontEndFaultTest.norCanItHaveOneTakenForAlive`.
+Sequencers' checkpoints have format 2, with 8 bytes more for each session and submitter. A greeting has one more field, and each login puts one more message in the gateway role's ring.
+A copy that keeps guessing can keep the original from making new links to the replicas, as it always could by taking all of a port's links. A front end of an earlier build has no secret, and no protection.

@@ -573,6 +573,13 @@
     <field name="sessionId" id="3" type="int32"/>
   </sbe:message>
 
+  <!-- From a replica to its own gateway role, ahead of the output of a login. It never leaves the process. -->
+  <sbe:message name="LoginMadeBy" id="219">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="time" id="2" type="int64"/>
+    <field name="gatewayIncarnation" id="3" type="int32"/>
+  </sbe:message>
+
   <!-- Queries to risk replicas: docs/queries.md. -->
   <sbe:message name="AccountQuery" id="230">
     <field name="queryId" id="1" type="int64"/>

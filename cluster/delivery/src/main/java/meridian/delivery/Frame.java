@@ -10,7 +10,7 @@ import org.agrona.ExpandableArrayBuffer;
  *
  * <pre>
  * kind      from       first     second          third       body
- * HELLO     front end  audience
+ * HELLO     front end  audience  start's secret
  * PING      front end
  * QUESTION  front end  ID        least sequence  topic       the question
  * WITHDRAW  front end  ID

@@ -28,6 +28,7 @@ final class Outlet {
     private final Outlets outlets;
     private final Link link;
     private final int audience;
+    private final int startSecret;
     private final Frame batch = new Frame();
     private final Frame reply = new Frame();
     private final Long2ObjectHashMap<Question> unanswered = new Long2ObjectHashMap<>();
@@ -37,10 +38,11 @@ final class Outlet {
     private long newestSequence;
     private long sentNanos;
 
-    Outlet(Outlets outlets, Link link, int audience) {
+    Outlet(Outlets outlets, Link link, int audience, int startSecret) {
         this.outlets = outlets;
         this.link = link;
         this.audience = audience;
+        this.startSecret = startSecret;
         sentThrough = outlets.certified();
         sendBatch(sentThrough);
     }
@@ -54,7 +56,12 @@ final class Outlet {
         return audience;
     }
 
-    /** Every replica must give the same audience the same messages, but for those that need a password. */
+    /** Only a negative number is a secret. Front ends of earlier builds named their starts by others, and show none. */
+    boolean belongsTo(int start) {
+        return start >= 0 || start == startSecret;
+    }
+
+    /** Every replica must give the same audience the same messages, but for those that need a password or a secret. */
     void send(int key, long number, DirectBuffer message, int offset, int length) {
         long sequence = Envelope.sequence(message, offset);
         if (batch.length() >= LARGE_BATCH_BYTES && sequence > newestSequence) {

@@ -5,10 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import meridian.platform.net.Link;
@@ -21,6 +19,11 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The port on which one of a replica's roles serves front ends. */
 public final class Outlets implements LinkHandler, AutoCloseable {
+    /** Decides whether a link that has greeted is served. */
+    public interface Admission {
+        boolean admits(Link link, int audience, int startSecret);
+    }
+
     private final LongSupplier certified;
     private final LongSupplier venueNanos;
     private final Consumer<Question> questions;
@@ -31,7 +34,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private final Frame received = new Frame();
     private final AutoCloseable listener;
 
-    private BiPredicate<Link, Integer> mayHear = (link, audience) -> true;
+    private Admission admission = (link, audience, startSecret) -> true;
     private LongConsumer firstInCycle = nowNanos -> {};
     private BooleanSupplier riskIsBehind = () -> false;
     private boolean closed;
@@ -51,8 +54,8 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     }
 
     /** For a role whose audiences each belong to one front end. */
-    public void keepAudiencesTo(IntUnaryOperator nodeOfAudience) {
-        mayHear = (link, audience) -> link.maySpeakFor(nodeOfAudience.applyAsInt(audience));
+    public void admitOnly(Admission chosen) {
+        admission = chosen;
     }
 
     /** For a role whose front ends admit orders. They are told in the answers to their pings. */
@@ -61,13 +64,18 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     }
 
     public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
-        send(all, key, number, message, offset, length);
+        for (int index = 0; index < all.size(); index++) {
+            all.get(index).send(key, number, message, offset, length);
+        }
     }
 
-    public void sendTo(int audience, int key, long number, DirectBuffer message, int offset, int length) {
-        List<Outlet> outlets = byAudience.get(audience);
-        if (outlets != null) {
-            send(outlets, key, number, message, offset, length);
+    /** Only on those of the audience's links that have shown the secret of this start of their front end. */
+    public void sendTo(int audience, int start, int key, long number, DirectBuffer message, int offset, int length) {
+        List<Outlet> outlets = byAudience.getOrDefault(audience, List.of());
+        for (int index = 0; index < outlets.size(); index++) {
+            if (outlets.get(index).belongsTo(start)) {
+                outlets.get(index).send(key, number, message, offset, length);
+            }
         }
     }
 
@@ -83,12 +91,6 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** Each link must show it again. */
     public void forgetPassword(int sessionId) {
         all.forEach(outlet -> outlet.passwordsShown.remove(sessionId));
-    }
-
-    private static void send(List<Outlet> to, int key, long number, DirectBuffer message, int offset, int length) {
-        for (int index = 0; index < to.size(); index++) {
-            to.get(index).send(key, number, message, offset, length);
-        }
     }
 
     /** Has each {@link #poll} begin with this, which is given the time. */
@@ -128,8 +130,9 @@ public final class Outlets implements LinkHandler, AutoCloseable {
             link.close();
         } else if (link.attachment() instanceof Outlet outlet) {
             outlet.onFrame(received);
-        } else if (received.kind() == Frame.Kind.HELLO && mayHear.test(link, (int) received.first())) {
-            Outlet outlet = new Outlet(this, link, (int) received.first());
+        } else if (received.kind() == Frame.Kind.HELLO
+                && admission.admits(link, (int) received.first(), (int) received.second())) {
+            Outlet outlet = new Outlet(this, link, (int) received.first(), (int) received.second());
             link.attach(outlet);
             all.add(outlet);
             byAudience

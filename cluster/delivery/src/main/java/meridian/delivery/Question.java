@@ -41,8 +41,8 @@ public final class Question {
         return outlet.link().peerId();
     }
 
-    public boolean mayComeFrom(int nodeId) {
-        return outlet.link().maySpeakFor(nodeId);
+    public boolean mayComeFrom(int nodeId, int start) {
+        return outlet.link().maySpeakFor(nodeId) && outlet.belongsTo(start);
     }
 
     /** It fills the buffer, and may be kept. */

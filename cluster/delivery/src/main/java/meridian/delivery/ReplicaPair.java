@@ -54,6 +54,7 @@ public final class ReplicaPair {
     private final NodeRole role;
     private final List<NodeConfig> replicas;
     private final int audience;
+    private final int startSecret;
     private final Listener listener;
     private final DeliveryStatus status;
     private final Source[] sources;
@@ -87,6 +88,7 @@ public final class ReplicaPair {
         this.listener = listener;
         this.status = status;
         clock = node.clock();
+        startSecret = role == NodeRole.GATEWAY ? node.startSecret() : 0;
         privateCopies = role == NodeRole.DROPCOPY ? new PrivateCopies() : null;
         replicas = node.cluster().nodes(role);
         if (replicas.isEmpty()) {
@@ -344,7 +346,7 @@ public final class ReplicaPair {
                 && other != null
                 && other.replica == replica
                 && other.silentNanos(clock.nanoTime()) < SILENT_NANOS);
-        Source source = new Source(this, replica, audience, firstCopies.new Cursor(), clock);
+        Source source = new Source(this, replica, audience, startSecret, firstCopies.new Cursor(), clock);
         source.use(network.connect(replica.serviceAddress(role), Wire.PEER, source));
         sources[place] = source;
     }

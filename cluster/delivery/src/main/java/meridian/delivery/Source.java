@@ -21,6 +21,7 @@ final class Source implements LinkHandler {
     private final ReplicaPair pair;
     private final Clock clock;
     private final int audience;
+    private final int startSecret;
     private final Frame outgoing = new Frame();
     private final Frame incoming = new Frame();
 
@@ -40,10 +41,17 @@ final class Source implements LinkHandler {
     private long roundTripNanos;
     private boolean riskIsBehind;
 
-    Source(ReplicaPair pair, NodeConfig replica, int audience, FirstCopies.Cursor copies, Clock clock) {
+    Source(
+            ReplicaPair pair,
+            NodeConfig replica,
+            int audience,
+            int startSecret,
+            FirstCopies.Cursor copies,
+            Clock clock) {
         this.pair = pair;
         this.replica = replica;
         this.audience = audience;
+        this.startSecret = startSecret;
         this.copies = copies;
         this.clock = clock;
         heardNanos = abreastNanos = pingedNanos = clock.nanoTime();
@@ -56,7 +64,7 @@ final class Source implements LinkHandler {
     @Override
     public void onOpen(Link opened) {
         abreastNanos = clock.nanoTime();
-        outgoing.send(link, Kind.HELLO, audience, 0, 0);
+        outgoing.send(link, Kind.HELLO, audience, startSecret, 0);
         link.flush();
     }
 

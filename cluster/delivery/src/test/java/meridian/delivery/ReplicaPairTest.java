@@ -407,8 +407,8 @@ class ReplicaPairTest {
                 UnsafeBuffer message = new UnsafeBuffer(new byte[Envelope.MIN_RESPONSE_BYTES]);
                 message.putLong(Envelope.HEADER_BYTES, ++certified);
                 message.putByte(message.capacity() - 1, (byte) (certified == wrongAt ? 1 : 0));
-                outlets.sendTo(AUDIENCE, 1, certified, message, 0, message.capacity());
-                outlets.sendTo(AUDIENCE + 1, 2, certified, message, 0, message.capacity());
+                outlets.sendTo(AUDIENCE, 0, 1, certified, message, 0, message.capacity());
+                outlets.sendTo(AUDIENCE + 1, 0, 2, certified, message, 0, message.capacity());
             }
             return outlets.poll(nowNanos);
         }

@@ -20,6 +20,12 @@ public interface Node {
     /** A random non-zero number that tells this start of the node from every other. */
     int incarnation();
 
+    /**
+     * A random negative number of this start, by which a front end names itself in the sequence. No front end can read it
+     * there, so it tells this process from any other that has the same key. It must not be shown anywhere else.
+     */
+    int startSecret();
+
     /** A node of the newest cluster file that this one has been given. */
     default Optional<NodeConfig> member(int id) {
         return cluster().node(id);

@@ -119,6 +119,8 @@ final class Follower implements RecordHandler {
         }
         if (kind == RecordKind.REQUEST) {
             accessWarnings.beforeRequest(sequence, timeNanos, writerId, payload, offset, length);
+        } else if (kind == RecordKind.LOGIN) {
+            accessWarnings.beforeLogin(sequence, timeNanos, payload, offset, length);
         }
         try {
             core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);

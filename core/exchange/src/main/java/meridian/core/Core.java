@@ -187,6 +187,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         State state = new State();
         Core core = new Core(state, Snapshot.read(state.store, in), handler);
         core.trading.margin().refreshAll();
+        core.recentStarts().findHolders();
         return core;
     }
 

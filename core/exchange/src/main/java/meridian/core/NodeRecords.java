@@ -17,7 +17,7 @@ import meridian.protocol.sbe.SnapshotMarkerDecoder;
 
 /** Records that the venue's own nodes write. They have no outcome, and one that makes no sense is ignored. */
 final class NodeRecords {
-    final RecentStarts recentStarts = new RecentStarts();
+    final RecentStarts recentStarts;
 
     private final Input input;
     private final State state;
@@ -39,6 +39,7 @@ final class NodeRecords {
         this.admin = admin;
         this.liquidations = liquidations;
         this.clearing = clearing;
+        recentStarts = new RecentStarts(state.logins);
         login = input.bind(new LoginDecoder()::wrap);
         proven = input.bind(new ProvenLoginDecoder()::wrap);
         genesis = input.bind(new GenesisDecoder()::wrap);
@@ -55,6 +56,7 @@ final class NodeRecords {
         } else if (input.isWhole(ProvenLoginDecoder.TEMPLATE_ID, ProvenLoginDecoder.BLOCK_LENGTH)) {
             admin.members().onLogin(session, login, admin.members().hasPassword(session, proven.passwordMark()));
         }
+        recentStarts.onLogin(session, state.venue.nowNanos());
     }
 
     void onService(int node) {

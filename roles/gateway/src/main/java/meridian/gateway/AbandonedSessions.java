@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import meridian.core.Core;
-import meridian.core.RecentStarts;
-import meridian.core.view.NodeView;
 import meridian.core.view.SessionView;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -44,12 +42,7 @@ final class AbandonedSessions {
     private static final int COMEBACKS_OF_A_TWIN = 3;
 
     /** One life of a front end. */
-    private record Start(int nodeId, long incarnation) {
-        /** A copy of a front end's key can announce so many starts that the real one is among these. */
-        Start forgottenOfItsNode() {
-            return new Start(nodeId, RecentStarts.FORGOTTEN);
-        }
-    }
+    private record Start(int nodeId, int incarnation) {}
 
     /** What the core held at one moment: the newest announcement of each recent start, and the sessions being swept. */
     private record Look(
@@ -117,20 +110,18 @@ final class AbandonedSessions {
                 .filter(SessionView::loggedIn)
                 .toList();
         Map<Start, Long> announced = new LinkedHashMap<>();
+        core.recentStarts()
+                .all()
+                .forEach(heard -> announced.put(new Start(heard.nodeId(), heard.incarnation()), heard.nanos()));
         // A front end may be newer than this replica's cluster file.
         IntStream.concat(
                         frontEnds.stream().mapToInt(NodeConfig::id),
                         sessions.stream().mapToInt(session -> startOf(session).nodeId()))
                 .distinct()
-                .forEach(nodeId -> {
-                    core.recentStarts()
-                            .of(nodeId)
-                            .forEach(heard -> announced.put(new Start(nodeId, heard.incarnation()), heard.nanos()));
-                    NodeView node = core.control().node(nodeId);
-                    if (node != null) {
-                        announced.put(new Start(nodeId, node.incarnation()), node.lastAliveNanos());
-                    }
-                });
+                .mapToObj(core.control()::node)
+                .filter(Objects::nonNull)
+                .forEach(node ->
+                        announced.merge(new Start(node.id(), node.incarnation()), node.lastAliveNanos(), Math::max));
         return new Look(core.timeNanos(), core.highestSessionId(), announced, sessions);
     }
 
@@ -151,7 +142,6 @@ final class AbandonedSessions {
                 present.put(start, aliveNanos);
             }
         });
-        present.keySet().removeIf(this::isAmongTheForgotten);
         overdue.keySet().retainAll(present.keySet());
         comebacks.keySet().retainAll(present.keySet());
         present.forEach(this::reviewSilence);
@@ -179,18 +169,8 @@ final class AbandonedSessions {
         }
     }
 
-    private boolean isAmongTheForgotten(Start start) {
-        Long forgottenNanos = present.get(start.forgottenOfItsNode());
-        return start.incarnation() != RecentStarts.FORGOTTEN
-                && forgottenNanos != null
-                && present.get(start) <= forgottenNanos;
-    }
-
     private void logOut(SessionView session) {
-        Long forgottenNanos = present.get(startOf(session).forgottenOfItsNode());
-        if (forgottenNanos == null || isSilent(forgottenNanos)) {
-            replica.ingress().logout(session.id(), session.epoch());
-        }
+        replica.ingress().logout(session.id(), session.epoch());
     }
 
     private void lookForTwin(Start announced) {

@@ -11,6 +11,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.LoginMadeByDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
@@ -18,11 +19,13 @@ import meridian.replica.serve.FrontEnds;
 import org.agrona.DirectBuffer;
 
 /**
- * Sends each response to the desk that made its session's newest login. Every desk hears of every login, since that is how
+ * Sends each response to the desk that made its session's newest login, and to no other process with its key. Every desk hears of every login, since that is how
  * it learns that one of its own has lost a race or been replaced.
  */
 final class ResponseRouter implements Role {
     private static final int SESSIONS_PER_LOOK = Miniature.size(2_048, 8);
+
+    private record Holder(int desk, int start) {}
 
     private final ReplicaContext replica;
     private final WasteLedger waste = new WasteLedger();
@@ -30,9 +33,15 @@ final class ResponseRouter implements Role {
     private final AbandonedSessions abandoned;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
+    private final LoginMadeByDecoder madeBy = new LoginMadeByDecoder();
 
     /** Every response is looked up here, so it is small enough to stay in the cache. */
     private short[] desksBySession = new short[0];
+
+    /** The secret of the start of the front end that has that desk. */
+    private int[] startsBySession = new int[0];
+
+    private int startOfNextLogin;
 
     /** None until the desks of earlier logins have been read from the core. */
     private FrontEnds frontEnds;
@@ -45,17 +54,31 @@ final class ResponseRouter implements Role {
 
     @Override
     public void onOutput(Channel channel, int sessionId, long number, DirectBuffer message, int offset, int length) {
+        if (sessionId == Channel.ACCESS_KEY) {
+            startOfNextLogin =
+                    madeBy.wrapAndApplyHeader(message, offset, header).gatewayIncarnation();
+            return;
+        }
         int templateId = Envelope.templateId(message, offset);
         waste.onResponse(sessionId, templateId, message, offset);
         lostOrders.onResponse(sessionId, templateId, message, offset);
         if (templateId == LoggedInDecoder.TEMPLATE_ID) {
             long token = loggedIn.wrapAndApplyHeader(message, offset, header).token();
-            setDesk(sessionId, DeskAddress.inToken(token));
+            setHolder(sessionId, DeskAddress.inToken(token), startOfNextLogin);
             if (frontEnds != null) {
                 frontEnds.outlets().sendToAll(sessionId, number, message, offset, length);
             }
         } else if (frontEnds != null && sessionId < desksBySession.length) {
-            frontEnds.outlets().sendTo(desksBySession[sessionId], sessionId, number, message, offset, length);
+            frontEnds
+                    .outlets()
+                    .sendTo(
+                            desksBySession[sessionId],
+                            startsBySession[sessionId],
+                            sessionId,
+                            number,
+                            message,
+                            offset,
+                            length);
         }
     }
 
@@ -76,37 +99,44 @@ final class ResponseRouter implements Role {
     private void learnDesks(int firstSessionId) {
         replica.ask(core -> desksFrom(core, firstSessionId), desks -> {
             for (int index = 0; index < desks.length; index++) {
-                setDesk(firstSessionId + index, desks[index]);
+                setHolder(firstSessionId + index, desks[index].desk(), desks[index].start());
             }
             if (desks.length == SESSIONS_PER_LOOK) {
                 learnDesks(firstSessionId + SESSIONS_PER_LOOK);
             } else {
                 frontEnds = new FrontEnds(replica, NodeRole.GATEWAY, Channel.RESPONSE, this::answer);
-                frontEnds.outlets().keepAudiencesTo(DeskAddress::nodeId);
+                frontEnds.outlets().admitOnly(new Greetings(replica.node()));
                 frontEnds.outlets().tellWhetherRiskIsBehind(replica::riskIsBehind);
-                frontEnds.keepReplaysTo(this::frontEndOf);
+                frontEnds.keepReplaysTo(this::holds);
             }
         });
     }
 
-    private static int[] desksFrom(Core core, int firstSessionId) {
-        int[] desks = new int[Math.min(SESSIONS_PER_LOOK, core.highestSessionId() + 1 - firstSessionId)];
+    private static Holder[] desksFrom(Core core, int firstSessionId) {
+        Holder[] desks = new Holder[Math.min(SESSIONS_PER_LOOK, core.highestSessionId() + 1 - firstSessionId)];
         Arrays.setAll(desks, index -> {
             SessionView session = core.session(firstSessionId + index);
-            return session == null ? 0 : session.gatewayId();
+            return session == null ? new Holder(0, 0) : new Holder(session.gatewayId(), session.gatewayIncarnation());
         });
         return desks;
     }
 
-    private int frontEndOf(int sessionId) {
-        return sessionId < desksBySession.length ? DeskAddress.nodeId(desksBySession[sessionId]) : 0;
+    private boolean holds(Question asker, int sessionId) {
+        if (sessionId == Channel.ACCESS_KEY) {
+            return false; // The secrets are retained under that key.
+        }
+        return sessionId < desksBySession.length
+                ? asker.mayComeFrom(DeskAddress.nodeId(desksBySession[sessionId]), startsBySession[sessionId])
+                : asker.mayComeFrom(0, 0);
     }
 
-    private void setDesk(int sessionId, int desk) {
+    private void setHolder(int sessionId, int desk, int start) {
         if (sessionId >= desksBySession.length) {
             desksBySession = Arrays.copyOf(desksBySession, 2 * Integer.highestOneBit(sessionId));
+            startsBySession = Arrays.copyOf(startsBySession, desksBySession.length);
         }
         desksBySession[sessionId] = (short) desk;
+        startsBySession[sessionId] = start;
     }
 
     private void answer(Question question) {

@@ -60,6 +60,11 @@ public final class SimulatedNode implements Node, AutoCloseable {
     }
 
     @Override
+    public int startSecret() {
+        return incarnation | Integer.MIN_VALUE;
+    }
+
+    @Override
     public Network newNetwork() {
         return process.newNetwork();
     }

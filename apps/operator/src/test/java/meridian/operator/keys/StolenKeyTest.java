@@ -140,8 +140,10 @@ class StolenKeyTest extends Burglary {
         replay.putInt(0, OPERATOR);
         replay.putInt(4, 10);
         replay.putLong(8, 1);
+        int secret = venue.node("frontend-1").startSecret();
         for (String frontEnd : List.of("frontend-1", STOLEN)) {
-            try (Thief thief = greet(frontEnd, gateway)) {
+            try (Thief thief = new Thief(venue.config, frontEnd, gateway)) {
+                send(thief, HELLO, venue.config(frontEnd).id(), secret, 0, new UnsafeBuffer(new byte[0]));
                 send(thief, QUESTION, 1, Question.REPLAY, replay);
                 assertThat(awaitAnswer(thief, 1).capacity() > FRAME_BODY + Long.BYTES)
                         .isEqualTo(!frontEnd.equals(STOLEN));

@@ -26,7 +26,10 @@ import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.Credential;
+import meridian.protocol.DeskAddress;
+import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
@@ -35,7 +38,6 @@ import meridian.protocol.sbe.Side;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a front end that has been taken over can make of a password that it was shown, and how it can get one. */
 class StolenTicketTest extends Burglary {
@@ -208,15 +210,42 @@ class StolenTicketTest extends Burglary {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S23: a copy of a running front end's key hears that front end's responses",
-            withExceptions = AssertionError.class)
     void aCopyOfAKeyReadsNoResponsesOfSessionsThatLoggedInAtTheOriginal() {
         long after = venue.as(OPERATOR).request(operator -> operator.blockAccount(BOB, false));
         try (Thief thief = greet("frontend-1", venue.config("matching-1").serviceAddress(NodeRole.GATEWAY))) {
             send(thief, QUESTION, 1, after, Question.REPLAY, replay(OPERATOR, 1));
             assertThat(awaitAnswer(thief, 1).capacity()).isEqualTo(FRAME_BODY + Long.BYTES);
+            send(thief, QUESTION, 2, after, Question.REPLAY, replay(Channel.ACCESS_KEY, 0));
+            assertThat(awaitAnswer(thief, 2).capacity()).isEqualTo(FRAME_BODY + Long.BYTES);
         }
+    }
+
+    /** It tries the original's incarnation, which is in every token, as the secret. */
+    @Test
+    void norDoesItHearThemLive() {
+        int own = venue.config("frontend-1").id();
+        int incarnation = (Integer) venue.node("frontend-1").admin().status().get("incarnation");
+        for (int desk = 0; desk < 4; desk++) {
+            try (Thief thief = greetAs("frontend-1", DeskAddress.of(own, desk), incarnation | Integer.MIN_VALUE)) {
+                thief.nextFrame();
+                long after = 0;
+                for (int login = 0; login < 4; login++) {
+                    after = venue.as(OPERATOR).request(operator -> operator.blockAccount(BOB, false));
+                }
+                send(thief, QUESTION, 1, after, Question.REPLAY, replay(OPERATOR, 1));
+                for (DirectBuffer frame; (frame = thief.nextFrame()).getInt(4) != ANSWER; ) {
+                    for (int at = FRAME_BODY; at < frame.capacity(); at += 16 + frame.getInt(at)) {
+                        assertThat(Envelope.templateId(frame, at + 16)).isEqualTo(LoggedInDecoder.TEMPLATE_ID);
+                    }
+                }
+            }
+        }
+    }
+
+    private static Thief greetAs(String keyOf, int desk, int startSecret) {
+        Thief thief = new Thief(venue.config, keyOf, venue.config("matching-1").serviceAddress(NodeRole.GATEWAY));
+        send(thief, HELLO, desk, startSecret, 0, new UnsafeBuffer(new byte[0]));
+        return thief;
     }
 
     @Test

@@ -51,6 +51,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final NodeConfig config;
     private final boolean ownsProcess;
     private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
+    private final int startSecret = new SecureRandom().nextInt() | Integer.MIN_VALUE;
     private final Optional<NodeKeys> keys;
     private final Tls tls;
     private final Forwarding forwarding;
@@ -210,6 +211,11 @@ public final class LiveNode implements Node, AutoCloseable {
     @Override
     public int incarnation() {
         return incarnation;
+    }
+
+    @Override
+    public int startSecret() {
+        return startSecret;
     }
 
     @Override

@@ -10,6 +10,8 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.AccessChangingEncoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
+import meridian.protocol.sbe.LoginDecoder;
+import meridian.protocol.sbe.LoginMadeByEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
@@ -23,10 +25,17 @@ public final class AccessWarnings {
     /** The two requests have it in the same place. */
     private static final int SESSION_ID = Envelope.HEADER_BYTES + DisableSessionDecoder.sessionIdEncodingOffset();
 
+    /** And both kinds of login have this. */
+    private static final int START = Envelope.HEADER_BYTES + LoginDecoder.gatewayIncarnationEncodingOffset();
+
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + AccessChangingEncoder.BLOCK_LENGTH]);
     private final AccessChangingEncoder warning =
             new AccessChangingEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
+    private final UnsafeBuffer notice =
+            new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + LoginMadeByEncoder.BLOCK_LENGTH]);
+    private final LoginMadeByEncoder madeBy =
+            new LoginMadeByEncoder().wrapAndApplyHeader(notice, 0, new MessageHeaderEncoder());
     private final Core core;
     private final OutputHandler output;
 
@@ -42,6 +51,14 @@ public final class AccessWarnings {
             warning.sequence(sequence).time(timeNanos).sessionId(request.getInt(offset + SESSION_ID, LITTLE_ENDIAN));
             output.onOutput(Channel.FEED, Channel.ACCESS_KEY, 0, message, 0, message.capacity());
             output.onOutput(Channel.CLEARING, Channel.ACCESS_KEY, 0, message, 0, message.capacity());
+        }
+    }
+
+    /** Tells the gateway role which start of a front end has made a login. {@code LoggedIn} cannot, since every desk hears it. */
+    public void beforeLogin(long sequence, long timeNanos, DirectBuffer login, int offset, int length) {
+        if (length >= START + Integer.BYTES) {
+            madeBy.sequence(sequence).time(timeNanos).gatewayIncarnation(login.getInt(offset + START, LITTLE_ENDIAN));
+            output.onOutput(Channel.RESPONSE, Channel.ACCESS_KEY, 0, notice, 0, notice.capacity());
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
 import meridian.delivery.DeliveryReport;
@@ -68,8 +67,8 @@ public final class FrontEnds {
     }
 
     /** For a role whose streams each belong to one front end. Any other is told only whether a message is gone. */
-    public void keepReplaysTo(IntUnaryOperator nodeOfKey) {
-        mayRead = (question, key) -> question.mayComeFrom(nodeOfKey.applyAsInt(key));
+    public void keepReplaysTo(BiPredicate<Question, Integer> holdsKey) {
+        mayRead = holdsKey;
     }
 
     /** For a role whose streams are each for those who have shown that session's password. */

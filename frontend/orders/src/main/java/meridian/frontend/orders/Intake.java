@@ -180,7 +180,7 @@ final class Intake {
     void login(int sessionId, LoginVerdict verdict, int deskAddress, long token) {
         login.wrapAndApplyHeader(scratch, 0, header)
                 .gatewayId((short) deskAddress)
-                .gatewayIncarnation(node.incarnation())
+                .gatewayIncarnation(node.startSecret())
                 .token(token);
         int length = Envelope.HEADER_BYTES + LoginEncoder.BLOCK_LENGTH;
         if (node.cluster().keys().isPresent()) {
@@ -236,7 +236,7 @@ final class Intake {
             nextAliveNanos = nowNanos + aliveIntervalNanos / 2 + jitter.nextLong(aliveIntervalNanos);
             new NodeAliveEncoder()
                     .wrapAndApplyHeader(scratch, 0, header)
-                    .incarnation(node.incarnation())
+                    .incarnation(node.startSecret())
                     .oldestRules((short) 1)
                     .newestRules(ALL_RULES)
                     .heapMegabytes(0);

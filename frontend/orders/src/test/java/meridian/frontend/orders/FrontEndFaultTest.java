@@ -16,8 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import meridian.client.Response;
 import meridian.platform.Admin;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Link;
+import meridian.platform.net.LinkHandler;
+import meridian.platform.net.Network;
+import meridian.platform.net.Wire;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.NodeAliveEncoder;
@@ -25,11 +31,12 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.Soup;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrontEndFaultTest {
     private final SteppedVenue venue = new SteppedVenue();
@@ -342,15 +349,62 @@ class FrontEndFaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "S23: a copy of a front end's key can pass for it after its death",
-            withExceptions = AssertionError.class)
     void norCanItHaveOneTakenForAlive() {
         withARestingOrder();
         SteppedFrontEnd dead = venue.frontEnd(1);
         dead.kill();
         venue.stepAlso(nowNanos -> announce(1, dead.incarnation()));
         venue.runMillis(4_000);
+
+        assertThat(openOrders()).isZero();
+    }
+
+    /** The replica has had the front end's own secret, and a minute's allowance of others. */
+    @Test
+    void aCopyOfAKeyMayGuessAtTheSecretOnlyOnceASecond() {
+        SteppedReplica replica = venue.frontEnd(1).replicas().get(0);
+        assertThat(guessesTaken(replica, 0, 200)).isBetween(55L, 62L);
+        venue.runMillis(5_000);
+
+        assertThat(guessesTaken(replica, 200, 400)).isBetween(4L, 6L);
+    }
+
+    private long guessesTaken(SteppedReplica replica, int from, int to) {
+        Network thief = venue.newNetwork("10.6.6.6");
+        List<Link> links = new ArrayList<>();
+        for (int guess = from; guess < to; guess++) {
+            // A HELLO, as meridian.delivery.Frame lays it out.
+            UnsafeBuffer hello = new UnsafeBuffer(new byte[32]);
+            hello.putLong(8, venue.frontEnd(1).config().id());
+            hello.putLong(16, -1 - guess);
+            CRC32C crc = new CRC32C();
+            crc.update(hello.byteArray(), 4, 28);
+            hello.putInt(0, (int) crc.getValue());
+            links.add(thief.connect(replica.config().serviceAddress(NodeRole.GATEWAY), Wire.PEER, new LinkHandler() {
+                @Override
+                public void onOpen(Link link) {
+                    link.send(hello, 0, hello.capacity());
+                    link.flush();
+                }
+
+                @Override
+                public void onFrame(Link link, DirectBuffer frame, int offset, int length) {}
+
+                @Override
+                public void onClose(Link link, String reason) {}
+            }));
+        }
+        venue.stepAlso(nowNanos -> thief.poll(0));
+        venue.runMillis(100);
+        return links.stream().filter(Link::isOpen).count();
+    }
+
+    @Test
+    void aFloodOfStartsDoesNotKeepADeadOnesOrdersFromBeingCancelled() {
+        withARestingOrder();
+        announceEverNewStarts(1, 20, 1, 10_000);
+        venue.frontEnd(1).kill();
+        venue.runMillis(3_000);
 
         assertThat(openOrders()).isZero();
     }

@@ -66,6 +66,11 @@ abstract class SteppedNode implements Node {
     }
 
     @Override
+    public int startSecret() {
+        return incarnation | Integer.MIN_VALUE;
+    }
+
+    @Override
     public Executor background() {
         return Runnable::run;
     }

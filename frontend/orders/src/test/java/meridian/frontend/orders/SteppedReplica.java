@@ -18,11 +18,13 @@ import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
+import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.RejectReason;
 import meridian.replica.History;
 import meridian.replica.ReplicaContext;
 import meridian.replica.RiskLag;
 import meridian.replica.Role;
+import meridian.replica.output.AccessWarnings;
 import meridian.simulator.Host;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
@@ -119,6 +121,10 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
             }
             budget -= FULL_COST;
             DirectBuffer payload = entry.payload();
+            if (entry.kind() == RecordKind.LOGIN && role != null) {
+                new AccessWarnings(core, role::onOutput)
+                        .beforeLogin(core.sequence() + 1, entry.timeNanos(), payload, 0, payload.capacity());
+            }
             core.onRecord(
                     core.sequence() + 1,
                     entry.timeNanos(),
