@@ -22,7 +22,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * Asks the front ends for queries, moving between them as needed. Each call polls the network until it has its answer, or throws
- * {@link QueryException}. No answer is older than the one before it, whichever of them gives it.
+ * {@link QueryException}. No answer is older than the one before it, whichever of them gives it. To be called from another
+ * client's listener, it needs a network of its own.
  */
 public final class QueryClient extends SoupReplicaConnection {
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);

@@ -361,6 +361,34 @@ class NettyNetworkTest {
         assertThatThrownBy(() -> pollUntil(() -> false)).hasMessage("broken invariant");
     }
 
+    /** As when a listener asks a query, whose answer is there at once. */
+    @Test
+    void aHandlerThatPollsIsRefusedAndLosesNoFrame() {
+        connect(Wire.SOUP, Wire.SOUP);
+        Link orders = server.link;
+        Recorder queries = new Recorder();
+        clientSide.connect(address, Wire.SOUP, queries);
+        pollUntil(() -> server.link != orders && queries.link != null);
+        List<RuntimeException> refusals = new ArrayList<>();
+        client.afterFrame = link -> {
+            client.afterFrame = any -> {};
+            server.say("an answer");
+            try {
+                pollUntil(() -> queries.heard.contains("an answer"));
+            } catch (IllegalStateException refusal) {
+                refusals.add(refusal);
+            }
+        };
+        for (byte fill = '1'; fill <= '3'; fill++) {
+            orders.send(new UnsafeBuffer(new byte[] {fill}), 0, 1);
+        }
+        orders.close();
+
+        pollUntil(() -> client.heard.contains("close"));
+        assertThat(client.heard).containsExactly("open", "1", "2", "3", "close");
+        assertThat(refusals).hasSize(1);
+    }
+
     @Test
     void aWakeUpEndsTheCurrentOrTheNextWait() throws InterruptedException {
         for (int round = 0; round < 200; round++) {

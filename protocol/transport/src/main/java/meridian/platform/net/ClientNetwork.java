@@ -10,7 +10,11 @@ public interface ClientNetwork extends AutoCloseable {
     /** Returns at once. The handler then hears {@code onOpen}, or {@code onClose} if the attempt fails. */
     Link connect(InetSocketAddress address, Wire wire, LinkHandler handler);
 
-    /** Handles what is ready, waiting up to the given time (0 for not at all) if nothing is. Returns the work done. */
+    /**
+     * Handles what is ready, waiting up to the given time (0 for not at all) if nothing is. Returns the work done.
+     *
+     * @throws IllegalStateException if one of this network's handlers calls it
+     */
     int poll(long maxWaitNanos);
 
     /** Whether every link begins with a TLS handshake, which makes it too dear to throw away. */

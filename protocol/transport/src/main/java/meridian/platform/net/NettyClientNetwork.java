@@ -68,6 +68,7 @@ public class NettyClientNetwork implements ClientNetwork {
     private Trust checkedAgainst;
     private int emptyNaps;
     private long lookedNanos;
+    private boolean polling;
     private boolean insideLoop;
     private boolean mayReport;
     private boolean closed;
@@ -138,6 +139,20 @@ public class NettyClientNetwork implements ClientNetwork {
         if (closed) {
             return 0;
         }
+        if (polling) {
+            // All links are read into one buffer, which still holds the frames after the one being handled.
+            throw new IllegalStateException(
+                    "a listener cannot poll its own network: give a QueryClient that it calls another");
+        }
+        polling = true;
+        try {
+            return pollOnce(maxWaitNanos);
+        } finally {
+            polling = false;
+        }
+    }
+
+    private int pollOnce(long maxWaitNanos) {
         checkPeers();
         int work = isolated.getAsBoolean() ? pollInIsolation(maxWaitNanos) : pollSockets(maxWaitNanos);
         for (int due = toReport.size(); due > 0 && !toReport.isEmpty(); due--, work++) {
