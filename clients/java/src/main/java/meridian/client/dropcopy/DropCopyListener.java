@@ -10,7 +10,10 @@ import org.agrona.DirectBuffer;
  */
 @FunctionalInterface
 public interface DropCopyListener extends ConnectionListener {
-    /** In order and once. Keep {@code number + 1} with the fill, to start from after a restart. */
+    /**
+     * In order and once. Keep {@code number + 1} with the fill, to start from after a restart. The venue keeps what follows it for a
+     * day, so a firm that may have no fill for that long should also keep {@link DropCopyClient#nextNumber} every hour or so.
+     */
     void onFill(long number, DirectBuffer fill, int offset, int length);
 
     /** Every report as it came off the wire, even a repeat or one beyond a gap: for audit. */

@@ -11,12 +11,15 @@ final class Receipts {
 
     private record Question(String id, long from, long through, long reports, boolean owesNothing) {}
 
+    private final boolean endAtReports;
+
     // Every number of each of these two runs has been sent.
     private long sentFrom;
     private long sentThrough;
     private long resentFrom;
     private long resentThrough = -1;
 
+    private long lastReport;
     private long reports;
     private long questions;
     /** Null unless an answer is awaited. */
@@ -27,6 +30,11 @@ final class Receipts {
     private long oldestRejected = NONE;
     /** The oldest that is not repeated any more. */
     private long oldestRefused = NONE;
+
+    /** @param endAtReports for a client whose program is told only the numbers of reports, and starts again from the one after */
+    Receipts(boolean endAtReports) {
+        this.endAtReports = endAtReports;
+    }
 
     void onLogon(long from, long through) {
         sentFrom = from;
@@ -43,7 +51,8 @@ final class Receipts {
         sentFrom = resentThrough + 1 == sentFrom ? resentFrom : sentFrom;
     }
 
-    void onReportSent() {
+    void onReportSent(long number) {
+        lastReport = Math.max(lastReport, number);
         reports++;
     }
 
@@ -68,7 +77,8 @@ final class Receipts {
      * @param owesNothing whether every repeat has been sent
      */
     String ask(boolean owesNothing) {
-        asked = new Question("RECEIVED-" + ++questions, sentFrom, sentThrough, reports, owesNothing);
+        long through = endAtReports ? Math.min(sentThrough, lastReport) : sentThrough;
+        asked = new Question("RECEIVED-" + ++questions, sentFrom, through, reports, owesNothing);
         return asked.id();
     }
 

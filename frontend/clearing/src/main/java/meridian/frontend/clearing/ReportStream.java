@@ -39,7 +39,7 @@ final class ReportStream {
     private final FixWriter writer;
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
     private final Rejections rejections = new Rejections();
-    private final Receipts receipts = new Receipts();
+    private final Receipts receipts;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ClearingFillDecoder fill = new ClearingFillDecoder();
     private final ClearingNumberReservedDecoder reserved = new ClearingNumberReservedDecoder();
@@ -100,6 +100,7 @@ final class ReportStream {
         this.clock = clearing.clock();
         this.firm = firm;
         this.logon = logon;
+        this.receipts = new Receipts(logon.lifelong());
         this.expected = logon.nextExpected() != 0 ? logon.nextExpected() : expected;
         this.writer = new FixWriter(Fix.VENUE, logon.compId());
         this.reservedAtNanos = clock.nanoTime() - RESERVATION_SPACING_NANOS;
@@ -416,7 +417,7 @@ final class ReportStream {
         ExecutionReport.write(fill, notation, writer);
         session.send(writer);
         hasSentReports = true;
-        receipts.onReportSent();
+        receipts.onReportSent(number);
         return true;
     }
 

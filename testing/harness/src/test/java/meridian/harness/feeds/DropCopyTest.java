@@ -109,7 +109,22 @@ class DropCopyTest {
 
         assertThat(venue.delivered).containsOnlyKeys(FIRM);
         assertThat(venue.delivered.get(FIRM).get(0)).isOne();
-        assertThat(venue.delivered.get(FIRM).get(1)).isGreaterThan(numbers.get(1));
+        assertThat(venue.delivered.get(FIRM).get(1))
+                .as("the program would start again from the heartbeats after its last fill")
+                .isEqualTo(numbers.get(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F18: nothing says that the numbers which are no longer retained were only heartbeats",
+            withExceptions = AssertionError.class)
+    void aFirmWhoseLastFillIsOlderThanTheArchiveStartsAgainFromIt() {
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");
+        venue.trade(10, 11, 1, MID, 1);
+        venue.replicas.forEach(replica -> replica.oldestRetained = 4);
+        venue.restartFrontEnds();
+
+        assertThat(newsOfAClientWith(PASSWORD, 3)).containsExactly("a fill");
     }
 
     @Test
