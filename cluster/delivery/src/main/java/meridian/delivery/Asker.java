@@ -8,10 +8,13 @@ public interface Asker {
     /** Called once, unless each replica is asked, with bytes that are valid only during the call. */
     void onAnswer(DirectBuffer answer, int offset, int length);
 
-    /** Whether this answer only says that its replica cannot help. The other is then asked before anything is passed on. */
-    default boolean isRefusal(DirectBuffer answer, int offset) {
-        return false;
+    /** If this answer only says that its replica has nothing so old, the oldest that it has; else 0. A refusal is not passed on. */
+    default long oldestKeptIfRefusal(DirectBuffer answer, int offset) {
+        return 0;
     }
+
+    /** In place of an answer: the oldest that any replica has, or 0 if one that might help has not answered in time. */
+    default void onRefused(long oldestKept) {}
 
     /** Once this is false the question may be withdrawn, so that it costs the replicas no more. */
     default boolean isWanted() {

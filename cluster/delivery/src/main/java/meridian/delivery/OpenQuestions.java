@@ -6,34 +6,50 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import meridian.platform.NodeConfig;
 import org.agrona.DirectBuffer;
 
-/** A front end's unanswered questions. Each goes to one replica, and soon to the other too, so a stall costs little. */
+/**
+ * A front end's unanswered questions. Each goes to one replica, and soon to the other too, so a stall costs little. A refusal
+ * is final only when every replica of the role has refused, or is not running and so remembers nothing.
+ */
 final class OpenQuestions {
     private static final long SECOND_OPINION_NANOS = MILLISECONDS.toNanos(20);
-    private static final long AFTER_REFUSAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long AFTER_REFUSAL_NANOS = MILLISECONDS.toNanos(500);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-    private record Open(
-            long id,
-            long leastSequence,
-            int topic,
-            DirectBuffer body,
-            Asker asker,
-            long askedNanos,
-            boolean refused,
-            boolean standing,
-            List<Source> putTo) {
+    private static final class Open {
+        final long id;
+        final long leastSequence;
+        final int topic;
+        final DirectBuffer body;
+        final Asker asker;
+        final List<Source> putTo = new ArrayList<>(2);
+
+        boolean standing;
+        long sinceNanos;
+        /** Null until the first refusal. Then it has the replicas that may still help. */
+        List<NodeConfig> awaited;
+
+        long oldestKept = Long.MAX_VALUE;
+
+        Open(long id, long leastSequence, int topic, DirectBuffer body, Asker asker) {
+            this.id = id;
+            this.leastSequence = leastSequence;
+            this.topic = topic;
+            this.body = body;
+            this.asker = asker;
+        }
+
         void putTo(Source source) {
-            if (source.isServing() && !putTo.contains(source)) {
+            if (source.isServing() && !putTo.contains(source) && (awaited == null || awaits(source))) {
                 putTo.add(source);
                 source.ask(id, leastSequence, topic, body);
             }
         }
 
-        /** The replica that refused is asked again if the other takes long. */
-        Open afterRefusal(long nowNanos) {
-            return new Open(id, leastSequence, topic, body, asker, nowNanos + AFTER_REFUSAL_NANOS, true, false, putTo);
+        boolean awaits(Source source) {
+            return awaited != null && awaited.contains(source.replica);
         }
 
         void withdraw() {
@@ -42,67 +58,117 @@ final class OpenQuestions {
     }
 
     private final Map<Long, Open> open = new LinkedHashMap<>();
+    private final List<NodeConfig> replicas;
+    private final Source[] sources;
+    private final ThirdLink third;
 
     private long lastId;
     private long reviewedNanos;
 
+    OpenQuestions(List<NodeConfig> replicas, Source[] sources, ThirdLink third) {
+        this.replicas = replicas;
+        this.sources = sources;
+        this.third = third;
+    }
+
     void ask(Source first, long leastSequence, int topic, DirectBuffer body, Asker asker, long nowNanos) {
-        Open question =
-                new Open(++lastId, leastSequence, topic, body, asker, nowNanos, false, false, new ArrayList<>(2));
-        open.put(question.id(), question);
+        Open question = new Open(++lastId, leastSequence, topic, body, asker);
+        question.sinceNanos = nowNanos;
+        open.put(question.id, question);
         question.putTo(first);
     }
 
     /** It stays open, and is put to each link once. */
-    void askEach(Source[] sources, long leastSequence, int topic, DirectBuffer body, Asker asker) {
-        Open question = new Open(++lastId, leastSequence, topic, body, asker, 0, false, true, new ArrayList<>(2));
-        open.put(question.id(), question);
-        for (Source source : sources) {
-            question.putTo(source);
-        }
+    void askEach(long leastSequence, int topic, DirectBuffer body, Asker asker) {
+        Open question = new Open(++lastId, leastSequence, topic, body, asker);
+        question.standing = true;
+        open.put(question.id, question);
+        putToAll(question);
     }
 
-    void onAnswer(Source from, Source other, Frame answer, long nowNanos) {
+    void onAnswer(Source from, Frame answer, long nowNanos) {
         Open question = open.get(answer.first());
         if (question == null) {
             return;
         }
-        if (question.standing()) {
-            question.asker().onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
+        if (question.standing) {
+            question.asker.onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
             return;
         }
-        open.remove(question.id());
-        question.putTo().remove(from);
-        if (!question.refused()
-                && other != from
-                && other.isServing()
-                && question.asker().isRefusal(answer.bytes(), Frame.BODY)) {
-            open.put(question.id(), question.afterRefusal(nowNanos));
-            question.putTo(other);
+        question.putTo.remove(from);
+        long oldestKept = question.asker.oldestKeptIfRefusal(answer.bytes(), Frame.BODY);
+        if (oldestKept == 0) {
+            open.remove(question.id).withdraw();
+            question.asker.onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
+            return;
+        }
+        if (question.awaited == null) {
+            question.awaited = new ArrayList<>(replicas);
+            question.sinceNanos = nowNanos;
+            pursue(question, null, nowNanos);
+        }
+        question.awaited.remove(from.replica);
+        question.oldestKept = Math.min(question.oldestKept, oldestKept);
+        if (question.awaited.isEmpty()) {
+            open.remove(question.id).withdraw();
+            question.asker.onRefused(question.oldestKept);
         } else {
-            question.withdraw();
-            question.asker().onAnswer(answer.bytes(), Frame.BODY, answer.bodyLength());
+            putToAll(question);
         }
     }
 
-    void review(Source[] sources, long nowNanos) {
-        if (open.isEmpty() || Math.abs(nowNanos - reviewedNanos) < REVIEW_INTERVAL_NANOS) {
+    void review(long nowNanos) {
+        if (open.isEmpty() || (Math.abs(nowNanos - reviewedNanos) < REVIEW_INTERVAL_NANOS && !third.hasNews())) {
             return;
         }
         reviewedNanos = nowNanos;
+        NodeConfig notRunning = third.takeOneThatHungUp(nowNanos);
+        List<Open> refused = null;
         for (var questions = open.values().iterator(); questions.hasNext(); ) {
             Open question = questions.next();
-            question.putTo().removeIf(Source::isClosed);
-            if (!question.asker().isWanted()) {
+            question.putTo.removeIf(Source::isClosed);
+            if (!question.asker.isWanted()) {
                 question.withdraw();
                 questions.remove();
-            } else if (question.standing()
-                    || question.putTo().isEmpty()
-                    || nowNanos - question.askedNanos() >= SECOND_OPINION_NANOS) {
-                for (Source source : sources) {
-                    question.putTo(source);
-                }
+            } else if (question.awaited != null && !pursue(question, notRunning, nowNanos)) {
+                question.withdraw();
+                questions.remove();
+                refused = refused == null ? new ArrayList<>() : refused;
+                refused.add(question);
+            } else if (question.standing
+                    || question.awaited != null
+                    || question.putTo.isEmpty()
+                    || nowNanos - question.sinceNanos >= SECOND_OPINION_NANOS) {
+                putToAll(question);
             }
+        }
+        // Last, since whoever is told may ask again at once.
+        if (refused != null) {
+            refused.forEach(question -> question.asker.onRefused(question.awaited.isEmpty() ? question.oldestKept : 0));
+        }
+    }
+
+    /** Returns whether a question that has been refused is worth keeping open. */
+    private boolean pursue(Open question, NodeConfig notRunning, long nowNanos) {
+        question.awaited.remove(notRunning);
+        for (NodeConfig replica : question.awaited) {
+            if (!isServing(replica, sources[0]) && !isServing(replica, sources[sources.length - 1])) {
+                third.want(replica, nowNanos);
+            }
+        }
+        return !question.awaited.isEmpty() && nowNanos - question.sinceNanos < AFTER_REFUSAL_NANOS;
+    }
+
+    private static boolean isServing(NodeConfig replica, Source source) {
+        return source.replica == replica && source.isServing();
+    }
+
+    private void putToAll(Open question) {
+        for (Source source : sources) {
+            question.putTo(source);
+        }
+        if (third.source() != null && (question.standing || question.awaited != null)) {
+            question.putTo(third.source());
         }
     }
 }

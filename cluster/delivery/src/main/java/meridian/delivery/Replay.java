@@ -65,18 +65,22 @@ public record Replay(int key, long from, int limit) {
                 for (int at = offset + Long.BYTES; at < offset + length; at = Messages.next(answer, at)) {
                     Messages.deliver(answer, at, reader);
                 }
-                long oldestRetained = answer.getLong(offset);
-                if (oldestRetained == 0) {
-                    reader.onEnd();
-                } else {
-                    reader.onGone(oldestRetained);
-                }
+                reader.onEnd();
             }
 
             /** One that has been running for longer may still have in memory what the archive has dropped. */
             @Override
-            public boolean isRefusal(DirectBuffer answer, int offset) {
-                return answer.getLong(offset) != 0;
+            public long oldestKeptIfRefusal(DirectBuffer answer, int offset) {
+                return answer.getLong(offset);
+            }
+
+            @Override
+            public void onRefused(long oldestKept) {
+                if (oldestKept == 0) {
+                    reader.onEnd();
+                } else {
+                    reader.onGone(oldestKept);
+                }
             }
 
             @Override

@@ -63,7 +63,8 @@ public final class ReplicaPair {
     /** Null unless the role's streams need passwords. */
     private final PrivateCopies privateCopies;
 
-    private final OpenQuestions questions = new OpenQuestions();
+    private final ThirdLink third = new ThirdLink(this::connect);
+    private final OpenQuestions questions;
 
     private volatile List<String> served = List.of();
     private int nextReplica;
@@ -99,6 +100,7 @@ public final class ReplicaPair {
         reviewedNanos = clock.nanoTime();
         advancedNanos = reviewedNanos - STALLED_NANOS;
         sources = new Source[Math.min(2, replicas.size())];
+        questions = new OpenQuestions(replicas, sources, third);
         for (int place = 0; place < sources.length; place++) {
             dial(place);
         }
@@ -116,7 +118,8 @@ public final class ReplicaPair {
             replaceSources(nowNanos);
             publishServed();
         }
-        questions.review(sources, nowNanos);
+        questions.review(nowNanos);
+        third.poll(nowNanos);
         for (Source source : sources) {
             source.poll(nowNanos);
         }
@@ -138,7 +141,7 @@ public final class ReplicaPair {
      * none is missing that is later than what each link's answer reflects.
      */
     public void askEach(int topic, DirectBuffer body, Asker asker) {
-        questions.askEach(sources, position, topic, body, asker);
+        questions.askEach(position, topic, body, asker);
     }
 
     public void replay(Replay wanted, Replay.Reader reader) {
@@ -188,6 +191,7 @@ public final class ReplicaPair {
     }
 
     public void close() {
+        third.close();
         for (Source source : sources) {
             source.close();
         }
@@ -199,7 +203,7 @@ public final class ReplicaPair {
 
     void take(Source source, Frame frame) {
         if (frame.kind() == Frame.Kind.ANSWER) {
-            questions.onAnswer(source, sources[source == sources[0] ? sources.length - 1 : 0], frame, clock.nanoTime());
+            questions.onAnswer(source, frame, clock.nanoTime());
         } else if (frame.kind() == Frame.Kind.OUTPUT) {
             takeOutput(source, frame);
         } else {
@@ -242,6 +246,7 @@ public final class ReplicaPair {
         for (Source source : sources) {
             source.takeEarlyFrames();
         }
+        third.takeEarlyFrames();
     }
 
     void onDamage(Source source) {
@@ -346,9 +351,13 @@ public final class ReplicaPair {
                 && other != null
                 && other.replica == replica
                 && other.silentNanos(clock.nanoTime()) < SILENT_NANOS);
+        sources[place] = connect(replica);
+    }
+
+    private Source connect(NodeConfig replica) {
         Source source = new Source(this, replica, audience, startSecret, firstCopies.new Cursor(), clock);
         source.use(network.connect(replica.serviceAddress(role), Wire.PEER, source));
-        sources[place] = source;
+        return source;
     }
 
     private void publishServed() {

@@ -276,6 +276,69 @@ class ReplicaPairTest {
         }
     }
 
+    @Test
+    void nothingIsGoneThatTheThirdReplicaStillHas() {
+        third().oldestKept = 1;
+
+        assertThat(replayFrom(5)).containsExactly("message 5", "end");
+        runMillis(3_000);
+
+        assertThat(third().outlets.size()).isZero();
+        assertNothingWasNoticed();
+    }
+
+    @Test
+    void norWhileAReplicaThatMayHaveItIsPaused() {
+        for (FakeReplica keeper : List.of(third(), serving(1))) {
+            keeper.oldestKept = 1;
+            Runnable resume = keeper.node.process().pause();
+            assertThat(replayFrom(5)).containsExactly("end");
+            resume.run();
+            assertThat(replayFrom(5)).containsExactly("message 5", "end");
+            keeper.oldestKept = 100;
+        }
+        assertNothingWasNoticed();
+    }
+
+    @Test
+    void itIsGoneOnceEachReplicaHasRefusedOrIsDead() {
+        third().oldestKept = 50;
+        assertThat(replayFrom(5)).containsExactly("gone before 50");
+
+        third().node.process().kill();
+        assertThat(replayFrom(5)).containsExactly("gone before 100");
+        assertNothingWasNoticed();
+    }
+
+    private List<String> replayFrom(long from) {
+        List<String> heard = new ArrayList<>();
+        pair.replay(new Replay(1, from, 1), new Replay.Reader() {
+            @Override
+            public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+                heard.add("message " + number);
+            }
+
+            @Override
+            public void onEnd() {
+                heard.add("end");
+            }
+
+            @Override
+            public void onGone(long oldestRetained) {
+                heard.add("gone before " + oldestRetained);
+            }
+        });
+        runMillis(700);
+        return heard;
+    }
+
+    private FakeReplica third() {
+        return replicas.stream()
+                .filter(replica -> replica != serving(0) && replica != serving(1))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private FakeReplica killAllButOne() {
         FakeReplica last = serving(0);
         replicas.stream()
@@ -385,6 +448,7 @@ class ReplicaPairTest {
         final SimulatedNode node;
         long lagMillis;
         long wrongAt;
+        long oldestKept = 100;
 
         private final Outlets outlets;
         private long certified;
@@ -414,6 +478,15 @@ class ReplicaPairTest {
         }
 
         private void answer(Question question) {
+            if (question.topic() == Question.REPLAY) {
+                long from = Replay.decode(question.body()).from();
+                Replay.Result result = new Replay.Result();
+                if (from >= oldestKept) {
+                    result.onMessage(1, from, new UnsafeBuffer(new byte[1]), 0, 1);
+                }
+                result.answer(question, from >= oldestKept ? 0 : oldestKept);
+                return;
+            }
             UnsafeBuffer answer = new UnsafeBuffer(new byte[Long.BYTES]);
             answer.putLong(0, certified);
             question.answer(answer, 0, Long.BYTES);

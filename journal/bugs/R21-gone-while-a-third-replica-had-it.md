@@ -1,0 +1,27 @@
+# R21: `gone` was said of responses that the third replica still had
+
+Status: fixed.
+
+Found by: the tester who runs the outsider, on real processes.
+
+## How it showed
+
+In the outsider's `last-memory`, both snapshotters and two gateway replicas lost their disks, and the front ends were restarted. A trader who had been away was told `gone` by one front end, and was sent the same responses by another 100 ms later. A client that obeys the protocol has given up by then.
+
+## Cause
+
+A front end has links to two replicas, and took a refusal as final after the second, or after the first if the other link was down or slow. The replica that had been running longest might never be asked.
+
+## Fix
+
+A refusal is final only when every replica of the role has refused, or declines connections and so has no memory. A third link is opened to ask those outside the pair, and closed a second after its last use (`OpenQuestions`, `ThirdLink`).
+If one stays silent for half a second, the answer is that the messages cannot be had just now. This holds for responses, feeds and drop copy alike.
+
+## Test
+
+Three cases of `ReplicaPairTest`, beginning with `nothingIsGoneThatTheThirdReplicaStillHas`, which were seen to fail first.
+
+## Cost
+
+`gone` takes one more connection, and is not said while a replica is paused or its machine is silent. A replica sends a front end's thread one more copy of the output while that link lasts.
+A firewall that rejects connections, rather than dropping them, makes a running replica look like one that is not.
