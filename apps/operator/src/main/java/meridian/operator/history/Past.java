@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
@@ -117,14 +118,18 @@ public final class Past implements AutoCloseable {
             }
         };
         Core core = cluster.config().nodes(NodeRole.SNAPSHOTTER).stream()
-                .flatMap(holder ->
-                        LongStream.of(await(peers.snapshots(holder))).mapToObj(held -> new Snapshot(held, holder)))
+                .flatMap(holder -> LongStream.of(snapshotsOf(holder)).mapToObj(held -> new Snapshot(held, holder)))
                 .filter(snapshot -> snapshot.sequence() <= sequence)
                 .max(Comparator.comparingLong(Snapshot::sequence))
                 .map(snapshot -> load(snapshot, outputs))
                 .orElseGet(() -> new Core(outputs));
         read(core.sequence() + 1, sequence, core);
         return core;
+    }
+
+    /** History is wanted most when a machine has been lost, and any one holder will do. */
+    private long[] snapshotsOf(NodeConfig holder) {
+        return await(peers.snapshots(holder).exceptionally(outOfReach -> new long[0]));
     }
 
     private Core load(Snapshot snapshot, OutputHandler outputs) {
@@ -140,6 +145,8 @@ public final class Past implements AutoCloseable {
             } finally {
                 Files.delete(file);
             }
+        } catch (CompletionException e) {
+            throw new OperatorException(snapshot.holder().name() + " stopped sending its snapshot; try again", e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

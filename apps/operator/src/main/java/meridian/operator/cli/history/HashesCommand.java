@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
         footer = {
             "",
             "Exits 1 if any two differ, and " + HashesCommand.NOT_KNOWN
-                    + " if fewer than a majority of the witnesses gave one."
+                    + " if fewer than a majority of the witnesses gave one, or the replay could not be made."
         })
 public final class HashesCommand extends ClusterCommand {
     static final int NOT_KNOWN = 3;
@@ -60,18 +60,26 @@ public final class HashesCommand extends ClusterCommand {
                 table.row(replica.name(), "-", e.getMessage());
             }
         }
+        boolean replayFailed = false;
         if (replay) {
             try (Past past = new Past(cluster)) {
                 String replayed = HexFormat.of()
                         .toHexDigits(past.coreAt(sequence, OutputHandler.NOBODY).chain());
                 hashes.add(replayed);
                 table.row("(replayed here)", replayed, "");
+            } catch (OperatorException e) {
+                table.row("(replayed here)", "-", e.getMessage());
+                replayFailed = true;
             }
         }
         table.print(out());
         if (hashes.size() > 1) {
             out().printf("At %d: THEY DIFFER.%n", sequence);
             return 1;
+        }
+        if (replayFailed) {
+            out().printf("At %d: not known, since the replay could not be made.%n", sequence);
+            return NOT_KNOWN;
         }
         if (witnessesHeard <= witnesses.size() / 2) {
             out().printf(

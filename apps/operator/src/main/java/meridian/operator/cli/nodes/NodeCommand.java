@@ -21,6 +21,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ConfigException;
 import meridian.platform.disk.DataFormat;
+import meridian.platform.disk.LinkedBackup;
 import meridian.platform.node.LiveNode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +82,7 @@ public final class NodeCommand extends ClusterCommand {
         }
         if (Files.isWritable(config.directory())) {
             DataFormat.mark(config.directory(), node.diskRoom());
+            LinkedBackup.separate(config.directory());
         } else {
             // Only a warning, since most replicas can serve without a disk.
             log.warn("{} cannot write to {}; under systemd, name it in ReadWritePaths", name, config.directory());
