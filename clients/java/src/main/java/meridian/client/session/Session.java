@@ -138,8 +138,8 @@ public final class Session implements Duty {
         }
         Request made = pool.copyOf(request, offset, length);
         made.stamp(nextClientOrderId, nowNanos, venueTime);
+        listener.onRequest(made.packet, 1, length, nowNanos); // If it throws, there has been no request.
         boolean fitsWindow = unanswered.add(made);
-        listener.onRequest(made.packet, 1, length, nowNanos);
         if (ready && fitsWindow) {
             connection.send(made, nowNanos);
         }
@@ -338,16 +338,23 @@ public final class Session implements Duty {
             pool.giveBack(request);
         }
         boolean ownLogin = false;
+        long firstMissingId = 0;
         if (Envelope.templateId(message, offset) == LoggedInDecoder.TEMPLATE_ID) {
             var loggedIn = new LoggedInDecoder().wrapAndApplyHeader(message, offset, new MessageHeaderDecoder());
             ownLogin = inOwnEpoch = loggedIn.epoch() == connection.epoch();
             if (ownLogin) {
                 // It has waited behind all that was missed, but it was stamped before the epoch was told.
                 venueTime.stampedBefore(stampNanos, epochToldNanos);
-                resendFrom(loggedIn.nextClientOrderId());
+                firstMissingId = loggedIn.nextClientOrderId();
             }
         }
-        listener.onResponse(number, message, offset, length);
+        try {
+            if (ownLogin) {
+                resendFrom(firstMissingId);
+            }
+        } finally {
+            listener.onResponse(number, message, offset, length); // It has been counted, and will not come again.
+        }
         if (ownLogin && ready) {
             listener.onReady(connection.gateway());
         }

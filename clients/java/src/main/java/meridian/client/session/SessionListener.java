@@ -4,7 +4,7 @@ import java.net.InetSocketAddress;
 import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
 
-/** Called on the thread that polls the session's network. */
+/** Called on the thread that polls the session's network. An exception comes out of that poll, and costs the connection but no response. */
 public interface SessionListener {
     /** Every response, once and in order. The message includes its SBE header and is valid only during the call. */
     void onResponse(long number, DirectBuffer message, int offset, int length);

@@ -361,6 +361,21 @@ class NettyNetworkTest {
         assertThatThrownBy(() -> pollUntil(() -> false)).hasMessage("broken invariant");
     }
 
+    @Test
+    void andEndsTheLinkSinceTheNextFrameWouldFollowAGap() {
+        connect(Wire.SOUP, Wire.SOUP);
+        client.afterFrame = link -> {
+            client.afterFrame = any -> {};
+            throw new IllegalStateException("the disk is full");
+        };
+        server.say("one", "two");
+        assertThatThrownBy(() -> pollUntil(() -> false)).hasMessage("the disk is full");
+        server.say("three");
+
+        pollUntil(() -> client.heard.size() > 2);
+        assertThat(client.heard).containsExactly("open", "one", "close");
+    }
+
     /** As when a listener asks a query, whose answer is there at once. */
     @Test
     void aHandlerThatPollsIsRefusedAndLosesNoFrame() {

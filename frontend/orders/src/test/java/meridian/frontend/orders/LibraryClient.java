@@ -25,6 +25,7 @@ final class LibraryClient implements SessionListener, Clock {
     /** More than 1 for a program whose thread keeps stalling. */
     int cycleMillis = 1;
 
+    boolean auditFails;
     int logins;
     String failure;
     long longestWaitMillis;
@@ -74,6 +75,13 @@ final class LibraryClient implements SessionListener, Clock {
                 .mapToLong(client -> client.worstWaitMillis())
                 .max()
                 .orElseThrow();
+    }
+
+    @Override
+    public void onRequest(DirectBuffer request, int offset, int length, long nowNanos) {
+        if (auditFails) {
+            throw new IllegalStateException("the disk is full");
+        }
     }
 
     SteppedFrontEnd frontEnd() {

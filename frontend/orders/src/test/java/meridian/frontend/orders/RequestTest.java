@@ -8,6 +8,7 @@ import static meridian.frontend.orders.SteppedVenue.FIRST_OF_CROWD;
 import static meridian.frontend.orders.SteppedVenue.LAST_OF_CROWD;
 import static meridian.frontend.orders.SteppedVenue.LIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -164,5 +165,18 @@ class RequestTest {
 
         venue.runMillis(4_000);
         assertThat(limited.outcomes()).hasSize(10_000);
+    }
+
+    @Test
+    void anAuditTrailThatThrowsUsesUpNoId() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        alice.auditFails = true;
+        assertThatThrownBy(alice::order).hasMessage("the disk is full");
+        alice.auditFails = false;
+        alice.order();
+        venue.runMillis(100);
+
+        assertThat(alice.outcomes()).hasSize(1);
+        assertThat(alice.session.unanswered()).isZero();
     }
 }

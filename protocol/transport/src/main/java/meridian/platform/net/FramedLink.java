@@ -391,12 +391,18 @@ abstract class FramedLink implements Link {
         if (awaitsGreeting && unread != null && !readGreeting()) {
             return;
         }
-        if (connected && !openReported && !closedLocally && !closeReported) {
-            openReported = true;
-            handler.onOpen(this);
-        }
-        if (unread != null) {
-            reportFrames();
+        try {
+            if (connected && !openReported && !closedLocally && !closeReported) {
+                openReported = true;
+                handler.onOpen(this);
+            }
+            if (unread != null) {
+                reportFrames();
+            }
+        } catch (RuntimeException | Error failure) {
+            // Nobody knows how much of that frame was handled, so the next would follow a gap.
+            close("its handler has thrown " + failure);
+            throw failure;
         }
         pauseSocket(paused);
         // What the peer sent before it closed is still owed to a handler that has paused.

@@ -20,7 +20,7 @@ import org.agrona.LangUtil;
 
 /**
  * Real sockets, on an event loop that runs only inside {@link #poll}. The first thread to poll it owns it from then on,
- * and is the one to close it. An exception from a handler comes out of {@code poll}.
+ * and is the one to close it. An exception from a handler comes out of {@code poll}, and closes that link.
  */
 public class NettyClientNetwork implements ClientNetwork {
     static final int CONNECT_TIMEOUT_MILLIS = 2_000;
