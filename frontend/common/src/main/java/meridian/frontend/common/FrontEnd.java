@@ -140,6 +140,11 @@ public abstract class FrontEnd implements Duty {
         return serving;
     }
 
+    /** Whether the output has come of all that was sequenced by that moment, as far as a front end can tell. */
+    public final boolean isUpToDateAsOf(long thenNanos) {
+        return supply == Supply.PROMPT && watch.hasOutputAsOf(thenNanos);
+    }
+
     final Supply supply() {
         return supply;
     }

@@ -3,6 +3,7 @@ package meridian.frontend.common;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import meridian.delivery.LoginVerdict;
+import meridian.platform.Clock;
 import meridian.platform.net.Link;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -38,13 +39,17 @@ public abstract class SoupConnection extends ClientConnection {
     private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
     private static final DirectBuffer ACCEPTED = new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode();
 
-    private final Queue<DirectBuffer> requests = new ArrayDeque<>();
+    private record Request(DirectBuffer bytes, long receivedNanos) {}
+
+    private final Clock clock;
+    private final Queue<Request> requests = new ArrayDeque<>();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private boolean accepted;
     private boolean scouting;
 
     protected SoupConnection(FrontEnd frontEnd, Link link) {
         super(frontEnd, link);
+        clock = frontEnd.clock();
     }
 
     /** Returns false to be given the same request again later. */
@@ -53,6 +58,11 @@ public abstract class SoupConnection extends ClientConnection {
 
     /** The role's own work for this client, each time that it is served. */
     protected abstract int catchUp(long nowNanos);
+
+    /** For {@link #onRequest}. */
+    protected final long requestReceivedNanos() {
+        return requests.element().receivedNanos();
+    }
 
     public final void send(Packets packets) {
         sendPackets(packets.bytes(), 0, packets.length());
@@ -166,7 +176,7 @@ public abstract class SoupConnection extends ClientConnection {
         }
         byte[] copy = new byte[length];
         message.getBytes(offset, copy);
-        requests.add(new UnsafeBuffer(copy));
+        requests.add(new Request(new UnsafeBuffer(copy), clock.nanoTime()));
         serveSoon();
     }
 
@@ -176,7 +186,10 @@ public abstract class SoupConnection extends ClientConnection {
             while (served < REQUESTS_PER_CYCLE
                     && !requests.isEmpty()
                     && hasRoom()
-                    && onRequest(Envelope.templateId(requests.element(), 0), requests.element(), nowNanos)) {
+                    && onRequest(
+                            Envelope.templateId(requests.element().bytes(), 0),
+                            requests.element().bytes(),
+                            nowNanos)) {
                 requests.remove();
                 served++;
             }

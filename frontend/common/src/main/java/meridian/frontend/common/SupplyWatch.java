@@ -34,6 +34,12 @@ final class SupplyWatch implements Asker {
     /** Even the refusal of a login says whether the replica is close behind the sequence. */
     private static final DirectBuffer PROBE = new LoginClaim(0, "").encode();
 
+    /** Venue time may leave out an outage, so how it stands to this thread's clock is remembered for only one or two of these. */
+    private static final long OFFSET_PERIOD_NANOS = MAX_BEHIND_NANOS + SECONDS.toNanos(1);
+
+    /** For the lag that even the promptest output has. */
+    private static final long LEAST_LAG_NANOS = MILLISECONDS.toNanos(20);
+
     private final ReplicaPair replicas;
     private final int majority;
 
@@ -46,13 +52,18 @@ final class SupplyWatch implements Asker {
     private long currentAtNanos;
     private long cycleAtNanos;
     private long heldUpAtNanos;
+    private long periodAtNanos;
+
+    // Venue time less this thread's, when the output was at its promptest.
+    private long offsetNanos = Long.MIN_VALUE;
+    private long earlierOffsetNanos = Long.MIN_VALUE;
 
     SupplyWatch(ReplicaPair replicas, int replicasInAll, long nowNanos) {
         majority = replicasInAll / 2 + 1;
         this.replicas = replicas;
         probedAtNanos = nowNanos - PROBE_INTERVAL_NANOS;
         currentAtNanos = heldUpAtNanos = nowNanos - MAX_BEHIND_NANOS;
-        cycleAtNanos = nowNanos;
+        cycleAtNanos = periodAtNanos = nowNanos;
     }
 
     Supply judge(long nowNanos) {
@@ -63,6 +74,7 @@ final class SupplyWatch implements Asker {
         }
         heldUpAtNanos = nowNanos - cycleAtNanos > MAX_ROUND_TRIP_NANOS / 3 ? nowNanos : heldUpAtNanos;
         cycleAtNanos = nowNanos;
+        noteOffset(nowNanos);
         replicas.forEachPrompt(nowNanos, PROMPT_ROUND_TRIP_NANOS, notePrompt);
         if (hasSlowLinks(nowNanos)) {
             return Supply.SLOW_LINKS;
@@ -80,6 +92,20 @@ final class SupplyWatch implements Asker {
     boolean hasDoubts(long nowNanos) {
         return replicas.roundTripNanos(nowNanos) > MAX_ROUND_TRIP_NANOS / 2
                 || (replicas.stalledNanos(nowNanos) > MAX_STALLED_NANOS / 2 && !hearsMost(nowNanos));
+    }
+
+    /** Whether the output has come of all that was sequenced by that moment of this thread's clock. */
+    boolean hasOutputAsOf(long thenNanos) {
+        return replicas.venueNanos() - thenNanos - LEAST_LAG_NANOS >= Math.max(offsetNanos, earlierOffsetNanos);
+    }
+
+    private void noteOffset(long nowNanos) {
+        if (nowNanos - periodAtNanos >= OFFSET_PERIOD_NANOS) {
+            periodAtNanos = nowNanos;
+            earlierOffsetNanos = offsetNanos;
+            offsetNanos = Long.MIN_VALUE;
+        }
+        offsetNanos = Math.max(offsetNanos, replicas.venueNanos() - nowNanos);
     }
 
     private boolean hearsMost(long nowNanos) {

@@ -23,6 +23,10 @@ final class Book {
         orders = new SharedStream(instrumentId, Packets::write);
     }
 
+    boolean isKnownToBeListed() {
+        return orders.lastNumber() > 0;
+    }
+
     void hasReached(long number) {
         orders.hasReached(number);
         if (levels != null) {

@@ -107,6 +107,10 @@ final class Subscriber extends SoupConnection {
             refuse(instrumentId, RefusalReason.InvalidField, 0);
         } else if (subscriptions.containsKey(instrumentId)) {
             refuse(instrumentId, RefusalReason.AlreadySubscribed, 0);
+        } else if (from == 0
+                && !feeds.book(instrumentId).isKnownToBeListed()
+                && !feeds.isUpToDateAsOf(requestReceivedNanos())) {
+            return false; // A refusal is final, and the listing may be on its way.
         } else if (view == BookView.Conflated) {
             return subscribeConflated(instrumentId, from);
         } else if (from == 0) {

@@ -46,6 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarketDataTest {
     private final ScriptedVenue venue = new ScriptedVenue(2);
@@ -58,6 +59,7 @@ class MarketDataTest {
         venue.openTrader(10, 0, 1_000_000_000_000L);
         venue.openTrader(11, 0, 1_000_000_000_000L);
         venue.churn(3_000, 2);
+        venue.stepVenueTimeToo();
         frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
         client = connect(subscriber, PASSWORD);
         venue.runUntil("the login", client::connected);
@@ -431,6 +433,7 @@ class MarketDataTest {
         client.subscribe(3, BookView.Conflated, 1);
         client.subscribe(4, BookView.Conflated, FROM_SNAPSHOT);
         awaitEnd(subscriber, 1);
+        venue.runUntil("the refusal", () -> !subscriber.refusals.isEmpty());
         venue.run(50);
         subscriber.received.clear();
         venue.frontEndAt(client.replica()).stop();
@@ -481,6 +484,33 @@ class MarketDataTest {
         venue.runUntil("three refusals", () -> subscriber.refusals.size() == 3);
         assertThat(subscriber.refusals)
                 .containsExactlyInAnyOrder("1 NoLongerRetained 500", "3 UnknownInstrument 0", "1024 InvalidField 0");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Orders", "Conflated"})
+    void butNotAListingThatTheReplicasHaveYetToComeTo(BookView view) {
+        subscribeToANewListingAfterALagOf(500, view);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F20: a steady lag is taken for a change of venue time",
+            withExceptions = AssertionError.class)
+    void howeverLongTheyHaveLagged() {
+        subscribeToANewListingAfterALagOf(23_000, BookView.Orders);
+    }
+
+    private void subscribeToANewListingAfterALagOf(int millis, BookView view) {
+        venue.run(200);
+        venue.replicas.forEach(replica -> replica.lagNanos = 250_000_000);
+        venue.run(millis);
+        client.subscribe(3, view, FROM_SNAPSHOT);
+        client.subscribe(4, view, FROM_SNAPSHOT);
+        venue.run(240);
+        venue.list(3);
+        venue.runUntil("a refusal", () -> !subscriber.refusals.isEmpty());
+
+        assertThat(subscriber.refusals).containsExactly("4 UnknownInstrument 0");
     }
 
     @Test

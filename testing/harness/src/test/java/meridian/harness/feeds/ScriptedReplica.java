@@ -32,6 +32,9 @@ final class ScriptedReplica implements ReplicaContext, History {
     boolean certifying = true;
     boolean current = true;
     boolean frozen;
+    /** It shows only in venue time. A test applies a record that much later than it is meant to have been sequenced. */
+    long lagNanos;
+
     long oldestRetained = 1;
     IntPredicate isAtHand = key -> true;
     int submitted;
@@ -164,7 +167,7 @@ final class ScriptedReplica implements ReplicaContext, History {
 
     @Override
     public long venueNanos() {
-        return venue.core.timeNanos();
+        return venue.core.timeNanos() - lagNanos;
     }
 
     @Override

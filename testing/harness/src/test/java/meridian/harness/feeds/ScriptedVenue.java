@@ -93,6 +93,7 @@ final class ScriptedVenue implements Clock, Network {
     private final AccessWarnings accessWarnings = new AccessWarnings(core, this::record);
     private long nowNanos;
     private long sequencedAtNanos;
+    private long epochAtZeroNanos;
 
     ScriptedVenue(int instruments) {
         byte[] credential = Credential.of(PASSWORD);
@@ -337,7 +338,12 @@ final class ScriptedVenue implements Clock, Network {
 
     @Override
     public long epochNanos() {
-        return Clock.SYSTEM.epochNanos();
+        return epochAtZeroNanos == 0 ? Clock.SYSTEM.epochNanos() : epochAtZeroNanos + nowNanos;
+    }
+
+    /** Otherwise venue time is the real time, as other people's engines need. */
+    void stepVenueTimeToo() {
+        epochAtZeroNanos = Clock.SYSTEM.epochNanos() - nowNanos;
     }
 
     private void request(int sessionId, MessageEncoderFlyweight message) {
