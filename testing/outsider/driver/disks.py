@@ -1,12 +1,13 @@
 """Disks that fill up, fail, are lost or have bytes changed."""
 
 import contextlib
+import signal
+import subprocess
 import time
-from datetime import datetime, timezone
 
-from acts import a_server, act, machine_of, run_wild
-from cluster import await_that
-from operations import insist
+from acts import a_server, act, log_time, machine_of, run_wild
+from cluster import OPERATOR, await_that
+from operations import command, insist
 
 # Lost disks
 
@@ -14,12 +15,21 @@ from operations import insist
 @act()
 def snapshotters_wiped(trial, cluster, network):
     """Once history has been dropped, only the witnesses' memory then holds the venue."""
+    since = trial.now()
     with trial.window("unserved"), trial.window("deaf"):
         cluster.kill(cluster("risk"))
         for node in cluster("risk"):
             node.wipe()
+        note_unrepeatable(trial, since)
         trial.recover(cluster.mend())
     trial.hold(10)
+
+
+def note_unrepeatable(trial, since):
+    """With both archives lost, output can be made again only from the oldest state that a replica has saved."""
+    if saved := [int(path.stem) for node in trial.cluster() for kind in ("snapshot", "uncertified") for path in node.directory.glob(f"snapshots/*.{kind}")]:
+        trial.say("unrepeatable through", min(saved), "of", saved)
+        trial.windows.append(("unrepeatable", since, trial.now(), min(saved)))
 
 
 @act()
@@ -44,6 +54,7 @@ def every_snapshot_lost(trial, cluster, network):
 def leave_one_witness(trial, cluster, with_its_snapshots):
     survivor = trial.random.choice(cluster("matching"))
     lost = [node for node in cluster("matching", "risk") if node is not survivor]
+    since = trial.now()
 
     def undecided():
         statuses = cluster.statuses(lost + [survivor]).values()
@@ -60,9 +71,11 @@ def leave_one_witness(trial, cluster, with_its_snapshots):
             trial.tainted.add(survivor)
             for path in survivor.directory.glob("snapshots/*"):
                 path.unlink(missing_ok=True)
+        note_unrepeatable(trial, since)
         cluster.mend()
         await_that("the replicas to recover, or to ask for an operator", undecided)
         if asks() and not with_its_snapshots:
+            note_unrepeatable(trial, since)
             insist(trial, "accept-state", survivor, "--reason", "every snapshot is lost")
         trial.recover()
 
@@ -87,6 +100,81 @@ def machine_wiped(trial, cluster, network):
     cluster.kill(machine := cluster.machine("a"))
     for node in machine:
         node.wipe()
+
+
+def lose_quorum(trial, cluster, lost):
+    """The relays run on, so by docs/runbooks/lost-quorum.md nothing that a client has heard of may be lost."""
+    reason, done = f"incident-{len(trial.windows)}", []
+
+    def decide(action, node, *flags):
+        if taken := not command(trial, action, node, "--reason", reason, *flags).returncode:
+            done.append((action, node))
+        return taken
+
+    def unrecorded():
+        lines = cluster.command("replay", "--actions").stdout.splitlines()
+        return [(action, node) for action, node in done if not any(all(word in line for word in (f"node {node.id} ", OPERATOR, action, reason)) for line in lines)]
+
+    def saying(words):
+        return [node for node, status in cluster.statuses(cluster("sequencer")).items() if words in str(status.get("not_ready"))]
+
+    with trial.window("outage"), trial.window("deaf"):
+        cluster.kill(lost)
+        for node in lost:
+            node.wipe()
+        cluster.mend()
+        await_that("the sequencers to ask for an operator", lambda: not saying("waiting for an operator") and cluster.statuses(cluster("sequencer")))
+        trial.hold(3)
+        if saying("a relay holds records"):
+            cluster.kill(cluster("orders", "feeds", "matching", "risk"), signal.SIGTERM)
+            await_that("put-back", lambda: not any(decide("put-back", node) for node in cluster("sequencer")), 60)
+
+        def leaderless():
+            for node in saying("waiting for an operator: only")[:1]:
+                decide("override", node, "--accept-data-loss")
+            return not all(status.get("ready") for status in cluster.statuses(cluster("sequencer")).values()) and cluster.statuses(cluster("sequencer"))
+
+        await_that("the sequencers to go on", leaderless)
+        trial.recover(cluster.mend())
+    await_that("the operator's actions to be in the sequence", unrecorded, 20)
+
+
+@act("lost-quorum")
+def followers_lose_their_disks(trial, cluster, network):
+    lose_quorum(trial, cluster, cluster.followers())
+
+
+@act("lost-quorum")
+def only_a_laggard_keeps_its_disk(trial, cluster, network):
+    network.part([laggard := trial.random.choice(cluster.followers())], cluster())
+    trial.hold(2)
+    lose_quorum(trial, cluster, [node for node in cluster("sequencer") if node is not laggard])
+
+
+@act("lost-quorum")
+def all_sequencers_lose_their_disks(trial, cluster, network):
+    lose_quorum(trial, cluster, cluster("sequencer"))
+
+# A full archive
+
+
+@act()
+def archive_fills(trial, cluster, network):
+    def thinned():
+        return {path.name for node in cluster("risk") for path in node.directory.glob("output/*.undelivered")}
+
+    before = thinned()
+    await_that("chunks to be thinned", lambda: len(thinned() - before) < 4)
+
+
+@act()
+def snapshotters_wiped_in_turn(trial, cluster, network):
+    """The second keeps its disk until the first says that its archive has no gap."""
+    for node in cluster("risk"):
+        cluster.kill([node])
+        node.wipe()
+        cluster.await_ready(cluster.mend())
+        await_that(f"{node} to copy the archive", lambda: (status := node.status()).get("archived_after") != 0 and status)
 
 # Full and failing disks. These need disks=ext4.
 
@@ -133,10 +221,6 @@ def all_disks_full(trial, cluster, network):
         trial.recover()
 
 
-def log_time():
-    return datetime.now(timezone.utc).isoformat(timespec="milliseconds")[:23]
-
-
 @act("full-disks")
 def leaders_disk_fails(trial, cluster, network):
     """Every read and write fails under the running nodes, and what was not fsynced is gone when the disks come back."""
@@ -150,6 +234,39 @@ def leaders_disk_fails(trial, cluster, network):
         trial.failed_disks.append((victims, since, log_time()))
         for disk in disks:
             disk.remount()
+
+
+def fail_an_fsync(trial, cluster, node, must_stop):
+    """The next fsync of each thread fails. The tracer slows the node in a way that no disk would, so waits are not judged."""
+    calls, trace = "fsync,fdatasync,msync", trial.work / f"{node}.trace"
+    with trial.window("outage"), trial.window("deaf"), may_exit(cluster, [node]):
+        trial.say("fail an fsync of", node)
+        tracer = subprocess.Popen(["strace", "-qq", "-f", "-y", "-o", trace, "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO:when=1", "-p", str(node.process.pid)])
+        await_that("an fsync to fail", lambda: not (trace.exists() and "INJECTED" in trace.read_text()), 30)
+        tracer.terminate()
+        tracer.wait()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            node.process.wait(5)
+        if must_stop and node.process.poll() is None:
+            trial.broken.append(("not-stopped", f"{node} runs on after {trace.read_text()[:300]}"))
+        cluster.cut_power(cluster())
+        trial.recover(cluster.mend())
+
+
+@act("failed-fsyncs")
+def leaders_fsync_fails(trial, cluster, network):
+    fail_an_fsync(trial, cluster, cluster.leader(), must_stop=True)
+
+
+@act("failed-fsyncs")
+def relays_fsync_fails(trial, cluster, network):
+    fail_an_fsync(trial, cluster, trial.random.choice(cluster("relay")), must_stop=True)
+
+
+@act("failed-fsyncs")
+def snapshotters_fsync_fails(trial, cluster, network):
+    """It may write the file afresh instead of stopping."""
+    fail_an_fsync(trial, cluster, trial.random.choice(cluster("risk")), must_stop=False)
 
 # Damaged files
 
