@@ -51,6 +51,14 @@ def every_snapshot_lost(trial, cluster, network):
     leave_one_witness(trial, cluster, with_its_snapshots=False)
 
 
+@act()
+def last_memory_resets_a_front_end(trial, cluster, network):
+    """With the options of last-memory. A firewall answers for the one replica that has the old output, as if it were not running."""
+    survivor = leave_one_witness(trial, cluster, with_its_snapshots=True)
+    network.bar(cluster("orders-a"), [survivor], "reject with tcp reset")
+    trial.hold(22)
+
+
 def leave_one_witness(trial, cluster, with_its_snapshots):
     survivor = trial.random.choice(cluster("matching"))
     lost = [node for node in cluster("matching", "risk") if node is not survivor]
@@ -78,6 +86,7 @@ def leave_one_witness(trial, cluster, with_its_snapshots):
             note_unrepeatable(trial, since)
             insist(trial, "accept-state", survivor, "--reason", "every snapshot is lost")
         trial.recover()
+    return survivor
 
 
 @act()
