@@ -116,7 +116,8 @@ final class ResponseRouter implements Role {
         Holder[] desks = new Holder[Math.min(SESSIONS_PER_LOOK, core.highestSessionId() + 1 - firstSessionId)];
         Arrays.setAll(desks, index -> {
             SessionView session = core.session(firstSessionId + index);
-            return session == null ? new Holder(0, 0) : new Holder(session.gatewayId(), session.gatewayIncarnation());
+            int desk = session == null ? 0 : session.gatewayId();
+            return new Holder(desk, session == null ? 0 : session.gatewayIncarnation());
         });
         return desks;
     }
