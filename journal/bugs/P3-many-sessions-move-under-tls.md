@@ -45,6 +45,12 @@ The reproduction needs 24 processors and a client with standbys, and was not run
 desks were all full at about 245,000 requests a second, and the load was itself as late, as it was [before standbys](../190-checking-the-second-design.md). So the run says nothing of a failover, and how much of it is the venue's has not been found out.
 It does show that 90 s were not enough for every session to have a standby. A thread opens only four at a time, and each session tries about once a second.
 
+A run at 3a99bf5c, on a faster idle machine, failed too: 57,755 outcomes were late and none was wrong. The load's eight threads were full from the first second, and sent 171,000 requests a second. The median wait was 51.1 s, of which the load's own lateness was 50.9 s.
+No desk was full, and feeds and drop copy had a p99 of 35 ms. So in that run the load was the limit, and it again says nothing of a failover.
+
+The standbys are kept in spite of the waits that opening them has caused on full processors, since without them every failover of a crowd is late. The outsider's client opens all of its own within 7 s, because the protocol's advice
+had left out the library's limit of four handshakes at a time. The advice now has it. The venue does not enforce it, since it cannot tell a standby's handshake from a login's until it is over.
+
 ## What a review found
 
 - One stranger's address could displace a firm's standbys: 202 of 700 with scouts, and 303 with connections that said nothing. An unknown address with over 256 of either at a desk now makes way first (`evenBesideAFirmThatHasMore`, which failed before). Strangers with many addresses still can.
