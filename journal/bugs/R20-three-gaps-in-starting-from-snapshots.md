@@ -1,23 +1,38 @@
 # R20: Three gaps in how a replica starts from a snapshot
 
-Status: open.
+Status: fixed.
 
 Found by: a reviewer of the fix for R1, by reading.
 
 ## How it showed
 
-Only by reading, in a review of [R1](R1-two-lost-disks-lose-the-venue.md). None has been reproduced.
+First by reading, in a review of [R1](R1-two-lost-disks-lose-the-venue.md), and then in tests.
+
+1. All other replicas lost their disks, and the survivor's snapshot could not be read for a while. When it could again, no replica ever started.
+2. After a rollback, a witness on the older binary started before the snapshotters, and exited.
+3. A recovered disk was put back, and `accept-state` still handed out an unchecked state.
 
 ## Cause
 
-1. A certified snapshot is set aside after one failed read, even if it is the last one.
-2. A replica on the older binary that starts from its reserve, while no snapshotter listens, halts at rules that have since been rolled back. It does not look for a later snapshot again.
-3. `accept-state` judges by a survey that may be 2 s old.
+1. A certified snapshot was given up after one failed read, even if it was the last one.
+2. A replica that met rules that it lacks looked again only if it had started with no snapshot at all, and then for 15 s. One whose own reserve had those rules never did.
+3. `accept-state` judged by the last round's survey, which may be 2 s old.
 
 ## Fix
 
-None has been tried.
+1. A snapshot that fails its check is renamed `.suspect`, so that it is offered to nobody and is replaced as before. It is read again at every check, and goes back into service if it passes.
+   It is given up only when the same snapshot is here again, or when the stream has left it behind and a later one is here (`SnapshotCheck`).
+2. A replica exits for want of rules only after a search that every snapshotter has answered. Until then it says why in its log, and tries again each second.
+3. `accept-state` asks every replica once more, and judges by those answers. Two that are given to two replicas within the same few milliseconds can still both succeed. The witnesses then settle on one of the two.
 
-## Still open
+## Test
 
-One failed read sets aside even the last certified snapshot, an older binary that starts from its reserve can halt until it is restarted, and `accept-state` judges by a survey up to 2 s old. These were found by reading, and have no test yet.
+Each of these failed first. The second runs real processes, with the real older binary.
+
+1. `LostDisksTest.norIsTheLastCertifiedSnapshot`. `aSnapshotThatStaysUnreadableGoesWhenItHasBeenReplaced` guards the other side.
+2. `MissedRollbackTest.aWitnessWhoseReserveHasTheNewerRulesWaitsForTheSnapshotters`, and in simulation `ReplicaReturnTest.soDoesAWitnessThatStartsFromItsReserveLongBeforeTheSnapshotters`.
+3. `LostDisksTest.noStateIsAcceptedJustAfterADiskHasBeenPutBack`.
+
+## Cost
+
+A failing disk holds up to eight suspect snapshots, and reads them every 10 s. While a snapshotter is down, a binary that is too old for the venue keeps trying instead of exiting.

@@ -2,16 +2,21 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.stream.Stream;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.replica.snapshot.SnapshotStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class MissedRollbackTest {
@@ -23,14 +28,7 @@ class MissedRollbackTest {
      */
     @Test
     void aSnapshotterThatMissedTheRollbackStartsOnTheOlderBinary(@TempDir Path directory) {
-        ClusterLayout layout = new ClusterLayout(directory)
-                .nodes(NodeRole.SEQUENCER, 1)
-                .nodes(NodeRole.RELAY, 1)
-                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
-                .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 2)
-                .nodes(Set.of(NodeRole.ORDERS, NodeRole.QUERIES), 1);
-        try (LocalCluster cluster =
-                LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"))) {
+        try (LocalCluster cluster = create(directory)) {
             cluster.form(Set.of());
             cluster.awaitReady(PATIENCE);
             Shell.on(cluster.directory(), "snapshot");
@@ -71,5 +69,49 @@ class MissedRollbackTest {
                             .toString())
                     .contains("looking for a snapshot from after a rollback");
         }
+    }
+
+    @Test
+    @Timeout(600)
+    void aWitnessWhoseReserveHasTheNewerRulesWaitsForTheSnapshotters(@TempDir Path directory) throws IOException {
+        try (LocalCluster cluster = create(directory)) {
+            cluster.form(Set.of());
+            cluster.awaitReady(PATIENCE);
+            long reserve = Long.parseLong(
+                    Shell.succeed(cluster.directory(), "snapshot").replaceAll("\\D", ""));
+            Await.until(
+                    "risk-1 to hold it",
+                    PATIENCE,
+                    () -> Await.unless(Files.exists(snapshot(cluster, "risk-1", reserve)), "it does not"));
+            byte[] underNewerRules = Files.readAllBytes(snapshot(cluster, "risk-1", reserve));
+            Shell.succeed(cluster.directory(), "rollback");
+            Shell.succeed(cluster.directory(), "snapshot");
+            Stream.of("matching-1", "risk-1", "risk-2")
+                    .forEach(name -> cluster.process(name).kill());
+            Files.createDirectories(snapshot(cluster, "matching-1", reserve).getParent());
+            Files.write(snapshot(cluster, "matching-1", reserve), underNewerRules);
+
+            cluster.start("matching-1", Distribution.previous());
+            while (!Files.readString(cluster.process("matching-1").log()).contains("needs rules version 2")) {
+                Await.pause(Duration.ofMillis(100));
+            }
+            Stream.of("risk-1", "risk-2").forEach(cluster::start);
+
+            cluster.awaitReady(PATIENCE);
+        }
+    }
+
+    private static Path snapshot(LocalCluster cluster, String replica, long sequence) {
+        return new SnapshotStore(cluster.cluster().node(replica).directory().resolve("snapshots")).file(sequence);
+    }
+
+    private static LocalCluster create(Path directory) {
+        ClusterLayout layout = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
+                .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 2)
+                .nodes(Set.of(NodeRole.ORDERS, NodeRole.QUERIES), 1);
+        return LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"));
     }
 }

@@ -207,7 +207,7 @@ public final class Replica implements Duty {
 
     /**
      * Rules that were rolled back stay in history, and only a later snapshot gets an older binary past them. When a whole
-     * cluster starts, the snapshotters may not have been listening yet.
+     * cluster starts, the snapshotters may have yet to make one.
      */
     private void stopOrAwaitSnapshot(UnknownRulesException unknown, long nowNanos) {
         boolean mayLookAgain = (startedWithoutSnapshot || snapshotting != null)
@@ -227,9 +227,18 @@ public final class Replica implements Duty {
                             } else if (failure == null && mayLookAgain) {
                                 wantsCore = true;
                             } else {
-                                node.halt(unknown.getMessage());
+                                haltUnlessASnapshotterIsSilent(unknown.getMessage());
                             }
                         })));
+    }
+
+    private void haltUnlessASnapshotterIsSilent(String unknownRules) {
+        if (loader.missedASnapshotter()) {
+            LOG.warn("{}; a snapshotter that does not answer may hold a snapshot from after a rollback", unknownRules);
+            wantsCore = true;
+        } else {
+            node.halt(unknownRules);
+        }
     }
 
     private void supervise(long nowNanos) {
@@ -336,7 +345,7 @@ public final class Replica implements Duty {
                     if (failure == null) {
                         followFrom(core);
                     } else {
-                        node.halt(failure.getCause().getMessage());
+                        haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
                     }
                 }));
     }

@@ -129,7 +129,7 @@ class LostDisksTest {
 
         Disks.damage(survivor.config().directory().resolve("snapshots"), venue.scheduler);
         runFor(40);
-        survivor.admin().perform("accept-state", REASON);
+        survivor.admin().begin("accept-state", REASON);
 
         runFor(15);
         simulation.awaitEveryNode();
@@ -151,9 +151,62 @@ class LostDisksTest {
         uncertifiedStates(survivor).forEach(Disks::flipABit);
 
         awaitCallForAnOperator(survivor);
-        survivor.admin().perform("accept-state", REASON);
+        survivor.admin().begin("accept-state", REASON);
         runFor(15);
         simulation.awaitEveryNode();
+    }
+
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void norIsTheLastCertifiedSnapshot(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Machine survivor = machines(NodeRole.MATCHING).get(0);
+        venue.clients.process().kill();
+        survivor.process().kill();
+        Path snapshots = survivor.config().directory().resolve("snapshots");
+
+        filesIn(snapshots).forEach(Disks::flipABit);
+        replace(machine -> machine.config().isReplica() && machine != survivor);
+        survivor.start();
+        runFor(30);
+        assertThat(venue.trace.events()).contains("snapshot_damaged");
+        filesIn(snapshots).forEach(Disks::flipABit);
+
+        runFor(15);
+        simulation.awaitEveryNode();
+    }
+
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void aSnapshotThatStaysUnreadableGoesWhenItHasBeenReplaced(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Path snapshots = machines(NodeRole.MATCHING).get(0).config().directory().resolve("snapshots");
+        Path suspect = snapshots.resolve("%019d.suspect".formatted(0));
+
+        Disks.write(suspect, new byte[100]);
+        runFor(15);
+
+        assertThat(suspect).doesNotExist();
+    }
+
+    /** The survivor's last round found every replica empty. */
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void noStateIsAcceptedJustAfterADiskHasBeenPutBack(long seed, Layout layout) {
+        openAndDropHistory(seed, layout);
+        Machine survivor = machines(NodeRole.GATEWAY).get(0);
+        Machine recovered = machines(NodeRole.SNAPSHOTTER).get(0);
+        Runnable putBack = Disks.backUp(recovered.config().directory());
+        loseAllButTheCoreOf(survivor);
+
+        recovered.process().kill();
+        putBack.run();
+        recovered.start();
+        survivor.admin().begin("accept-state", REASON);
+
+        runFor(15);
+        simulation.awaitEveryNode();
+        assertThat(venue.trace.events()).doesNotContain("snapshot_uncertified");
     }
 
     /** After another loss of disks it would be offered to the operator, although it is known to be wrong. */
@@ -200,7 +253,7 @@ class LostDisksTest {
     void theMemoryOfOneReplicaIsEnoughOnceAnOperatorAcceptsIt(long seed, Layout layout) {
         Machine survivor = loseAllButOneCore(seed, layout);
 
-        survivor.admin().perform("accept-state", REASON);
+        survivor.admin().begin("accept-state", REASON);
 
         // What was put out before the survivor's state cannot be made again. A firm's logon is enough to leave a gap.
         venue.clients.acceptThatReportsAreGone();
@@ -217,7 +270,7 @@ class LostDisksTest {
         survivor.process().kill();
         survivor.start();
         awaitCallForAnOperator(survivor);
-        survivor.admin().perform("accept-state", REASON);
+        survivor.admin().begin("accept-state", REASON);
 
         runFor(15);
         simulation.awaitEveryNode();
@@ -270,11 +323,13 @@ class LostDisksTest {
     }
 
     private static List<Path> uncertifiedStates(Machine replica) {
-        File[] files = replica.config()
-                .directory()
-                .resolve("snapshots")
-                .toFile()
-                .listFiles((directory, name) -> name.endsWith(".uncertified"));
+        return filesIn(replica.config().directory().resolve("snapshots")).stream()
+                .filter(file -> file.toString().endsWith(".uncertified"))
+                .toList();
+    }
+
+    private static List<Path> filesIn(Path directory) {
+        File[] files = directory.toFile().listFiles();
         return files == null ? List.of() : Stream.of(files).map(File::toPath).toList();
     }
 
@@ -288,11 +343,15 @@ class LostDisksTest {
     private Machine loseAllButOneCore(long seed, Layout layout) {
         openAndDropHistory(seed, layout);
         Machine survivor = machines(NodeRole.GATEWAY).get(0);
+        loseAllButTheCoreOf(survivor);
+        return survivor;
+    }
+
+    private void loseAllButTheCoreOf(Machine survivor) {
         Disks.wipe(survivor.config().directory().resolve("snapshots"));
         replace(machine -> machine.config().isReplica() && machine != survivor);
         runFor(15);
         awaitCallForAnOperator(survivor);
-        return survivor;
     }
 
     private void awaitCallForAnOperator(Machine survivor) {

@@ -21,6 +21,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.SetWitnessEncoder;
+import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,35 @@ class ReplicaReturnTest {
 
         simulation.settle();
         await("its archive to be whole", () -> older.admin().number("archived_after") < missed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoesAWitnessThatStartsFromItsReserveLongBeforeTheSnapshotters(long seed) throws IOException {
+        open(seed, Map.of(Setting.RETAIN_MESSAGES, Long.MAX_VALUE));
+        List<Machine> pair = venue.machines(node -> node.is(NodeRole.SNAPSHOTTER));
+        Machine older = witnesses.get(2);
+        await("a snapshot", () -> pair.get(0).admin().number("snapshot") > 0);
+        older.process().kill();
+        long reserve = pair.get(0).admin().number("snapshot");
+        Disks.write(snapshotFile(older, reserve), Files.readAllBytes(snapshotFile(pair.get(0), reserve)));
+        long missed = venue.oracle.sequence() + 10;
+        await("a later snapshot", () -> pair.get(1).admin().number("snapshot") > missed);
+        venue.clients.stopTrading();
+        simulation.await(venue.clients::whatTheyAwait);
+        List<Machine> away = venue.machines(node -> node.config().isReplica() && node != older);
+        away.forEach(replica -> replica.process().kill());
+
+        older.lackRulesAt(missed);
+        older.start();
+        runFor(20_000);
+        away.forEach(Machine::start);
+
+        simulation.awaitEveryNode();
+    }
+
+    private static Path snapshotFile(Machine replica, long sequence) {
+        return new SnapshotStore(replica.config().directory().resolve("snapshots")).file(sequence);
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
 import meridian.platform.Admin;
 import meridian.platform.NodeConfig;
 
@@ -14,19 +15,23 @@ import meridian.platform.NodeConfig;
 final class LastState {
     private final Admin admin;
     private final SnapshotStore store;
+    private final SnapshotSources sources;
+    private long streamStart;
     private boolean unreadable;
     private volatile long sequence;
     private volatile Optional<String> objection = Optional.of("the other replicas have not been asked yet");
 
-    LastState(Admin admin, SnapshotStore store) {
+    LastState(Admin admin, SnapshotStore store, SnapshotSources sources) {
         this.admin = admin;
         this.store = store;
+        this.sources = sources;
         admin.readiness("last state", this::whyWaiting);
         admin.action("accept-state", this::accept);
     }
 
     /** Blocks on the disk. Lets go of a state that can no longer be of use, and returns whether a sound one is left. */
     synchronized boolean review(Survey survey, long oldestRecord) {
+        streamStart = oldestRecord;
         objection = objection(survey, oldestRecord);
         if (unreadable) {
             check();
@@ -92,15 +97,28 @@ final class LastState {
                                 + sequence + ". `meridian accept-state` starts the others from it");
     }
 
-    private synchronized Object accept(Map<String, String> parameters) {
+    /** Asks every replica once more, since a disk may have been put back, or another's state accepted, since the last round. */
+    private Object accept(Map<String, String> parameters) throws InterruptedException {
         String reason = parameters.getOrDefault("reason", "");
         if (reason.isBlank()) {
             throw new IllegalArgumentException("give a reason, for the audit trail");
         }
-        Optional<String> against = objection;
-        if (against.isPresent()) {
-            throw new IllegalStateException(against.get());
+        objection.ifPresent(LastState::refuse);
+        try {
+            return sources.surveyEveryReplicaSoon()
+                    .thenCompose(survey -> sources.inBackground(() -> publish(survey, reason)))
+                    .get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause().getMessage(), e.getCause());
         }
+    }
+
+    private static void refuse(String objection) {
+        throw new IllegalStateException(objection);
+    }
+
+    private synchronized Object publish(Survey survey, String reason) {
+        objection(survey, streamStart).ifPresent(LastState::refuse);
         long accepted = store.uncertified()
                 .orElseThrow(() -> new IllegalStateException("this replica holds no uncertified state"));
         store.verifyUncertified(accepted);

@@ -1,6 +1,5 @@
 package meridian.replica.snapshot;
 
-import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -35,8 +34,6 @@ public final class SnapshotKeeper {
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int ROUNDS_PER_CHECK = 5;
-    /** A check takes the files in turn until it has read this much, so a small venue has all of them checked each time. */
-    private static final int BYTES_PER_CHECK = Miniature.size(16 << 20, 1);
 
     /** Snapshotters finish the same snapshot at slightly different times. */
     private static final int ROUNDS_BEFORE_STANDING_IN = 3;
@@ -56,12 +53,12 @@ public final class SnapshotKeeper {
     private final HistoryRelease release;
     private final List<NodeConfig> snapshotters;
     private final Rescue rescue;
+    private final SnapshotCheck check;
     private final LastState lastState;
     private final LongSupplier stateBytes;
     private boolean busy;
     private long nextRoundNanos;
     private long rounds;
-    private long checks;
     private long scarceRounds;
     private long roundsWithoutSnapshotters;
     private volatile long newestHeld;
@@ -80,7 +77,8 @@ public final class SnapshotKeeper {
         release = new HistoryRelease(node, sources, ingress);
         snapshotters = node.cluster().nodes(NodeRole.SNAPSHOTTER);
         rescue = new Rescue(node.cluster(), node.config());
-        lastState = new LastState(node.admin(), store);
+        check = new SnapshotCheck(node.admin(), store, MAX_SNAPSHOTS);
+        lastState = new LastState(node.admin(), store, sources);
         nextRoundNanos = node.clock().nanoTime();
         node.admin().gauge("snapshot_held", "The newest snapshot on this node's disk; 0 if none", () -> newestHeld);
     }
@@ -107,7 +105,7 @@ public final class SnapshotKeeper {
         long round = rounds++;
         sources.runInBackground(() -> {
                     if (round % ROUNDS_PER_CHECK == 0) {
-                        checkSome();
+                        check.checkSome(oldestRecord);
                         lastState.check();
                     }
                     streamRoomBytes = has(NodeRole.MATCHING) ? measureStreamRoom() : Long.MAX_VALUE;
@@ -163,29 +161,6 @@ public final class SnapshotKeeper {
         }
         long affordable = streamSize.bytesAfter(0) + room - 2 * reserve;
         return streamSize.excessThrough(Math.max(affordable, node.cluster().bytes(Setting.RETAIN_MB)));
-    }
-
-    private void checkSome() {
-        long[] held = store.list();
-        long bytes = 0;
-        for (int count = 0; count < held.length && bytes < BYTES_PER_CHECK; count++) {
-            long sequence = held[held.length - 1 - (int) (checks++ % held.length)];
-            bytes += store.file(sequence).toFile().length();
-            check(sequence);
-        }
-    }
-
-    private void check(long sequence) {
-        try {
-            SnapshotStore.verify(store.file(sequence));
-        } catch (UncheckedIOException e) {
-            try {
-                store.setAside(sequence);
-            } finally {
-                // Afterwards, so that whoever hears of it and finds a file of that name has found a new copy.
-                node.admin().event("snapshot_damaged", sequence, e.getCause().toString());
-            }
-        }
     }
 
     /** They save and copy from half the stream's size on, so that history can be dropped at once if a disk runs short. */

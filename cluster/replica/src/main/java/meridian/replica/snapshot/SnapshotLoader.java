@@ -24,6 +24,7 @@ public final class SnapshotLoader {
     private final SnapshotSources sources;
     private volatile long streamStart;
     private long lastLoadNanos;
+    private boolean missedASnapshotter;
 
     public SnapshotLoader(Node node, SnapshotStore store, SnapshotSources sources) {
         this.node = node;
@@ -39,7 +40,7 @@ public final class SnapshotLoader {
      */
     public CompletableFuture<Core> load(OutputHandler outputs, long oldestRecord, long latestStart) {
         streamStart = oldestRecord;
-        CompletableFuture<List<Copy>> held = sources.survey().thenApply(Survey::copies);
+        CompletableFuture<List<Copy>> held = sources.survey().thenApply(this::copiesIn);
         boolean wantsNewest = latestStart == Long.MAX_VALUE;
         return (wantsNewest ? held.thenCompose(sources::withFreshCopy) : held)
                 .thenCompose(copies -> node.config().has(NodeRole.SNAPSHOTTER)
@@ -56,10 +57,20 @@ public final class SnapshotLoader {
     public CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
         return sources.surveyForTheNewest()
                 .thenCompose(survey -> firstGood(
-                        survey.copies().stream()
+                        copiesIn(survey).stream()
                                 .filter(copy -> copy.sequence() > sequence)
                                 .iterator(),
                         outputs));
+    }
+
+    /** Whether a snapshotter did not answer the last search, so that there may be a later snapshot than it found. */
+    public boolean missedASnapshotter() {
+        return missedASnapshotter;
+    }
+
+    private List<Copy> copiesIn(Survey survey) {
+        missedASnapshotter = survey.silent().stream().anyMatch(silent -> silent.has(NodeRole.SNAPSHOTTER));
+        return survey.copies();
     }
 
     /** How long the last snapshot took to fetch and read. */

@@ -75,6 +75,12 @@ public final class SnapshotSources {
         return survey(NodeConfig::isReplica);
     }
 
+    /** For any thread. */
+    CompletableFuture<Survey> surveyEveryReplicaSoon() {
+        return CompletableFuture.supplyAsync(this::surveyEveryReplica, replicaThread)
+                .thenCompose(survey -> survey);
+    }
+
     /** The copies come newest first, and among equals this node's own first, then this machine's. */
     private CompletableFuture<Survey> survey(Predicate<NodeConfig> asked) {
         CompletableFuture<Survey> survey = heldBy(node.config(), inBackground(store::list));

@@ -37,6 +37,7 @@ import meridian.protocol.OutputHandler;
 public final class SnapshotStore {
     private static final Pattern NAME = Pattern.compile("(\\d{19})\\.snapshot");
     private static final Pattern UNCERTIFIED = Pattern.compile("(\\d{19})\\.uncertified");
+    private static final Pattern SUSPECT = Pattern.compile("(\\d{19})\\.suspect");
     private static final int BUFFER_BYTES = Miniature.size(1 << 20, 1 << 10);
     /** A file is checked every few seconds. A larger buffer would be born old, and stay as garbage. */
     private static final int CHECK_BUFFER_BYTES = Miniature.size(8 << 10, 1 << 10);
@@ -225,15 +226,39 @@ public final class SnapshotStore {
         });
     }
 
-    /** Takes a damaged file out of service. The latest such is kept for whoever wants to know what the disk did. */
-    void setAside(long sequence) {
-        setAside(file(sequence));
+    /** Takes a snapshot that could not be read out of service. */
+    void suspect(long sequence) {
+        unchecked(() -> Files.move(file(sequence), suspectFile(sequence), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    /** Ascending. */
+    long[] suspects() {
+        return list(SUSPECT);
+    }
+
+    boolean reinstateIfSound(long suspect) {
+        try {
+            verify(suspectFile(suspect));
+        } catch (UncheckedIOException stillUnreadable) {
+            return false;
+        }
+        publish(suspectFile(suspect), suspect);
+        return true;
+    }
+
+    private Path suspectFile(long sequence) {
+        return directory.resolve("%019d.suspect".formatted(sequence));
+    }
+
+    void setAsideSuspect(long sequence) {
+        setAside(suspectFile(sequence));
     }
 
     void setAsideUncertified(long sequence) {
         setAside(uncertifiedFile(sequence));
     }
 
+    /** Gives a damaged file up. The latest such is kept for whoever wants to know what the disk did. */
     private void setAside(Path file) {
         unchecked(() -> Files.move(file, directory.resolve("damaged"), StandardCopyOption.REPLACE_EXISTING));
     }
