@@ -1,6 +1,6 @@
 # S14: Two `drain` commands at once closed the venue, and left it closed
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer of security and the operator's tools, at c2afe8e.
 
@@ -14,25 +14,27 @@ Both front ends were drained, both commands then failed, and nobody could log in
 
 ## Fix
 
-`drain` first leaves a claim on its node, and then looks at the others, counting no claimed node as ready (`StopClaims`). Of two commands, at least one sees the other's claim, withdraws its own and tries again after a random pause. The claim lasts until the node restarts or `--undo` is given, so it also covers the time between the command and the stop. A `drain` that fails puts its node back in service. A lease in the sequence was not used, since `drain` must work without a quorum, and a lease can run out before the node is stopped.
+`drain` first leaves a claim on its node, and then looks at the others, counting no claimed node as ready (`StopClaims`). Of two commands, at least one sees the other's claim, withdraws its own and tries again after a random pause. The claim lasts until a command ends it, so it also covers the time between the command and the stop. A `drain` that fails puts its node back in service. A lease in the sequence was not used, since `drain` must work without a quorum, and a lease can run out before the node is stopped.
 
-A node that is silent cannot take a claim, so that claim is left with every node that answers. It counts for as long as the claimed node's process is older than it. Each side gives an age, so no clocks need agree.
-A second `drain` must hear a quorum, and so hears of the claim.
+A node that is silent cannot take a claim, so that claim is left with every node that answers. A second `drain` must hear a quorum, and so hears of the claim.
 
 ## Test
 
-`MaintenanceTest.aWitnessThatWasToldItMayStopIsNotCountedOn` and `ofTwoFrontEndsDrainedAtOnceOneStaysOpen`, seen to fail first, as was `aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither`. `theClaimOnANodeThatWasDownEndsWhenItStarts` guards the other side. The reproduction says "gone".
+`MaintenanceTest.aWitnessThatWasToldItMayStopIsNotCountedOn` and `ofTwoFrontEndsDrainedAtOnceOneStaysOpen`, seen to fail first, as was `aWitnessThatWasSilentWhenToldItMayStopIsNotCountedOnEither`. `theClaimOnANodeThatWasDownEndsWhenItHasStartedAndBeenAwaited` guards the other side. The reproduction says "gone".
 
 ## Cost
 
-A node that was drained and never restarted holds up other maintenance until `drain --undo`; the refusal says so. `ready-to-stop` only looks, so it does not replace `drain`.
+A drained node holds up other maintenance until it has been restarted and awaited, or until `drain --undo`; the refusal says so. `ready-to-stop` only looks, so it does not replace `drain`.
 A `drain` of a silent node is an action at every other node. `await-ready` asks every node once before it succeeds, which takes 2 s more while one is paused.
 
 ## Review
 
 A review found that the claim covers a node that was paused or cut off, but not one that crashes and is started again by systemd. That restart looks just like the one that the operator meant to make.
-A claim that only `await-ready` or `--undo` ends would close this. It has not been tried.
+So a restart no longer ends a claim. The node keeps it in a file, `drained`, and if it cannot write that within a second the claim is left with all the others too (`ClaimFile`).
+Only `drain --undo` ends it, or `await-ready` once the process is younger than the claim. Each side gives an age, so no clocks need agree.
+`upgrade` stops each node itself and at once, so its claims are not written down, and it ends nobody else's.
 
-## Still open
+`aDrainedWitnessThatCrashesAndComesBackIsNotCountedOn`, `norIsOneThatWasDownWhenItWasDrained` and `norIsOneThatCouldNotWriteItsClaim` failed first, on real processes.
 
-If a drained node crashes and comes back before it is stopped, its claim is gone. A second `drain` then counts on it, and stopping both can halt trading until one returns. `MaintenanceTest.aDrainedWitnessThatCrashesAndComesBackIsNotCountedOn`
+A script that drains and restarts a node must now call `await-ready`, as `deploy/roll` does, with an operator's key. That is taken as the word that the node's stop is over, whoever gives it.
+A node that keeps a claim for another, and is silent just then, brings the claim back, and the command must be given again.

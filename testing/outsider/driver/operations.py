@@ -310,6 +310,9 @@ def all_front_ends_drained_at_once(trial, cluster, network):
     drained = [node for node, drain in drains.items() if not drain.result().returncode]
     cluster.kill(drained, signal.SIGTERM)
     trial.hold()
+    cluster.await_ready(cluster.mend())
+    for node in drained:
+        command(trial, "await-ready", node)
 
 
 @act("tools")

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -44,7 +43,7 @@ class MaintenanceTest {
 
     @BeforeEach
     void nothingIsDrained() {
-        for (String name : List.of("orders-1", "orders-2")) {
+        for (String name : List.of("orders-1", "orders-2", "matching-3")) {
             eventually("drain --undo " + name);
         }
         cluster.awaitReady(PATIENCE);
@@ -126,7 +125,7 @@ class MaintenanceTest {
     }
 
     @Test
-    void theClaimOnANodeThatWasDownEndsWhenItStarts() {
+    void theClaimOnANodeThatWasDownEndsWhenItHasStartedAndBeenAwaited() {
         cluster.process("matching-3").kill();
         succeed("drain matching-3");
 
@@ -138,9 +137,6 @@ class MaintenanceTest {
 
     /** Whoever drained it has yet to stop it. */
     @Test
-    @ExpectedToFail(
-            value = "S14: a restart that nobody asked for ends the claim too",
-            withExceptions = AssertionError.class)
     void aDrainedWitnessThatCrashesAndComesBackIsNotCountedOn() {
         succeed("drain matching-3");
 
@@ -150,6 +146,37 @@ class MaintenanceTest {
 
         assertThat(Shell.on(cluster.directory(), "ready-to-stop matching-2").output())
                 .contains("matching-3: has been drained");
+        succeed("await-ready matching-3");
+        eventually("ready-to-stop matching-2");
+    }
+
+    @Test
+    void norIsOneThatWasDownWhenItWasDrained() {
+        cluster.process("matching-3").kill();
+        succeed("drain matching-3");
+
+        cluster.start("matching-3");
+        cluster.awaitReady(PATIENCE);
+
+        assertThat(refusal("ready-to-stop matching-2")).contains("matching-3: has been drained");
+        succeed("await-ready matching-3");
+        eventually("ready-to-stop matching-2");
+    }
+
+    @Test
+    void norIsOneThatCouldNotWriteItsClaim() throws IOException {
+        Path obstacle = Files.createDirectory(
+                cluster.cluster().node("matching-3").directory().resolve("drained.new"));
+        succeed("drain matching-3");
+        Files.delete(obstacle);
+
+        cluster.process("matching-3").kill();
+        cluster.start("matching-3");
+        cluster.awaitReady(PATIENCE);
+
+        assertThat(refusal("ready-to-stop matching-2")).contains("matching-3: has been drained");
+        succeed("drain --undo matching-3");
+        eventually("ready-to-stop matching-2");
     }
 
     /** A cluster file in which these nodes have ports where nothing listens. */

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -36,17 +36,17 @@ public record Maintenance(Cluster cluster, Duration patience) {
      * fails, the node is put back in service.
      */
     public void drain(NodeConfig node) {
-        String claimant = UUID.randomUUID().toString();
+        drain(node, UUID.randomUUID().toString());
+    }
+
+    void drain(NodeConfig node, String claimant) {
         try {
             Await.until("the cluster to do without " + node.name(), patience, () -> claimUnlessNeeded(node, claimant));
             moveWorkFrom(node);
             Await.until(node.name() + " to be ready to stop", patience, () -> whyNotReadyToStop(node));
         } catch (OperatorException failure) {
             try {
-                withdrawFromOthers(node, Map.of(StopClaims.BY, claimant));
-                if (cluster.status(node).answered()) {
-                    withdraw(node, Map.of(StopClaims.BY, claimant));
-                }
+                endClaims(safety().statuses(), node, Map.of(StopClaims.BY, claimant));
             } catch (OperatorException alsoFailed) {
                 throw new OperatorException(
                         failure.getMessage() + "; and it may still be drained: " + alsoFailed.getMessage(), failure);
@@ -57,22 +57,43 @@ public record Maintenance(Cluster cluster, Duration patience) {
 
     /** Puts a drained node back in service, whoever drained it. */
     public void undrain(NodeConfig node) {
-        withdrawFromOthers(node, Map.of());
+        withdrawFromOthers(safety().statuses(), node, Map.of());
         withdraw(node, Map.of());
     }
 
-    /** A drained node that has not restarted is still the process that was to be replaced. */
+    /** Ends all claims of one who has stopped what it meant to. */
+    void endClaimsBy(String claimant) {
+        List<NodeStatus> all = safety().statuses();
+        all.forEach(status -> endClaims(all, status.node(), Map.of(StopClaims.BY, claimant)));
+    }
+
+    /**
+     * A drained node that has not restarted is still the process that was to be replaced. To await one that has is to say that
+     * the stop is over, which ends the claims from before it.
+     */
     public void awaitReady(NodeConfig node) {
         Await.until(node.name(), patience, () -> {
             NodeStatus status = cluster.status(node);
-            if (!status.ready() && !StopClaims.isClaimed(status)) {
+            if (!status.ready() && !StopClaims.awaitsRestart(status)) {
                 return status.whyNotReady();
             }
             List<NodeStatus> all = safety().statuses();
             NodeStatus own = all.get(cluster.config().nodes().indexOf(node));
-            return Await.unless(!StopClaims.isClaimed(own, all), "it " + StopClaims.explanation(own))
+            Optional<String> whyNot = Await.unless(
+                            !StopClaims.awaitsRestart(own, all), "it " + StopClaims.explanation(own))
                     .or(own::whyNotReady);
+            if (whyNot.isEmpty()) {
+                endClaims(all, node, Map.of(StopClaims.OLDER_THAN, Long.toString(own.number(StopClaims.AGE))));
+            }
+            return whyNot;
         });
+    }
+
+    private void endClaims(List<NodeStatus> all, NodeConfig node, Map<String, String> which) {
+        withdrawFromOthers(all, node, which);
+        if (all.stream().anyMatch(status -> status.node().equals(node) && StopClaims.isClaimed(status))) {
+            withdraw(node, which);
+        }
     }
 
     private Optional<String> claimUnlessNeeded(NodeConfig node, String claimant) {
@@ -81,34 +102,34 @@ public record Maintenance(Cluster cluster, Duration patience) {
             return needed;
         }
         Map<String, String> by = Map.of(StopClaims.BY, claimant);
-        boolean answers = cluster.status(node).answered();
-        if (answers) {
-            cluster.action(node, StopClaims.CLAIM, by);
-        } else {
-            tellOthers(node, NodeStatus::answered, StopClaims.CLAIM_ANOTHER, by);
+        boolean onItsDisk = cluster.status(node).answered()
+                && cluster.action(node, StopClaims.CLAIM, by)
+                        .path(StopClaims.ON_DISK)
+                        .asBoolean();
+        if (!onItsDisk) {
+            tell(safety().statuses().stream().filter(NodeStatus::answered), node, StopClaims.CLAIM_ANOTHER, by);
         }
         needed = safetyOfStopping(node).whyNeeded(node);
         if (needed.isPresent()) {
-            if (answers) {
-                cluster.action(node, StopClaims.WITHDRAW, by);
-            } else {
-                withdrawFromOthers(node, by);
-            }
+            endClaims(safety().statuses(), node, by);
             // Two commands that saw each other's claims must not try again in step.
             Await.pause(Duration.ofMillis(ThreadLocalRandom.current().nextLong(LONGEST_BACK_OFF_MILLIS)));
         }
         return needed;
     }
 
-    private void withdrawFromOthers(NodeConfig node, Map<String, String> claimant) {
-        tellOthers(node, keeper -> StopClaims.keepsAClaimOn(keeper, node), StopClaims.WITHDRAW_ANOTHER, claimant);
+    private void withdrawFromOthers(List<NodeStatus> all, NodeConfig node, Map<String, String> which) {
+        tell(
+                all.stream().filter(keeper -> StopClaims.keepsAClaimOn(keeper, node)),
+                node,
+                StopClaims.WITHDRAW_ANOTHER,
+                which);
     }
 
-    private void tellOthers(NodeConfig about, Predicate<NodeStatus> told, String action, Map<String, String> claimant) {
+    private void tell(Stream<NodeStatus> told, NodeConfig about, String action, Map<String, String> claimant) {
         Map<String, String> parameters = new TreeMap<>(claimant);
         parameters.put(StopClaims.NODE, about.name());
-        safety().statuses().stream()
-                .filter(told.and(other -> !other.node().equals(about)))
+        told.filter(other -> !other.node().equals(about))
                 .forEach(other -> cluster.action(other.node(), action, parameters));
     }
 
@@ -125,7 +146,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
     private Optional<String> whyNotReadyToStop(NodeConfig node) {
         StopSafety safety = safetyOfStopping(node);
         for (NodeStatus own : safety.statuses()) {
-            if (own.node().equals(node) && own.answered() && !StopClaims.isClaimed(own)) {
+            if (own.node().equals(node) && own.answered() && !StopClaims.awaitsRestart(own)) {
                 throw new OperatorException(
                         node.name() + " has restarted, woken or been put back in service meanwhile; drain it again");
             }
@@ -135,7 +156,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
 
     private void withdraw(NodeConfig node, Map<String, ?> claimant) {
         NodeStatus after = new NodeStatus(node, cluster.action(node, StopClaims.WITHDRAW, claimant));
-        if (node.has(NodeRole.ORDERS) && !StopClaims.isClaimed(after)) {
+        if (node.has(NodeRole.ORDERS) && !StopClaims.awaitsRestart(after)) {
             cluster.action(node, "drain", Map.of("on", false));
         }
     }

@@ -79,6 +79,7 @@ public final class RollingUpgrade {
     }
 
     private int replaceAll() {
+        maintenance.endClaimsBy(StopClaims.UPGRADE);
         List<NodeConfig> plan = plan();
         if (plan.stream().anyMatch(NodeConfig::isReplica)) {
             maintenance.safety().whyNoReplicaCouldRun(target.newestRules()).ifPresent(why -> {
@@ -91,6 +92,7 @@ public final class RollingUpgrade {
             long startNanos = System.nanoTime();
             List<NodeConfig> group = maintenance.safety().nextToStop(waiting, SPARES_ALONGSIDE);
             replace(group);
+            maintenance.endClaimsBy(StopClaims.UPGRADE);
             waiting.removeAll(group);
             for (NodeConfig node : group) {
                 progress.accept("[%d/%d] %s runs %s, caught up and agreeing (%.1f s)"
@@ -110,7 +112,6 @@ public final class RollingUpgrade {
                         || now.sequencers().contains(status))
                 .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
                 .sorted(Comparator.comparing(NodeStatus::ready)
-                        .thenComparing(status -> !StopClaims.isClaimed(status))
                         .thenComparing(status -> placeInOrder(status.node()))
                         .thenComparing(NodeStatus::leads))
                 .map(NodeStatus::node)
@@ -155,6 +156,7 @@ public final class RollingUpgrade {
             }
             before.forEach(this::restore);
             local.awaitReady(before.keySet(), PATIENCE);
+            maintenance.endClaimsBy(StopClaims.UPGRADE);
             throw new OperatorException("the upgrade stopped: " + failure.getMessage(), failure);
         }
     }
@@ -166,7 +168,7 @@ public final class RollingUpgrade {
         }
         // A node that answers but is not ready may still be what a quorum hangs on.
         if (process.isAlive()) {
-            maintenance.drain(node);
+            maintenance.drain(node, StopClaims.UPGRADE);
         }
         process.stop();
     }

@@ -3,29 +3,37 @@ package meridian.operator.upgrade;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.Admin;
+import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
 /**
- * A node's note that somebody is about to stop it, which lasts until it restarts. A command claims its node first and
- * looks at the others afterwards, so of two commands at once at least one sees the other's claim. The claim on a node
- * that is silent is left with all the others, and counts for as long as that node's process is older than it.
+ * A node's note that somebody is about to stop it. A command claims its node first and looks at the others afterwards, so
+ * of two commands at once at least one sees the other's claim. A restart does not end a claim, since it may be a crash
+ * and the stop still to come: a command has to. The claim on a node that is silent, or cannot write, is left with all the others.
  */
 public final class StopClaims {
     static final String CLAIM = "claim-stop";
     static final String WITHDRAW = "withdraw-stop";
     /** Tells one command's claim from another's on the same node. A withdrawal without it withdraws them all. */
     static final String BY = "by";
+
+    /** The claimant of every run of an upgrade. That stops a node itself, and at once, so its claims need not be on a disk. */
+    static final String UPGRADE = "upgrade";
+    /** Limits a withdrawal to the claims that are at least this many milliseconds old. */
+    static final String OLDER_THAN = "older_than_ms";
+    /** In the answer to a claim: whether the node's next process will know of it. */
+    static final String ON_DISK = "on_disk";
 
     static final String CLAIM_ANOTHER = "claim-stop-of";
     static final String WITHDRAW_ANOTHER = "withdraw-stop-of";
@@ -35,20 +43,36 @@ public final class StopClaims {
     /** By each node's name, the age in milliseconds of the newest claim on it. Ages need no agreement between clocks. */
     private static final String OTHERS = "others_about_to_stop";
 
-    private static final String AGE = "running_ms";
+    private static final String RESTARTED = "restarted_since_claimed";
+    static final String AGE = "running_ms";
     private static final int MOST_KEPT_FOR_OTHERS = 1_024;
 
-    private record Claim(String node, String by, long atNanos) {}
+    private record Claim(String node, String by, long atNanos) {
+        boolean isWithdrawnBy(Map<String, String> parameters) {
+            return by.equals(parameters.getOrDefault(BY, by))
+                    && millisSince(atNanos) >= Long.parseLong(parameters.getOrDefault(OLDER_THAN, "0"));
+        }
+    }
 
-    private final Set<String> claimants = new HashSet<>();
+    private final String name;
+    private final ClaimFile file;
+    /** Those of earlier processes date from the start of this one. */
+    private final List<Claim> onItself = new ArrayList<>();
+
     private final Deque<Claim> onOthers = new ArrayDeque<>();
     private final long startNanos = System.nanoTime();
 
-    private StopClaims() {}
+    private StopClaims(Node node) {
+        name = node.config().name();
+        file = new ClaimFile(node.config().directory(), node.background());
+        file.read().forEach(by -> onItself.add(new Claim(name, by, startNanos)));
+    }
 
-    public static void serve(Admin admin) {
-        StopClaims claims = new StopClaims();
+    public static void serve(Node node) {
+        StopClaims claims = new StopClaims(node);
+        Admin admin = node.admin();
         admin.fact(FACT, claims::any);
+        admin.fact(RESTARTED, claims::areAllEarlier);
         admin.action(CLAIM, claims::claim);
         admin.action(WITHDRAW, claims::withdraw);
         admin.fact(AGE, () -> millisSince(claims.startNanos));
@@ -57,9 +81,15 @@ public final class StopClaims {
         admin.action(WITHDRAW_ANOTHER, claims::withdrawAnother);
     }
 
-    /** Whether there is a claim on this process, be it with the node itself or with another. */
+    /** Whether there is a claim on this node, be it with the node itself or with another. */
     static boolean isClaimed(NodeStatus status, List<NodeStatus> all) {
         return isClaimed(status)
+                || status.answered() && all.stream().anyMatch(keeper -> keepsAClaimOn(keeper, status.node()));
+    }
+
+    /** Whether a claim was made during the life of this very process. */
+    static boolean awaitsRestart(NodeStatus status, List<NodeStatus> all) {
+        return awaitsRestart(status)
                 || status.answered()
                         && all.stream()
                                 .filter(keeper -> keepsAClaimOn(keeper, status.node()))
@@ -79,8 +109,13 @@ public final class StopClaims {
         return status.json().path(FACT).asBoolean();
     }
 
+    static boolean awaitsRestart(NodeStatus status) {
+        return isClaimed(status) && !status.json().path(RESTARTED).asBoolean();
+    }
+
     static String explanation(NodeStatus claimed) {
-        return "has been drained; restart it, or use 'meridian drain --undo " + claimed.name() + "'";
+        return "has been drained; use 'meridian await-ready %1$s' once you have restarted it, or 'meridian drain --undo %1$s'"
+                .formatted(claimed.name());
     }
 
     /** The statuses as they must be judged by whoever wants to stop this node: no other claimed node can be counted on. */
@@ -119,17 +154,31 @@ public final class StopClaims {
     }
 
     private synchronized boolean any() {
-        return !claimants.isEmpty();
+        return !onItself.isEmpty();
     }
 
-    private synchronized Object claim(Map<String, String> parameters) {
-        claimants.add(Objects.requireNonNullElse(parameters.get(BY), ""));
-        return Map.of(FACT, true);
+    private synchronized boolean areAllEarlier() {
+        return any() && onItself.stream().allMatch(claim -> claim.atNanos() == startNanos);
     }
 
-    private synchronized Object withdraw(Map<String, String> parameters) {
-        claimants.removeIf(claimant -> claimant.equals(parameters.getOrDefault(BY, claimant)));
-        return Map.of(FACT, any());
+    private Object claim(Map<String, String> parameters) {
+        Claim claim = new Claim(name, parameters.getOrDefault(BY, ""), System.nanoTime());
+        return Map.of(FACT, true, ON_DISK, change(() -> onItself.add(claim)).join());
+    }
+
+    private Object withdraw(Map<String, String> parameters) {
+        change(() -> onItself.removeIf(claim -> claim.isWithdrawnBy(parameters)))
+                .join();
+        return Map.of(FACT, any(), RESTARTED, areAllEarlier());
+    }
+
+    private synchronized CompletableFuture<Boolean> change(Runnable ofClaimsOnItself) {
+        ofClaimsOnItself.run();
+        return file.write(onItself.stream()
+                .map(Claim::by)
+                .filter(by -> !by.equals(UPGRADE))
+                .distinct()
+                .toList());
     }
 
     private synchronized Map<String, Long> agesByNode() {
@@ -147,8 +196,7 @@ public final class StopClaims {
     }
 
     private synchronized Object withdrawAnother(Map<String, String> parameters) {
-        onOthers.removeIf(claim -> claim.node().equals(parameters.get(NODE))
-                && claim.by().equals(parameters.getOrDefault(BY, claim.by())));
+        onOthers.removeIf(claim -> claim.node().equals(parameters.get(NODE)) && claim.isWithdrawnBy(parameters));
         return agesByNode();
     }
 

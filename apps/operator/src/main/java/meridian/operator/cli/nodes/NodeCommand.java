@@ -88,7 +88,7 @@ public final class NodeCommand extends ClusterCommand {
             log.warn("{} cannot write to {}; under systemd, name it in ReadWritePaths", name, config.directory());
         }
         node.onStop(DirectoryInUse.mark(config.directory()));
-        StopClaims.serve(node.admin());
+        StopClaims.serve(node);
         ActionCopies actions = ActionCopies.start(node);
         Console.serve(cluster, node);
         node.admin().action("readdress", parameters -> readdress(node, actions, parameters.get("expect")));

@@ -76,7 +76,10 @@ public final class UpgradeCommands {
         }
     }
 
-    @Command(name = "await-ready", description = "Wait until a node is caught up and agreeing.")
+    @Command(
+            name = "await-ready",
+            description =
+                    "Wait until a node is caught up and agreeing. After a drain and a restart, this ends the drain.")
     public static final class AwaitReady extends NodeStep {
         @Override
         int step(Maintenance maintenance, NodeConfig node) {
