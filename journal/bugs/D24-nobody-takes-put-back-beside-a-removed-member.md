@@ -1,6 +1,6 @@
 # D24: When the best log is that of a removed sequencer, nobody takes `put-back`
 
-Status: open.
+Status: fixed.
 
 Found by: a reviewer of the fix for D20.
 
@@ -15,16 +15,14 @@ The guard counts a removed sequencer's log as the best, and so does `put-back` o
 
 ## Fix
 
-None was tried, for lack of time. A member could start from the removed one's checkpoint, and put its own beyond that log. Meanwhile the runbook has the operator start that sequencer with an empty directory, which worked each time, but needs a relay that has every record.
+The member with the best log among those that vote takes the command, and `meridian status` names it. If a removed sequencer has a better log, that member fetches its checkpoint, goes on from there with the relay's records,
+and puts the result beyond the removed one's log. It takes the members from there too, so the removal stands. It refuses unless the removed one says that a relay holds more than its log would give.
 
 ## Test
 
-`RelayAheadTest.recordsArePutBackAlthoughOnlyARemovedMemberHasKeptItsDisk` is expected to fail. It has four members: remove the leader while trading, wipe the other three, start all four and ask each. If the leaver was dismissed before it was sent its removal, it takes the command, so the test then sets the scene anew.
+`RelayAheadTest.recordsArePutBackAlthoughOnlyARemovedMemberHasKeptItsDisk`, which failed before. It has four members: drop some history, remove the leader while trading, wipe the other three, start all four and ask each. Exactly one must take the command, and the three must then trade on.
+If the leaver was dismissed before it was sent its removal, it takes the command itself, so the test then sets the scene anew.
 
 ## Cost
 
 None.
-
-## Still open
-
-If every member loses its disk and a removed sequencer that is still in the cluster file keeps its own, no sequencer takes `put-back` until that one is started with an empty directory, and then only if a relay holds all of history: `RelayAheadTest.recordsArePutBackAlthoughOnlyARemovedMemberHasKeptItsDisk`.

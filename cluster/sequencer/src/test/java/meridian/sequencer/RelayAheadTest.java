@@ -18,7 +18,6 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every sequencer that held some acknowledged requests has lost them, and a relay has not. */
 @Timeout(180)
@@ -120,9 +119,6 @@ class RelayAheadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "D24: the best log is that of a removed sequencer, which may not put records back",
-            withExceptions = AssertionError.class)
     void recordsArePutBackAlthoughOnlyARemovedMemberHasKeptItsDisk() throws Exception {
         for (int scene = 0; scene < 5; scene++) {
             if (putBackBesideARemovedMember(directory.resolve("scene-" + scene))) {
@@ -139,6 +135,7 @@ class RelayAheadTest {
             List<String> all = cluster.names();
             String removed = cluster.leader();
             List<String> staying = cluster.followers();
+            dropHistoryBeforeTheCheckpointOf(removed, cluster, relay);
             cluster.traders().forEach(Trader::keepSendingFew);
             cluster.changeMembers(staying);
             cluster.traders().forEach(Trader::stopSending);
@@ -152,7 +149,7 @@ class RelayAheadTest {
             }
             for (String name : all) {
                 cluster.await(
-                        "it to hear the relay", () -> cluster.whyNotReady(name).contains("lacks"));
+                        "it to hear the relay", () -> cluster.whyNotReady(name).matches(".*put-back.*lacks.*"));
             }
             if (cluster.gauge(removed, "voters") != 3) {
                 return false;
@@ -162,9 +159,24 @@ class RelayAheadTest {
                             .map(name -> cluster.ask(name, "/admin/put-back", Map.of("reason", "disks lost")))
                             .flatMap(RelayAheadTest::putBackUpTo))
                     .as("what the one that takes the command puts back")
-                    .contains(relay.admin().sequence());
+                    .containsExactly(relay.admin().sequence());
+            cluster.crash(removed);
+            overrideAll(cluster);
+            cluster.trade(500);
+            awaitRelay(cluster, relay);
+            assertThat(relay.haltReason()).isNotDone();
+            assertThat(cluster.status(cluster.leader()).get("members")).isEqualTo(staying);
             return true;
         }
+    }
+
+    /** So that the relay's records alone no longer give the session table. */
+    private static void dropHistoryBeforeTheCheckpointOf(String member, Cluster cluster, LiveNode relay) {
+        cluster.trade(4_000); // More than a segment.
+        long released = cluster.gauge(member, "sequence");
+        cluster.trade(12_000); // More than lies between two checkpoints, twice over.
+        cluster.traders().get(0).releaseHistoryBefore(released);
+        cluster.await("history to go", () -> (Long) relay.admin().status().get("stream_oldest") > 1);
     }
 
     private static Stream<Object> putBackUpTo(Future<Map<?, ?>> answer) {

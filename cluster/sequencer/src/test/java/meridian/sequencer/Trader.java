@@ -54,6 +54,10 @@ final class Trader implements Duty {
         target.addAndGet(requests);
     }
 
+    synchronized void releaseHistoryBefore(long sequence) {
+        ingress.releaseHistoryBefore(sequence);
+    }
+
     void keepSending() {
         target.set(Long.MAX_VALUE);
     }

@@ -315,6 +315,10 @@ public final class Applier implements Duty, Standing {
         return file;
     }
 
+    CheckpointExchange exchange() {
+        return exchange;
+    }
+
     /** Has the stream and the log carry on from this checkpoint, as if it were a peer's. */
     public void carryOnFrom(Checkpoint rebuilt) {
         putBack = rebuilt;

@@ -7,12 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
+import meridian.sequencer.rejoin.Position;
 
 /** Hands this member's checkpoint to peers, and fetches theirs. A request names the oldest useful index and an offset. */
 public final class CheckpointExchange {
@@ -65,6 +67,17 @@ public final class CheckpointExchange {
                             .handleAsync((bytes, unavailable) -> accept(bytes, node), node.background()));
         }
         return found;
+    }
+
+    /** Blocks. Empty if that peer has none. */
+    Optional<Checkpoint> newestOf(int peerId) throws IOException {
+        try {
+            byte[] bytes = fetchRest(peerId, Position.NONE.index(), new ByteArrayOutputStream())
+                    .join();
+            return bytes.length == 0 ? Optional.empty() : Optional.of(Checkpoint.decode(bytes));
+        } catch (CompletionException e) {
+            throw new IOException("sequencer " + peerId + " does not send its checkpoint", e);
+        }
     }
 
     private CompletableFuture<byte[]> fetchRest(int peerId, long oldestIndex, ByteArrayOutputStream bytes) {

@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.raft.CommittedLog;
+import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
+import meridian.sequencer.rejoin.Report;
 import meridian.stream.block.Block;
 import meridian.stream.net.StreamReader;
 
@@ -32,21 +35,39 @@ public final class PutBack {
         numbering = new Numbering(start);
     }
 
-    /** Changes nothing. */
-    public static Checkpoint rebuild(Node node, RelayCheck.Finding finding, Checkpoint own) throws IOException {
+    /**
+     * Changes nothing.
+     *
+     * @param removed a sequencer that has a better log than any member. It cannot stand, so this one goes on from it
+     */
+    public static Checkpoint rebuild(Node node, RelayCheck.Finding finding, Applier applier, Optional<Report> removed)
+            throws IOException {
         LogEnd end = finding.end();
         NodeConfig relay = finding.relay().orElseThrow();
         // The log's end knows more batches than the checkpoint, but may hold entries that were never committed.
-        for (NumberingState start : List.of(end.state(), own.state())) {
+        List<NumberingState> starts =
+                List.of(end.state(), applier.checkpoints().newest().state());
+        Position best = end.position();
+        Membership members = end.membership();
+        if (removed.isPresent()) {
+            Checkpoint theirs = applier.exchange().newestOf(removed.get().id()).orElse(Checkpoint.NONE);
+            starts = theirs.state().sequence() > starts.get(1).sequence() ? List.of(theirs.state()) : starts;
+            best = removed.get().last();
+            // An empty disk takes everybody in the cluster file for a member.
+            members = Stream.of(removed.get().membership(), theirs.membership())
+                    .map(known -> Membership.of(known.voters()))
+                    .filter(known -> known.contains(node.config().id()))
+                    .findFirst()
+                    .orElse(members);
+        }
+        for (NumberingState start : starts) {
             Optional<NumberingState> state = new PutBack(start).follow(node, relay, finding.relaySequence());
             if (state.isPresent()) {
-                Position beyond = new Position(
-                        Math.max(1, end.position().term()), end.position().index() + 2);
-                return new Checkpoint(beyond, end.membership(), state.get());
+                return new Checkpoint(new Position(Math.max(1, best.term()), best.index() + 2), members, state.get());
             }
         }
         throw new IOException(relay.name() + " does not hold the records that follow "
-                + own.state().sequence() + ", where this sequencer's checkpoint is, or holds another history");
+                + starts.get(starts.size() - 1).sequence() + ", where the checkpoint is, or holds another history");
     }
 
     private Optional<NumberingState> follow(Node node, NodeConfig relay, long lastSequence) throws IOException {

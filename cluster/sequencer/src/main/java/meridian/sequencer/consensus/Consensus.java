@@ -1,6 +1,7 @@
 package meridian.sequencer.consensus;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +59,7 @@ public final class Consensus implements Duty {
     private final Backlog backlog = new Backlog();
 
     private RatisServer surveyedServer;
-    private long openedNanos;
+    private volatile long openedNanos;
     private long surveyedNanos;
     private long auditedIndex = Fingerprints.NO_INDEX;
     private long announcedTerm;
@@ -285,8 +286,7 @@ public final class Consensus implements Duty {
     public synchronized long putBack() throws IOException {
         if (puttingBack == null || !raft.last().isBefore(puttingBack.position())) {
             RelayCheck.Finding finding = requireBestLogShortOfARelay();
-            Checkpoint rebuilt =
-                    PutBack.rebuild(node, finding, applier.checkpoints().newest());
+            Checkpoint rebuilt = PutBack.rebuild(node, finding, applier, removedWithABetterLog(finding));
             if (!requireBestLogShortOfARelay()
                     .end()
                     .position()
@@ -318,7 +318,7 @@ public final class Consensus implements Duty {
             }
         }
         for (Report peer : heard) {
-            if ((voters.contains(peer.id()) || peer.isVoter()) && last.isBefore(peer.last())) {
+            if (peer.isVoter() && last.isBefore(peer.last())) {
                 throw new IOException("sequencer " + peer.id() + " has a better log than this one");
             } else if (peer.isVoter() && last.equals(peer.last()) && peer.id() < self) {
                 throw new IOException(
@@ -326,6 +326,19 @@ public final class Consensus implements Duty {
             }
         }
         return finding;
+    }
+
+    /** One that this member takes for a voter, and that knows better. The relay has to have all that its log would give. */
+    private Optional<Report> removedWithABetterLog(RelayCheck.Finding finding) throws IOException {
+        Optional<Report> best = survey.reportsSince(openedNanos).stream()
+                .filter(peer -> finding.end().membership().contains(peer.id()))
+                .filter(peer -> finding.end().position().isBefore(peer.last()))
+                .max(Comparator.comparing(Report::last));
+        if (best.isPresent() && !best.get().is(Flag.RELAY_AHEAD)) {
+            throw new IOException("sequencer " + best.get().id()
+                    + " has a better log than this one, and no relay is known to hold more than that");
+        }
+        return best;
     }
 
     public Timekeeper time() {

@@ -150,8 +150,11 @@ public final class RejoinGuard {
         Position best = mostAdvanced(reports).last();
         List<Integer> behind = ids(reports, report -> report.last().equals(best) && report.is(Flag.RELAY_AHEAD));
         if (!behind.isEmpty()) {
-            int toAsk = ids(reports, report -> report.last().equals(best) && report.isVoter()).stream()
-                    .min(Comparator.naturalOrder())
+            // One that has been removed may have a better log still, but could not spread it.
+            int toAsk = reports.stream()
+                    .filter(Report::isVoter)
+                    .max(Comparator.comparing(Report::last).thenComparing(Report::id, Comparator.reverseOrder()))
+                    .map(Report::id)
                     .orElse(behind.get(0));
             waitingFor = "an operator: a relay holds records beyond the best log, which is that of sequencer " + toAsk
                     + ". `meridian put-back` on that one restores them";
