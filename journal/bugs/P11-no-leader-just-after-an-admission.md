@@ -14,12 +14,16 @@ Not found. The logs show that the admission was in the dead leader's log, so all
 
 ## Fix
 
-None that is known to be one. Two states were suspected, and both are mended.
+None that is known to be one. Two states were suspected at first, and both are mended.
 
 - A newcomer that has the longest log and is a candidate that asks nobody (D10). To get there its thread had to stand still for 375 ms at one exact place.
 - One of the three keeps asking for pre-votes, and a second keeps saying yes and so refuses the third, which alone could win (P18). That spends no term and can last for seconds. But it needs the quick election to have passed the second one by, and a reading of Ratis 3.2.2 found no way to that but a lost request.
 
 A review found that P18 does not explain it even then. P18 lasted because the one that could not win never heard the one that could. Here all three reached each other, and the asker says yes to the longer log too, which puts off its own timer. So it stops asking, and within a second the second member is free again.
+
+A third state was found later, by reading Ratis's side of appends, votes and timers against ours, and is mended too. A late copy of an append could make the newcomer forget its admission while its log was the longest ([D25](D25-a-late-append-undid-a-change-of-members.md)).
+That fits all that was seen: it spends no term, and lasts until the old leader returns. But it needs the leader's link to the newcomer to have been replaced just then, and nothing shows that it was.
+The same reading went through every order of the three logs, with and without the joint entry, the final one and the next newcomer's, and found in each a member that stands and gets the votes.
 
 The silent name server of P10 is not the cause. A newcomer that starts with no checkpoint is among its own first members, so Ratis never looks its name up.
 

@@ -195,11 +195,27 @@ public final class RatisServer implements AutoCloseable {
 
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
         try {
+            refuseIfItWouldUndoTheMembers(request);
             CompletableFuture<AppendEntriesReplyProto> answer = server.appendEntriesAsync(request);
             franchise.review();
             return answer;
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /**
+     * Ratis forgets every change of members from an append's first entry on, although it keeps the entries after a copy of what it
+     * has. Such a copy can come late, over a link that the leader has given up. A refusal at worst has the leader probe again.
+     */
+    private void refuseIfItWouldUndoTheMembers(AppendEntriesRequestProto request) throws IOException {
+        if (request.getEntriesCount() == 0) {
+            return;
+        }
+        LogEntryProto newest = request.getEntries(request.getEntriesCount() - 1);
+        if (newest.getIndex() < division.getRaftConf().getLogEntryIndex()
+                && LogReads.term(log(), newest.getIndex()) == newest.getTerm()) {
+            throw new IOException("a late copy of the entries up to " + newest.getIndex());
         }
     }
 

@@ -142,6 +142,41 @@ class FranchiseTest {
         }
     }
 
+    /** It has the longest log, so that nobody else could be elected with its vote. */
+    @Test
+    void aLateCopyOfAnAppendDoesNotUndoANewcomersAdmission(@TempDir Path directory) throws Exception {
+        ClusterConfig cluster =
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
+        RaftGroupId group = RaftGroupId.randomId();
+        try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
+                Network network = node.newNetwork();
+                RatisServer server = RatisServer.start(
+                        SELF,
+                        RaftGroup.valueOf(group),
+                        RatisSettings.of(node, node.config().directory().resolve("raft")),
+                        transport(node, network),
+                        new Hooks(Position.NONE, () -> {}, () -> {}, failure -> {}))) {
+            AppendEntriesRequestProto before = admission(group, List.of(LEADER, 3, 4));
+            server.append(before).join();
+            server.append(after(before, admission(group, List.of(SELF, LEADER, 3, 4))))
+                    .join();
+
+            server.append(before).exceptionally(refused -> null).join();
+
+            assertThat(server.last()).isEqualTo(new Position(1, 1));
+            assertThat(server.membership().voters()).containsExactly(SELF, LEADER, 3, 4);
+        }
+    }
+
+    private static AppendEntriesRequestProto after(AppendEntriesRequestProto earlier, AppendEntriesRequestProto next) {
+        LogEntryProto previous = earlier.getEntries(0);
+        return next.toBuilder()
+                .setPreviousLog(Protos.termIndex(new Position(previous.getTerm(), previous.getIndex()))
+                        .toProto())
+                .setEntries(0, next.getEntries(0).toBuilder().setIndex(previous.getIndex() + 1))
+                .build();
+    }
+
     private static boolean isWilling(RequestVoteReplyProto reply) {
         return reply.getServerReply().getSuccess();
     }
