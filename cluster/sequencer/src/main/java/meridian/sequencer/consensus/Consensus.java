@@ -269,8 +269,7 @@ public final class Consensus implements Duty {
             throw new IllegalStateException("the Raft log is not open yet");
         }
         return guard.override(
-                report(ratis, Fingerprints.NO_INDEX, raft.settledLives()),
-                survey.reportsSince(clock.nanoTime() - FRESH_NANOS));
+                report(ratis, Fingerprints.NO_INDEX, raft.settledLives()), survey.reportsSince(openedNanos));
     }
 
     /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */

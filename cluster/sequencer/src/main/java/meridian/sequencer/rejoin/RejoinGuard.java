@@ -168,18 +168,36 @@ public final class RejoinGuard {
         return true;
     }
 
-    /** An operator declares that whatever the reachable members lack is lost. Returns where history now ends. */
-    public synchronized Position override(Report own, Collection<Report> reachable) {
+    /**
+     * An operator declares that whatever the members that have answered lack is lost. Returns where history now ends.
+     *
+     * @param peers as for {@link #consider}, however old. The operator has gone by them, and one that is silent now may be back soon
+     */
+    public synchronized Position override(Report own, Collection<Report> peers) {
         if (trusted) {
             throw new IllegalStateException("this sequencer is not waiting for anything");
         }
-        List<Report> reports = new ArrayList<>(reachable);
+        List<Report> reports = new ArrayList<>(peers);
         reports.add(own);
+        requireThatTheSilentHoldNothingAlone(reports);
         floor = mostAdvanced(reports).last();
         floorTerm = Math.max(floorTerm, highestTerm(reports));
         surveyed = true;
         overridden = true;
         return floor;
+    }
+
+    /** A member that has not been heard may only be paused, and its log would be overwritten when it woke. */
+    private static void requireThatTheSilentHoldNothingAlone(List<Report> reports) {
+        Membership membership = mostAdvanced(reports).membership();
+        List<Integer> silent = new ArrayList<>(membership.everybody());
+        silent.removeAll(ids(reports, report -> true));
+        List<Integer> intact = ids(
+                reports, report -> !report.is(Flag.LOST_DATA) && !report.last().equals(Position.NONE));
+        if (!silent.isEmpty() && !membership.meetsEveryMajority(intact)) {
+            throw new IllegalStateException("sequencers " + silent + " have not answered, and may hold acknowledged"
+                    + " orders that nobody else has. Start each, with an empty directory only if its disk is gone");
+        }
     }
 
     /** Where an operator has declared history to end, until this member's log gets there. */

@@ -63,7 +63,11 @@ class HotBackupTest {
         start();
         Lives lives = peers.roll().lives();
         Report own = new Report(SELF, 0, Position.NONE, member.membership(), Set.of(), 0, 0, 0, 0, lives);
-        guard.override(own, List.of());
+        List<Report> others = Stream.of(1, 2, 3)
+                .filter(id -> id != SELF)
+                .map(id -> new Report(id, 0, Position.NONE, member.membership(), Set.of(), 0, 0, 0, 0, lives))
+                .toList();
+        guard.override(own, others);
         guard.consider(own, List.of());
         acknowledge(Position.NONE, new Position(1, 9));
     }
