@@ -16,7 +16,7 @@ proposed nothing.
 ## Fix
 
 It now goes on, since the core judges each proposal afresh. It ranks at a quarter of its pace, because rankings would take most from its catching up. After a second behind it takes the worst for granted:
-it names counterparties for every account below maintenance, for the whole position, and adds spares, since those whom it sees may have gone.
+it names counterparties for every account below maintenance, for the whole position.
 
 That brought a bug of its own. The venue admits what the witnesses can apply, so a replica that went on giving a fifth of its thread to looks fell further behind: 4.7 s in `crash.toml`, which had passed before.
 While it is behind, its looks now get a twenty-fifth of the time, and it looks for a proposal's result every 100 ms instead of every 10.
@@ -25,9 +25,13 @@ Admission now counts the lag. Risk replicas attest, without a vote, and a gatewa
 800 ms of each second. Pauses of 300 or 400 ms in each 500 were tried first, and were too weak, since the credits refill the queue between them. A replica that is dead, stopped or starting does not count,
 nor one that is 3 to 6 s behind even so. The slower of two does not count either: it is not needed, and one sick machine must not set the venue's pace.
 
-Four things were tried for 5,000 accounts on either side, with no bids and 3 s of lag. Spares cut the loss from $4,329 to about a dollar, and stayed. Waiting longer before a repeat ($424), guessing the next liquidation
-count ($457) and a second message of spares ($0.72) did not end it. In a fall of 1% a second an account goes from half of its margin to nothing in 2.5 s, so with more lag than that any second try is too late.
-Since the slower look for results, that case happens to lose nothing, but 6,000 accounts lose $0.87, so the test now has both. What is left to try is for the core itself to find holders when those named have gone.
+Those whom it names may have gone, and in a fall of 1% a second an account goes from half of its margin to nothing in 2.5 s, so with more lag than that a second try is too late. Spare names, longer waits and guessed
+counts all left a loss. Now the core goes on with [the largest holders](M3-liquidation-did-not-keep-up.md) when the names run out.
+
+With 5 s of lag even the first try is too late: the replica has not yet seen the fall when the margin is gone. Nothing that it can see helps then. So once it has been behind for a second it *calls the roll*: it names every account twice a second, and the core
+liquidates those below a quarter of maintenance (`RollCall`). The core could do that at each tick instead, but then every replica would always pay for it. We ran falls with 2 to 60,000 accounts, with and without bids, and with 0.6 to 30 s of lag.
+Waiting for 2 s of lag before the roll call lost up to $1,292, and waiting for 1 s lost money too, so the size of the lag does not count. The only other losses were of one account against 60,000 with no bids: $5,479 at 3 s, and $268,613 at 30 s.
+A record must be bounded, so to end that the core would have to carry an unfinished account from one roll call to the next. That has not been tried.
 
 ## Why `crash.toml` shows twice the liquidations of c2afe8e
 
@@ -44,7 +48,7 @@ being behind, and so silent, but we did not measure that.
 ## Test
 
 `KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
-Their looks take no time. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. With that limit, no risk replica was behind in [three runs of the whole workload](../../docs/performance.md#with-the-present-admission).
+Their looks take no time. `orWhereThereAreNone` and `orOlderThanHalfOfThatWithNoBids` failed until the core found holders, and `orOlderThanTheFallTakesToUseUpAMargin` until the roll call. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. With that limit, no risk replica was behind in [three runs of the whole workload](../../docs/performance.md#with-the-present-admission).
 
 `SlowRiskTest.theFasterRiskReplicaKeepsUpWithAnOverload` failed before admission counted the lag, with 2.1 and 2.6 s and rising. It now stays at 0.5 to 1 s. `RiskBehindTest` follows the word from the risk replicas to the desks.
 In a shortened `crash.toml`, from before the limit on looks, the risk replicas were over 2 s behind in all three runs without it, and in neither of two with it ([the figures](../../docs/performance.md#on-a-calm-host)).
@@ -52,11 +56,11 @@ The outsider's `overload` has since run only on processors that were full before
 
 ## Cost
 
-A replica that is behind spends up to a twenty-fifth of its core's thread on looks, so it catches up a little more slowly than one that did nothing, and liquidates more slowly than one that is current. With looks of 0.4 ms each, 40,000 accounts and no bids, the fund lost $7,466. Its choice of counterparties is as old as its lag, and its spares are in no order of merit.
+A replica that is behind spends up to a twenty-fifth of its core's thread on looks, so it catches up a little more slowly than one that did nothing, and liquidates more slowly than one that is current. Its choice of counterparties is as old as its lag.
+A replica that stays behind adds 3,750 records a second for 60,000 accounts, even if the other is current, and every core then checks each account's margin twice a second.
 While every risk replica is behind, an order or a cancel can wait 800 ms for its turn, and orders are shed that the witnesses could have carried. A risk replica's key can cause that too. A replica's answer to a ping has one more field.
 Traders below maintenance may get more `Liquidated` notices with a quantity of 0.
 
 ## Still open
 
-Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused. Liquidation goes on, but more than 2 s behind, or with no bids while all of them stay behind, a fall of 1% a second can cost the insurance fund money:
-`KeepingUpTest.orOlderThanHalfOfThatWithNoBids`, `KeepingUpTest.orWhereThereAreNone` and `KeepingUpTest.orOlderThanTheFallTakesToUseUpAMargin`.
+Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused. Liquidation goes on, but from about 3 s behind and with no bids, an account that faces tens of thousands of holders can cost the insurance fund money in a fall of 1% a second: `KeepingUpTest.evenForOneAccountThatFacesEverybody`.

@@ -1,6 +1,6 @@
 # M3, M5, M6, M7, K11: Liquidation could be crowded out or outrun, and the fund paid for it
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reviewer of the rules and the liquidator, at c2afe8e.
 
@@ -27,18 +27,18 @@ A review found that one account with many positions was still outrun in a fall o
 begun only once it was urgent. With 400 positions on a venue that had 1.2 million, the fund lost $12,470; with 8 positions, each against 60,000 holders, it lost $17,576. Now all the positions that must go whole
 are proposed together, and a ranking is begun as soon as the book cannot help.
 
-A ranking visits every position, so with far more than 4 million it came too late, and dust could bring that about. After each second of a pass, the sides that still wait are now ranked among the richest accounts alone, in a time that does not depend on the number
-of positions. On such a venue those accounts are deleveraged first, whatever their scores.
+A ranking visits every position, so with far more than 4 million it came too late, and dust could bring that about. Ranking the richest accounts first was tried, and then those with the most collateral for each position.
+Reviews hid the real holders from both, behind dust that had enough money, and the fund lost $95,500.
 
-A review hid the real holders from that ranking too, behind dust in accounts that had $20,000 each, and the fund lost $95,500. Accounts are now ordered by their collateral for each position, so with 400 books the dust
-needs 400 times the money. An end to it needs the core to keep each book's holders by size, which has not been tried.
+So the core now finds holders itself. A proposal that has waited a second for its ranking names -1, and the core takes those who hold most, up to 1,000 in a record. Dust comes last in that order whatever stands behind it.
+Keeping every book's holders in order would have made each fill dearer, so the core lists a side's largest only when it is asked to, and for a few seconds (`Holders`). The ranking of the richest is gone.
 
 Nothing is liquidated on a halted or stale book. That stays, since there is no price to do it at, and the move across it is a gap.
 
 ## Test
 
 `KeepingUpTest` runs the real liquidators on a simulated clock, in falls of 1% a second with 60,000 accounts or 400 books, and insists that the fund pays nothing. Each of its six tests failed before, M7's in
-two timings of four. The review's two, `norDoesOneAccountWithAPositionOnEach` and `norOneThatFacesEverybodyOnSeveralBooks`, failed before its changes. `norDoesDustThatMakesARankingOutlastTheMargin` failed before the ranking of the richest. `evenIfItsAccountsAreRicherThanTheRealHolders` failed before the order by collateral for each position. With 12 million positions at full pace, run by hand, the fund lost $95,990 without that and nothing with it. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
+two timings of four. The review's two, `norDoesOneAccountWithAPositionOnEach` and `norOneThatFacesEverybodyOnSeveralBooks`, failed before its changes. `norDoesDustThatMakesARankingOutlastTheMargin` failed before the ranking of the richest. `evenIfItsAccountsAreRicherThanTheRealHolders` failed before the order by collateral for each position. `orRicherForEachOfTheirPositions` failed until the core found holders. `LargestHoldersTest` checks their order against a plain sorting, and against a core that has just been restored. The reproductions of M3, M5, M6 and M7 say "gone". The new rates have not been measured on real processes at full size, where C2 is still open.
 
 Two tests changed. `RiskTest.aWaveIsPacedAndCompleted` pinned the old rate, and checks the new one in every 10 ms. In `LiquidatorTest.aHolderThatMovesItsPositionIsFoundAgain` the holder now dodges the first
 proposal, since that is the one that names it.
@@ -47,7 +47,4 @@ proposal, since that is the one that names it.
 
 Speed: with tens of thousands of accounts in distress, each risk replica can add 32,000 records a second to the sequence, and its looks take more of its core's thread. With few, it sends fewer than before.
 Rankings are made for as long as any account is below maintenance on a book with no order near the mark.
-
-## Still open
-
-Millions of tiny positions can still make deleveraging late in a fall with no bids, and so cost the fund money. Over 100,000 of them must each have more collateral behind them than the real holders' positions do: `KeepingUpTest.orRicherForEachOfTheirPositions`.
+When the core takes the largest holders, the most profitable are not first. If the fund is empty too, they may give up less than those would have. Listing them visits every account once for each 1,000 taken.

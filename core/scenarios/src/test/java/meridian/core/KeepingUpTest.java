@@ -125,15 +125,34 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "M3: dust with enough collateral hides the real holders",
-            withExceptions = AssertionError.class)
     void orRicherForEachOfTheirPositions() {
         fallBehindDust(400 * 20_000);
     }
 
-    /** Each real holder has one position, and $12,000. */
+    /** The replica is current here, so it calls no roll. Its ranking takes over two seconds. */
+    @Test
+    void anUrgentAccountWaitsOnlyASecondForARanking() {
+        int dealer = dealBehindDust(20_000) - 1;
+        IntStream.rangeClosed(1, 400).forEach(book -> send.index(book, MARK * 92 / 100));
+
+        risk.run(1_500);
+
+        assertThat(core.account(dealer).liquidationCount()).isPositive();
+        assertThat(2 * core.margin(dealer).equity())
+                .isGreaterThan(core.margin(dealer).maintenance());
+    }
+
     private void fallBehindDust(long dollarsEach) {
+        dealBehindDust(dollarsEach);
+        risk.fallBehind();
+
+        fall(400, 14, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
+    /** Each real holder has one position, and $12,000. Returns the dealer's session. */
+    private int dealBehindDust(long dollarsEach) {
         risk = new RiskReplicas(core, send, 1);
         list(400);
         for (int pair = 0; pair < 2_800; pair++) {
@@ -144,11 +163,7 @@ class KeepingUpTest {
         int dealer = open(WHALE_DOLLARS / 10 + 10);
         long share = WHALE_DOLLARS / 400;
         IntStream.rangeClosed(1, 400).forEach(book -> venue.trade(dealer, open(share), book, quantity(share), MARK));
-        risk.fallBehind();
-
-        fall(400, 14, Integer.MAX_VALUE, millis -> {});
-
-        expectNoLoss();
+        return dealer;
     }
 
     @Test
@@ -248,9 +263,6 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "C2: a replica that is behind has little time for rankings",
-            withExceptions = AssertionError.class)
     void orWhereThereAreNone() {
         fallWithSlowLooks(Integer.MAX_VALUE);
 
@@ -267,7 +279,15 @@ class KeepingUpTest {
     }
 
     @ParameterizedTest(name = "{0} longs, {1} shorts, bids from second {2}, {3} ms behind")
-    @CsvSource({"1, 1, 0, 4000", "1, 1, 99, 4000", "5000, 5000, 99, 2000", "30000, 30000, 99, 1000"})
+    @CsvSource({
+        "1, 1, 0, 4000",
+        "1, 1, 99, 4000",
+        "5000, 5000, 99, 2000",
+        "30000, 30000, 99, 1000",
+        "60000, 1, 99, 950",
+        "2000, 38000, 99, 30000",
+        "1, 60000, 99, 2000"
+    })
     void evenIfAllThatTheySeeIsSecondsOld(int longs, int shorts, int bidsFromSecond, int behindMillis)
             throws IOException {
         list(1);
@@ -280,7 +300,6 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(value = "C2: nothing bounds a risk replica's lag", withExceptions = AssertionError.class)
     void orOlderThanTheFallTakesToUseUpAMargin() throws IOException {
         list(1);
         trade(1, 1);
@@ -291,13 +310,20 @@ class KeepingUpTest {
         expectNoLoss();
     }
 
-    /** A proposal whose counterparties have gone falls short, and the next comes a whole lag later. Which sizes escape is chance. */
+    /** A proposal whose counterparties have gone would fall short, and the next comes a whole lag later. */
     @Test
-    @ExpectedToFail(value = "C2: nothing bounds a risk replica's lag", withExceptions = AssertionError.class)
     void orOlderThanHalfOfThatWithNoBids() throws IOException {
         for (int accounts : new int[] {5_000, 6_000}) {
             new KeepingUpTest().evenIfAllThatTheySeeIsSecondsOld(accounts, accounts, 99, 3_000);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "C2: each roll call closes an account against only 1,000 holders",
+            withExceptions = AssertionError.class)
+    void evenForOneAccountThatFacesEverybody() throws IOException {
+        evenIfAllThatTheySeeIsSecondsOld(1, 60_000, 99, 8_000);
     }
 
     private void trade(int longs, int shorts) {

@@ -112,6 +112,10 @@ public final class Venue extends Cursor {
         set(RULES, rules.version());
     }
 
+    public long executions() {
+        return get(EXECUTIONS);
+    }
+
     public long nextExecutionId() {
         return add(EXECUTIONS, 1);
     }

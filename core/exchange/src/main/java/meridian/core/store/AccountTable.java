@@ -113,7 +113,7 @@ public abstract class AccountTable extends PooledTable {
         return (int) (key >>> Layout.SHORT_ID_BITS);
     }
 
-    private static int id(long key) {
+    protected static int id(long key) {
         return (int) key & (1 << Layout.SHORT_ID_BITS) - 1;
     }
 }

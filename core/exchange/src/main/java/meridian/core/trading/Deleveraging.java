@@ -2,18 +2,21 @@ package meridian.core.trading;
 
 import meridian.core.state.Account;
 import meridian.core.state.Execution;
+import meridian.core.state.Holders;
 import meridian.core.state.Instrument;
 import meridian.core.state.Position;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
+import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
 import meridian.protocol.sbe.CancelReason;
-import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
 
 /** Closes a position that the book will not take against those who hold the other side. */
 final class Deleveraging {
+    private final Venue venue;
+    private final Holders holders;
     private final Margin margin;
     private final Settlement settlement;
     private final Cancels cancels;
@@ -23,6 +26,8 @@ final class Deleveraging {
     private final Position position;
 
     Deleveraging(State state, Margin margin, Settlement settlement, Cancels cancels, Feed feed) {
+        this.venue = state.venue;
+        this.holders = state.positions.holders;
         this.margin = margin;
         this.settlement = settlement;
         this.cancels = cancels;
@@ -32,18 +37,32 @@ final class Deleveraging {
         this.position = new Position(state.positions);
     }
 
-    void close(Closeout closeout, LiquidateDecoder proposal) {
+    void close(Closeout closeout, int[] names) {
         Instrument perpetual = closeout.ticket.instrument();
         Side side = Sides.opposite(closeout.ticket.order.side());
         long concession = closeout.concession();
-        for (int index = 0; index < LiquidateDecoder.counterpartiesLength(); index++) {
-            if (counterparty.find(proposal.counterparties(index))) {
-                long held = position.find(counterparty.id(), perpetual.id()).opposite(side);
-                long quantity = Math.min(held, closeout.wantedAt(perpetual.referencePrice()));
-                if (quantity > 0) {
-                    execute(closeout, side, quantity, affordable(concession, perpetual, quantity));
-                }
+        boolean goesOn = false;
+        for (int name : names) {
+            goesOn |= name == Liquidations.LARGEST_HOLDERS;
+            if (counterparty.find(name)) {
+                take(closeout, side, concession);
             }
+        }
+        int left = goesOn ? Liquidations.MOST_LARGEST_HOLDERS : 0;
+        while (left > 0 && closeout.wantedAt(perpetual.referencePrice()) > 0) {
+            counterparty.moveTo(holders.largest(perpetual.id(), -Sides.signed(side, 1), venue.nowNanos()));
+            int ordersBefore = counterparty.openOrders();
+            take(closeout, side, concession);
+            left -= 1 + ordersBefore - counterparty.openOrders();
+        }
+    }
+
+    private void take(Closeout closeout, Side side, long concession) {
+        Instrument perpetual = closeout.ticket.instrument();
+        long held = position.find(counterparty.id(), perpetual.id()).opposite(side);
+        long quantity = Math.min(held, closeout.wantedAt(perpetual.referencePrice()));
+        if (quantity > 0) {
+            execute(closeout, side, quantity, affordable(concession, perpetual, quantity));
         }
     }
 

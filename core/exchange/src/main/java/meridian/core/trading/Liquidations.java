@@ -10,6 +10,17 @@ import meridian.protocol.sbe.LiquidateDecoder;
 
 /** Restores an account's margin: by cancelling its orders, then by closing part of one position, on the book if it can. */
 public final class Liquidations {
+    /** In place of a counterparty's name, it has the core go on with those who hold most. */
+    public static final int LARGEST_HOLDERS = -1;
+    /** How many of those one record takes. Their orders that it cancels count too. */
+    public static final int MOST_LARGEST_HOLDERS = 1_000;
+    /** In place of an account, it has the core look for distress among those that are named. */
+    public static final int ROLL_CALL = -1;
+
+    private static final int MOST_WORK_OF_ROLL_CALL = 1_000;
+    private static final int[] ONLY_LARGEST_HOLDERS = {LARGEST_HOLDERS};
+
+    private final int[] names = new int[LiquidateDecoder.counterpartiesLength()];
     private final State state;
     private final Margin margin;
     private final MassCancels massCancels;
@@ -42,18 +53,58 @@ public final class Liquidations {
     }
 
     public void onLiquidate(LiquidateDecoder proposal) {
-        if (!account.find(proposal.accountId())
-                || account.liquidationCount() != proposal.liquidationCount()
-                || margin.isHealthy(account)) {
-            return;
+        if (proposal.accountId() == ROLL_CALL) {
+            onRollCall(proposal);
+        } else if (account.find(proposal.accountId())
+                && account.liquidationCount() == proposal.liquidationCount()
+                && !margin.isHealthy(account)) {
+            for (int index = 0; index < names.length; index++) {
+                names[index] = proposal.counterparties(index);
+            }
+            liquidate(proposal.instrumentId(), names);
         }
+    }
+
+    /** It waits for a quarter of maintenance, so that a replica that is not behind can come first, with its ranking. */
+    private void onRollCall(LiquidateDecoder call) {
+        long mostWork = work() + MOST_WORK_OF_ROLL_CALL;
+        for (int index = 0; index < LiquidateDecoder.counterpartiesLength() && work() < mostWork; index++) {
+            if (account.find(call.counterparties(index)) && isBelowMaintenanceOver(4)) {
+                int id = state.positions.nextId(account.id(), 0);
+                for (; id != 0 && work() < mostWork; id = state.positions.nextId(account.id(), id)) {
+                    if (canClose(state.instruments.listed(id))) {
+                        if (!isBelowMaintenanceOver(2)) {
+                            break;
+                        }
+                        liquidate((short) id, ONLY_LARGEST_HOLDERS);
+                        mostWork--;
+                    }
+                }
+            }
+        }
+    }
+
+    /** It rises with each execution, and with each order that goes. */
+    private long work() {
+        return state.venue.executions() - state.openOrders.count();
+    }
+
+    private boolean isBelowMaintenanceOver(int divisor) {
+        if (margin.isHealthy(account)) {
+            return false;
+        }
+        Totals exact = margin.exact(account.id());
+        return exact.equity() < exact.maintenance() / divisor;
+    }
+
+    private void liquidate(short instrumentId, int[] counterparties) {
         account.countLiquidation();
-        Instrument perpetual = state.instruments.find(proposal.instrumentId());
+        Instrument perpetual = state.instruments.find(instrumentId);
         long closed = 0;
         long penalty = 0;
         if (massCancels.forLiquidation(account.id()) && !margin.isHealthy(account) && canClose(perpetual)) {
             closeout.begin(account.id(), perpetual, margin.exact(account.id()));
-            close(perpetual, proposal);
+            close(perpetual, counterparties);
             closed = closeout.ticket.order.filled();
             penalty = closeout.penalty();
             closeout.end();
@@ -63,8 +114,11 @@ public final class Liquidations {
         if (margin.isHealthy(account)) {
             account.forgetStalls();
         }
-        responses.liquidated(
-                firstSession.moveTo(account.firstSession()), proposal.instrumentId(), closed, penalty, paid);
+        responses.liquidated(firstSession.moveTo(account.firstSession()), instrumentId, closed, penalty, paid);
+    }
+
+    void onTick() {
+        state.positions.holders.forgetUnused(state.venue.nowNanos());
     }
 
     private boolean canClose(Instrument perpetual) {
@@ -73,7 +127,7 @@ public final class Liquidations {
                         state.positions.size(account.id(), perpetual.id()), state.venue.nowNanos());
     }
 
-    private void close(Instrument perpetual, LiquidateDecoder proposal) {
+    private void close(Instrument perpetual, int[] counterparties) {
         Order order = closeout.ticket.order;
         matching.sweep(closeout.ticket, closeout.wanted);
         if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
@@ -82,7 +136,7 @@ public final class Liquidations {
         // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
         boolean stalled = state.books.crosses(perpetual, order.side(), order.price());
         if ((!stalled || account.countStall()) && closeout.isUrgent()) {
-            deleveraging.close(closeout, proposal);
+            deleveraging.close(closeout, counterparties);
         }
     }
 }

@@ -150,6 +150,7 @@ public final class Margin {
         if (size == 0 != (position.size() == 0)) {
             ticket.account.countPositions(size == 0 ? -1 : 1);
         }
+        positions.holders.onMove(ticket.account.id(), perpetual.id(), position.size(), size);
         position.move(size, cost, perpetual.fundingIndex());
         long moreMargin = moreInitial(perpetual, exposureBefore, position.exposure());
         long moreUnrealised = position.unrealised(perpetual) - unrealisedBefore;

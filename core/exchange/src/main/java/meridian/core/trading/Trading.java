@@ -35,6 +35,7 @@ public record Trading(
     public void onTick() {
         massCancels.onTick();
         delisting.onTick();
+        liquidations.onTick();
         margin.refreshSome();
     }
 }

@@ -161,11 +161,10 @@ public abstract class ExchangeView {
         return state.books.crosses(perpetual, side, perpetual.markPrice() + Sides.signed(side, reach));
     }
 
-    /** The account's balance in the margin asset for each of its positions, or 0 if it has none. Unlike its {@link #margin}, that takes no look at them. */
-    public final long collateralPerPosition(int accountId) {
-        return account.find(accountId) && !account.isFlat()
-                ? state.balances.balance(accountId, Assets.MARGIN_ASSET) / account.positions()
-                : 0;
+    /** So many of the largest holders of the other side are sure to have enough to close a position of this size. */
+    public final int holdersToClose(int instrumentId, long size) {
+        long openInterest = state.instruments.listed(instrumentId).openInterest();
+        return (int) Arithmetic.ceil(state.positions.holders.count(instrumentId, -size), Math.abs(size), openInterest);
     }
 
     public final long positionSize(int accountId, int instrumentId) {

@@ -30,6 +30,11 @@ record Distress(int accountId, MarginView margin, boolean urgent, boolean outOfD
         return new Distress(accountId, bankrupt, true, true);
     }
 
+    /** Whether it is below a quarter of its maintenance margin, where a proposal that falls short may be the last in time. */
+    boolean isDire() {
+        return margin.equity() < margin.maintenance() / 4;
+    }
+
     /** About how much of a position of this value must be closed for the equity to come to this margin. */
     double shareToClose(long value, double wantedMargin) {
         double freedByAll = wantedMargin * value / Math.max(1, margin.gross());

@@ -1,11 +1,13 @@
 package meridian.risk.liquidation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.core.Core;
+import meridian.core.trading.Liquidations;
 import meridian.core.view.AccountView;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
@@ -138,23 +140,40 @@ final class DistressedAccount {
             return false;
         }
         boolean onBook = core.hasOrdersForLiquidating(position.instrumentId(), position.size());
-        boolean ranked = (distress.urgent() || !onBook)
-                && deleveraging.against(position, distress.outOfDate(), nowNanos) != null;
-        return onBook || ranked && distress.urgent();
+        boolean ranked = (distress.urgent() || !onBook) && deleveraging.against(position, nowNanos) != null;
+        return onBook || distress.urgent() && (ranked || cannotWaitForRanking(distress, position, nowNanos));
+    }
+
+    private boolean cannotWaitForRanking(Distress distress, PositionView position, long nowNanos) {
+        return distress.outOfDate() || deleveraging.isOverdue(position, nowNanos);
     }
 
     private int[] counterparties(Core core, Distress distress, PositionView position, long nowNanos) {
-        Ranking ranking = distress.urgent() ? deleveraging.against(position, distress.outOfDate(), nowNanos) : null;
-        if (ranking == null) {
+        if (!distress.urgent()) {
             return NOBODY;
         }
         // The core deleverages only below half of maintenance, but then goes a quarter of the way to initial margin.
         MarginView margin = distress.margin();
         long size = Math.abs(position.size());
-        double least = distress.shareToClose(value(position), margin.maintenance() / 2.0);
-        double most = distress.shareToClose(value(position), 0.75 * margin.maintenance() + 0.25 * margin.initial());
-        return ranking.take(
-                core, size, (long) Math.ceil(size * least), (long) Math.ceil(size * most), distress.outOfDate());
+        long least = (long) Math.ceil(size * distress.shareToClose(value(position), margin.maintenance() / 2.0));
+        long most = (long) Math.ceil(
+                size * distress.shareToClose(value(position), 0.75 * margin.maintenance() + 0.25 * margin.initial()));
+        Ranking ranking = deleveraging.against(position, nowNanos);
+        boolean lastChance = ranking == null ? cannotWaitForRanking(distress, position, nowNanos) : distress.isDire();
+        int[] names = ranking == null ? NOBODY : ranking.take(core, size, least, most, !lastChance);
+        if (!lastChance || names.length == Ranking.MOST_NAMES && !distress.outOfDate()) {
+            return names;
+        }
+        return thenLargestHolders(
+                names, core.holdersToClose(position.instrumentId(), Long.signum(position.size()) * least));
+    }
+
+    /** Those named may have gone, or be dust. The core finds this many others, as they are by then. */
+    private static int[] thenLargestHolders(int[] names, int holders) {
+        int furtherMessages = Math.max(0, holders - 1) / Liquidations.MOST_LARGEST_HOLDERS;
+        int[] all = Arrays.copyOf(names, names.length + 1 + furtherMessages * Ranking.NAMES_PER_MESSAGE);
+        Arrays.fill(all, names.length, all.length, Liquidations.LARGEST_HOLDERS);
+        return all;
     }
 
     private void startRound() {

@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>It reads the core only through looks: in each step one slice of the {@link Scan}, one of a ranking, and a few accounts. Their
  * answers are certified, which matters because the core cannot check the ranking of counterparties.
  *
- * <p>It goes on while its replica is behind, since in a falling market every replica may be.
+ * <p>It goes on while its replica is behind, since in a falling market every replica may be. After a second of that, it adds a {@link RollCall}.
  */
 public final class Liquidator {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -46,6 +46,7 @@ public final class Liquidator {
     private final Proposer proposer;
     private final Looks looks;
     private final Scan scan;
+    private final RollCall rollCall;
     private final DeleveragingQueues deleveraging;
     private final ReviewQueue urgent = new ReviewQueue();
     private final ReviewQueue others = new ReviewQueue();
@@ -76,6 +77,7 @@ public final class Liquidator {
         this.proposer = proposer;
         looks = new Looks(proposer, nowNanos);
         scan = new Scan(nowNanos);
+        rollCall = new RollCall(nowNanos);
         deleveraging = new DeleveragingQueues(looks);
         stepAtNanos = nowNanos;
         currentAtNanos = nowNanos;
@@ -89,6 +91,7 @@ public final class Liquidator {
         if (nowNanos - stepAtNanos >= STEP_NANOS) {
             stepAtNanos = nowNanos;
             messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
+            callRoll(nowNanos);
             if (looks.hasRoom(current, nowNanos)) {
                 step(current, nowNanos);
             }
@@ -99,7 +102,18 @@ public final class Liquidator {
 
     /** How long it can do without a poll. */
     public long idleNanos() {
-        return distressed() == 0 ? Math.max(STEP_NANOS, scanRestsUntilNanos - stepAtNanos) : STEP_NANOS;
+        return distressed() == 0 && currentAtNanos - stepAtNanos >= 0
+                ? Math.max(STEP_NANOS, scanRestsUntilNanos - stepAtNanos)
+                : STEP_NANOS;
+    }
+
+    /** It leaves half of the messages to proposals. */
+    private void callRoll(long nowNanos) {
+        rollCall.step(nowNanos);
+        int most = isLongBehind(nowNanos) ? MESSAGES_PER_STEP / 2 : 0;
+        for (int sent = 0; sent < most && rollCall.isDue() && proposer.hasRoom(); sent++) {
+            send(rollCall.next());
+        }
     }
 
     private void step(boolean current, long nowNanos) {
@@ -115,6 +129,10 @@ public final class Liquidator {
         }
     }
 
+    private boolean isLongBehind(long nowNanos) {
+        return nowNanos - currentAtNanos > LONG_BEHIND_NANOS;
+    }
+
     private int distressed() {
         return urgent.size() + others.size();
     }
@@ -122,6 +140,7 @@ public final class Liquidator {
     /** An account that has become urgent, or has grown, starts afresh, which ends any rest. */
     private void onSlice(Scan.Slice slice) {
         scanRestsUntilNanos = slice.restUntilNanos();
+        rollCall.add(slice.newAccounts());
         for (Distress found : slice.distressed()) {
             ReviewQueue queue = found.urgent() || urgent.has(found.accountId()) ? urgent : others;
             if (queue.lacks(found)) {
@@ -140,7 +159,7 @@ public final class Liquidator {
             underReview += accounts.size();
             int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / underReview);
             accounts.forEach(account -> account.beginReview(nowNanos, share, nowNanos == currentAtNanos));
-            boolean longBehind = nowNanos - currentAtNanos > LONG_BEHIND_NANOS;
+            boolean longBehind = isLongBehind(nowNanos);
             looks.ask(
                     core -> accounts.stream()
                             .map(account -> review(core, account, longBehind, nowNanos))

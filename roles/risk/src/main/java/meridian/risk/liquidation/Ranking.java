@@ -2,7 +2,6 @@ package meridian.risk.liquidation;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.MarginView;
@@ -18,8 +17,8 @@ final class Ranking {
     private static final Comparator<Holder> FIRST_TO_GO =
             Comparator.comparingDouble(Holder::score).reversed().thenComparingInt(Holder::accountId);
 
-    private static final int NAMES_PER_MESSAGE = LiquidateEncoder.counterpartiesLength();
-    private static final int MOST_NAMES = 32 * NAMES_PER_MESSAGE;
+    static final int NAMES_PER_MESSAGE = LiquidateEncoder.counterpartiesLength();
+    static final int MOST_NAMES = 32 * NAMES_PER_MESSAGE;
     /** Holders below this share of a position come last, so that dust cannot use up a proposal's names. */
     private static final int SMALLEST_SHARE = 8 * NAMES_PER_MESSAGE;
     /** Bounds the search for holders that are large enough. */
@@ -37,7 +36,6 @@ final class Ranking {
 
     record Holder(int accountId, double score, long size) {}
 
-    private final SplittableRandom random = new SplittableRandom(0);
     private final BookSide side;
     // By place in the order of score.
     private final int[] accountIds;
@@ -85,13 +83,13 @@ final class Ranking {
      * The first in the queue against a position of this size, by what they hold now: enough to close the least quantity, and more
      * to fill the last message. The most that the core would close is handed out.
      *
-     * @param outOfDate if so, those first in the queue may have gone since, so the last message is filled from all over it
+     * @param fillInOrder if not, the rest of the last message is left free
      */
-    int[] take(Core core, long size, long least, long most, boolean outOfDate) {
+    int[] take(Core core, long size, long least, long most, boolean fillInOrder) {
         while (firstByScore < left.length && left[firstByScore] == 0) {
             firstByScore++;
         }
-        Names names = new Names(core, least, most, !outOfDate);
+        Names names = new Names(core, least, most, fillInOrder);
         int end = Math.min(left.length, firstByScore + MOST_PASSED_OVER);
         for (int place = firstByScore; place < end && !names.areEnough(); place++) {
             names.offer(place, size / SMALLEST_SHARE);
@@ -99,9 +97,6 @@ final class Ranking {
         end = Math.min(left.length, firstBySize + MOST_PASSED_OVER);
         for (int rank = firstBySize; rank < end && !names.areEnough(); rank++) {
             names.offer(bySize[rank], 0);
-        }
-        if (outOfDate) {
-            names.addSpares();
         }
         return names.ids.toIntArray();
     }
@@ -125,22 +120,6 @@ final class Ranking {
         boolean areEnough() {
             return ids.size() == MOST_NAMES
                     || !ids.isEmpty() && (!fillInOrder || ids.size() % NAMES_PER_MESSAGE == 0) && handedOut >= least;
-        }
-
-        /**
-         * The largest, and then by turns one that is still to come in the queue and any at all. Even one whose whole position has
-         * been handed out may serve, since the core seldom took that much.
-         */
-        void addSpares() {
-            int full = Math.min(MOST_NAMES, (ids.size() / NAMES_PER_MESSAGE + 1) * NAMES_PER_MESSAGE);
-            for (int tries = 0; tries < Math.min(left.length, 2 * NAMES_PER_MESSAGE) && ids.size() < full; tries++) {
-                int from = tries % 2 == 0 ? 0 : Math.min(firstByScore, left.length - 1);
-                int place = tries == 0 ? bySize[0] : random.nextInt(from, left.length);
-                if (namedIn[place] != take && side.heldBy(core, accountIds[place]) > 0) {
-                    namedIn[place] = take;
-                    ids.addInt(accountIds[place]);
-                }
-            }
         }
 
         void offer(int place, long tooLittle) {

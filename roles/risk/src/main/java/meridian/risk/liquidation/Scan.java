@@ -3,17 +3,19 @@ package meridian.risk.liquidation;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.core.Core;
+import org.agrona.collections.IntArrayList;
 
 /** Passes over all accounts, a slice at a time. It reads the core, so only looks may touch it. */
 final class Scan {
     private static final int ACCOUNTS_PER_SLICE = 512;
 
     /** @param restUntilNanos another slice would find nothing to do before this */
-    record Slice(List<Distress> distressed, long restUntilNanos) {}
+    record Slice(List<Distress> distressed, IntArrayList newAccounts, long restUntilNanos) {}
 
     private final long startNanos;
     private PassSchedule passes;
     private int nextPlace = 1;
+    private int knownPlaces;
 
     Scan(long nowNanos) {
         startNanos = nowNanos;
@@ -24,6 +26,10 @@ final class Scan {
             passes = new PassSchedule(core::markPrice, startNanos);
         }
         List<Distress> found = new ArrayList<>();
+        IntArrayList newAccounts = new IntArrayList();
+        while (knownPlaces < core.accounts()) {
+            newAccounts.addInt(core.accountAt(++knownPlaces));
+        }
         int last = Math.min(nextPlace + ACCOUNTS_PER_SLICE - 1, core.accounts());
         for (; nextPlace <= last; nextPlace++) {
             Distress distress = Distress.of(core, core.accountAt(nextPlace));
@@ -32,12 +38,12 @@ final class Scan {
             }
         }
         if (nextPlace <= core.accounts()) {
-            return new Slice(found, nowNanos);
+            return new Slice(found, newAccounts, nowNanos);
         }
         if (passes.begins(nowNanos, core.sequence(), anyDistressed || !found.isEmpty())) {
             nextPlace = 1;
-            return new Slice(found, nowNanos);
+            return new Slice(found, newAccounts, nowNanos);
         }
-        return new Slice(found, passes.nextLookNanos());
+        return new Slice(found, newAccounts, passes.nextLookNanos());
     }
 }

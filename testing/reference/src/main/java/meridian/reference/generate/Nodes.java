@@ -19,6 +19,7 @@ final class Nodes {
     private final Dice dice;
     private final World world;
     private final Tape tape;
+    private int proposals;
 
     Nodes(Dice dice, World world, Tape tape) {
         this.dice = dice;
@@ -146,6 +147,12 @@ final class Nodes {
             proposal.counterparties(
                     dice.between(0, LiquidateEncoder.counterpartiesLength() - 1),
                     dice.spoilInt(dice.pick(world.owners).accountId));
+        }
+        // The largest holders, and a roll call.
+        if (dice.hostile && ++proposals % 6 == 0) {
+            proposal.counterparties(proposals % LiquidateEncoder.counterpartiesLength(), -1);
+        } else if (proposals % 12 == 1) {
+            proposal.accountId(-1).counterparties(proposals % LiquidateEncoder.counterpartiesLength(), owner.accountId);
         }
         service(proposal);
     }

@@ -7,6 +7,11 @@ import static meridian.reference.model.Numbers.least;
 import static meridian.reference.model.Numbers.towardZero;
 
 import java.math.RoundingMode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.LiquidateDecoder;
@@ -17,6 +22,8 @@ import meridian.reference.model.Settlement.Execution;
 final class Liquidation {
     private static final long COUNT_MODULUS = 1L << 32;
     private static final int MAX_STALLS = 7;
+    private static final int MAX_LARGEST_HOLDERS = 1_000;
+    private static final int MAX_ROLL_CALL_WORK = 1_000;
 
     private final Venue venue;
     private final Outputs outputs;
@@ -33,23 +40,53 @@ final class Liquidation {
     }
 
     void onProposal(LiquidateDecoder proposal) {
+        List<Integer> names = IntStream.range(0, LiquidateDecoder.counterpartiesLength())
+                .mapToObj(proposal::counterparties)
+                .toList();
         Account account = venue.accounts.get(proposal.accountId());
-        if (account == null
-                || proposal.liquidationCount() != account.liquidations % COUNT_MODULUS
-                || account.isHealthy()) {
-            return;
+        if (proposal.accountId() == -1) {
+            callRoll(names);
+        } else if (account != null
+                && proposal.liquidationCount() == account.liquidations % COUNT_MODULUS
+                && !account.isHealthy()) {
+            liquidate(account, proposal.instrumentId(), names);
         }
+    }
+
+    private void callRoll(List<Integer> names) {
+        long firstExecutionId = venue.lastExecutionId;
+        int ordersBefore = venue.openOrders;
+        int liquidations = 0;
+        for (int name : names) {
+            Account account = venue.accounts.get(name);
+            if (account == null || account.equity() >= account.maintenance() / 4) {
+                continue;
+            }
+            for (Position position : account.perpetuals.byInstrument.values()) {
+                long done = liquidations + venue.lastExecutionId - firstExecutionId + ordersBefore - venue.openOrders;
+                if (done < MAX_ROLL_CALL_WORK
+                        && canClose(account, position.instrument)
+                        && account.equity() < account.maintenance() / 2) {
+                    venue.count(Case.LIQUIDATION_BY_ROLL_CALL);
+                    liquidate(account, (short) position.instrument.id, List.of(-1));
+                    liquidations++;
+                }
+            }
+        }
+    }
+
+    private void liquidate(Account account, short instrumentId, List<Integer> names) {
         account.liquidations++;
         boolean noneRemains =
                 cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.Liquidation);
         venue.countIf(!noneRemains, Case.LIQUIDATION_LEAVES_ORDERS);
         venue.countIf(account.isHealthy(), Case.LIQUIDATION_ONLY_CANCELS);
 
-        Instrument instrument = venue.instruments.get(proposal.instrumentId());
+        Instrument instrument = venue.instruments.get(instrumentId);
         long closed = 0;
         long penalty = 0;
         if (noneRemains && !account.isHealthy() && canClose(account, instrument)) {
-            Order order = close(account, instrument, proposal);
+            Order order = close(account, instrument, names);
             closed = order.filled;
             venue.countIf(closed > 0 && instrument.suspect != 0, Case.LIQUIDATION_WHILE_SUSPECT);
             penalty = penalty(order);
@@ -60,7 +97,7 @@ final class Liquidation {
         }
         long payment = settlement.coverShortfall(account);
         venue.countIf(payment > 0, Case.SHORTFALL_IN_LIQUIDATION);
-        outputs.liquidated(account, proposal.instrumentId(), closed, penalty, payment);
+        outputs.liquidated(account, instrumentId, closed, penalty, payment);
         if (account.isHealthy()) {
             venue.countIf(account.stalls > 0, Case.STALLS_FORGOTTEN);
             account.stalls = 0;
@@ -78,7 +115,7 @@ final class Liquidation {
     }
 
     /** Steps 2 to 4. Returns the order, whose price is the limit. */
-    private Order close(Account account, Instrument instrument, LiquidateDecoder proposal) {
+    private Order close(Account account, Instrument instrument, List<Integer> names) {
         Position position = account.position(instrument);
         long room = room(account, position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
@@ -100,9 +137,9 @@ final class Liquidation {
                 room = room(account, position);
                 venue.countIf(room != before, Case.ROOM_CHANGED_BY_BOOK);
             }
-            for (int place = 0; place < LiquidateDecoder.counterpartiesLength(); place++) {
+            for (int name : names) {
                 long wanted = order.open == 0 ? 0 : wanted(order, instrument.mark());
-                Account counterparty = venue.accounts.get(proposal.counterparties(place));
+                Account counterparty = venue.accounts.get(name);
                 if (wanted > 0 && counterparty != null) {
                     long opposite = counterparty.position(instrument).opposite(Numbers.opposite(order.side));
                     if (opposite > 0) {
@@ -110,8 +147,39 @@ final class Liquidation {
                     }
                 }
             }
+            if (names.contains(-1)) {
+                deleverageLargestHolders(order, room);
+            }
         }
         return order;
+    }
+
+    private void deleverageLargestHolders(Order order, long room) {
+        Instrument instrument = order.instrument;
+        if (order.open == 0 || wanted(order, instrument.mark()) == 0) {
+            return;
+        }
+        ToLongFunction<Account> held = holder -> holder.perpetuals.byInstrument.containsKey(instrument.id)
+                ? holder.position(instrument).opposite(Numbers.opposite(order.side))
+                : 0;
+        PriorityQueue<Account> holders =
+                new PriorityQueue<>(Comparator.comparingLong(held).reversed().thenComparingInt(holder -> holder.id));
+        venue.everyAccount.stream()
+                .filter(holder -> held.applyAsLong(holder) > 0)
+                .forEach(holders::add);
+        int ordersBefore = venue.openOrders;
+        for (int taken = 0; taken + ordersBefore - venue.openOrders < MAX_LARGEST_HOLDERS; taken++) {
+            long wanted = order.open == 0 ? 0 : wanted(order, instrument.mark());
+            if (wanted == 0) {
+                return;
+            }
+            Account largest = holders.remove();
+            venue.count(Case.LARGEST_HOLDER_DELEVERAGED);
+            deleverage(largest, order, Math.min(held.applyAsLong(largest), wanted), room);
+            if (held.applyAsLong(largest) > 0) {
+                holders.add(largest);
+            }
+        }
     }
 
     private long room(Account account, Position position) {

@@ -1,0 +1,118 @@
+package meridian.core;
+
+import static meridian.core.trading.Liquidations.LARGEST_HOLDERS;
+import static meridian.core.trading.Liquidations.ROLL_CALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import meridian.core.fixture.Cores;
+import meridian.core.fixture.Crowd;
+import meridian.core.fixture.Sender;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Test;
+
+/** What the core finds for itself when a risk replica cannot, with more holders than the generated sequences have. Account N has session N + 1. */
+class LargestHoldersTest {
+    private static final int BOOK = 1;
+    private static final int WHALE = 1;
+    private static final long BANKRUPTING = 89;
+
+    private final Crowd venue = new Crowd(1);
+    private final Sender send = venue.send;
+    private final Core core = venue.core;
+    private int accounts;
+
+    @Test
+    void theyGoByTheirSizesAtThatMomentWhateverTheCoreHasKept() throws IOException {
+        Random random = new Random(1);
+        send.fundInsurance(1_000_000); // So the whale stays bankrupt, and all of its position is wanted.
+        open(IntStream.range(0, 5_000).map(each -> 2 + random.nextInt(8)).toArray());
+        send.index(BOOK, BANKRUPTING);
+
+        for (int round = 0; round < 3; round++) {
+            Core restored = Cores.copy(core);
+            venue.alsoTo(restored::onRecord);
+            List<Integer> expected = holders().stream().skip(1_000).toList();
+            send.liquidate(WHALE, BOOK, round, LARGEST_HOLDERS);
+            assertThat(holders()).isEqualTo(expected);
+            assertThat(restored.chain()).isEqualTo(core.chain());
+            for (int move = 0; move < 2_000; move++) {
+                int buyer = expected.get(random.nextInt(expected.size()));
+                int seller = expected.get(random.nextInt(expected.size()));
+                venue.trade(buyer + 1, seller + 1, BOOK, 1 + random.nextInt(2), BANKRUPTING);
+            }
+        }
+    }
+
+    @Test
+    void thoseWhoAreNamedGoFirst() {
+        open(10, 990);
+        send.index(BOOK, 91);
+
+        send.liquidate(WHALE, BOOK, 0, LARGEST_HOLDERS, 2);
+
+        assertThat(holders()).containsExactly(3);
+        assertThat(core.belowMaintenance(WHALE)).isFalse();
+    }
+
+    @Test
+    void theirCancelledOrdersCountTowardsTheLimit() {
+        open(IntStream.range(0, 30).map(each -> 100).toArray());
+        for (int order = 0; order < 30 * 99; order++) {
+            send.order(BOOK, Side.Buy, 1, 1).reduceOnly(Flag.Yes);
+            send.request(3 + order % 30);
+            assertThat(venue.rejection()).isNull();
+        }
+        send.index(BOOK, BANKRUPTING);
+
+        send.liquidate(WHALE, BOOK, 0, LARGEST_HOLDERS);
+
+        assertThat(holders()).hasSize(20);
+    }
+
+    @Test
+    void aRollCallWaitsForAQuarterOfMaintenance() {
+        open(1_000);
+        send.index(BOOK, 92);
+        send.liquidate(ROLL_CALL, 0, 0, WHALE);
+        assertThat(core.account(WHALE).liquidationCount()).isZero();
+
+        send.index(BOOK, 91);
+        send.liquidate(ROLL_CALL, 0, 0, WHALE, WHALE);
+
+        assertThat(core.account(WHALE).liquidationCount()).isOne();
+        assertThat(core.belowMaintenance(WHALE)).isFalse();
+    }
+
+    @Test
+    void andStopsAfterAThousandExecutions() {
+        open(IntStream.range(0, 2_500).map(each -> 1).toArray());
+        send.index(BOOK, BANKRUPTING);
+
+        send.liquidate(ROLL_CALL, 0, 0, WHALE, WHALE, WHALE);
+
+        assertThat(holders()).hasSize(1_500);
+    }
+
+    /** The whale, at full leverage, and those who are short against it. */
+    private void open(int... sizes) {
+        int whale = venue.open(++accounts, IntStream.of(sizes).sum() * Crowd.PRICE / 10);
+        for (int size : sizes) {
+            venue.trade(whale, venue.open(++accounts, 100_000), BOOK, size, Crowd.PRICE);
+            assertThat(venue.rejection()).isNull();
+        }
+    }
+
+    private List<Integer> holders() {
+        return IntStream.rangeClosed(2, accounts)
+                .filter(account -> core.positionSize(account, BOOK) < 0)
+                .boxed()
+                .sorted(Comparator.comparingLong(account -> core.positionSize(account, BOOK)))
+                .toList();
+    }
+}
