@@ -52,7 +52,9 @@ It tried some forty other rates, seeds and timings in simulated time. Each of th
 - **Firms that cancelled through an outage were starved** by an overload after it, for 2.4 to 2.8 s. The last line now has an eighth of the late turns, shortest backlog first.
 - **After a power cut nobody was seen to be beyond a window,** since a resent backlog comes all at once, and the others waited 3.5 s. Its deadlines now tell, and they wait 1.8 s.
 - **Saying `overloaded` only by capacity was worse than saying it from the first shed order on.** An election one second into an overload gave 2.1 s. In `crash.toml` fewer orders were refused, but many more were shed.
-  That part is undone, and `nothingIsRefusedWhileSheddingKeepsUp` is now expected to fail.
+  Undoing that had orders refused although shedding kept up, and `nothingIsRefusedWhileSheddingKeepsUp` failed. A desk now tells the two apart by where its requests wait. If it is for the sequencers, a rejection saves nothing, and it says
+  `overloaded` from the first shed order on. Otherwise shedding gets half a second to clear the backlog. Watching whether the backlog grows was tried first, and was 50 to 600 ms too late for an election.
+  Where nothing is refused, the venue executes about 3% fewer orders in that test, since each rejection takes some of its time. The stepped sequence now counts its own queue as uncommitted, as a real one does.
 - Hundreds of firms that send five times the venue's capacity in cancels, for under 2 s, are within their windows and delay the others by 3.3 s. That is beyond twice capacity, and is not mended.
 
 The first reproduction's scene is now `whenAnOverloadLasts`, with and without windows, and the outages go up to a minute, as in the second.
@@ -68,5 +70,4 @@ This holds for the protocol as it is. One response for a whole range of IDs woul
 ## Still open
 
 In a long overload or after a long outage, a session that kept no window, or that cancelled very many orders one by one, can itself wait over 2 s, which no venue can prevent: `BoundedWaitTest.evenThoseOfClientsWhoKeepNoWindow`
-and `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`. The library also refuses some orders that could have had an outcome in time: `BoundedWaitTest.nothingIsRefusedWhileSheddingKeepsUp` and
-`BoundedWaitTest.nothingIsRefusedWhenABurstMeetsAnElectionOnAnIdleVenue`.
+and `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`. The library also refuses some orders that could have had an outcome in time: `BoundedWaitTest.nothingIsRefusedWhenABurstMeetsAnElectionOnAnIdleVenue`.

@@ -15,7 +15,7 @@ Not proved. The session probably filled its long window of 1.25 s before its des
 
 ## Fix
 
-None was made for this run. Just afterwards, the review of [O7](O7-waits-had-no-bound.md) had desks say `overloaded` from the first shed order on again. The same schedule then held, with a worst wait of 1.1 s.
+None was made for this run. Just afterwards, the review of [O7](O7-waits-had-no-bound.md) had desks say `overloaded` from the first shed order on again, which they still do if the sequencers are what holds them up. The same schedule then held, with a worst wait of 1.1 s.
 That is one run, and the plain `overload` had held twice on orders before the change, so it does not show that the cause is gone.
 
 ## Test

@@ -10,7 +10,7 @@ import meridian.protocol.soup.OrderEntry;
  * traffic unanswered, and a desk shortens it when that is more than the venue is measured to answer in a second.
  */
 final class OrderWindow {
-    /** A desk says so only while it sheds or a second of its work is waiting, so whatever is refused leaves the venue no less to do. */
+    /** A desk says so only while shedding does not keep up, or a second of its work is waiting, so whatever is refused leaves the venue no less to do. */
     private static final long IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(2_000);

@@ -32,6 +32,8 @@ final class Intake {
 
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
 
+    private static final int USUAL_REQUEST_BYTES = 64;
+
     /** A front end runs no rules, so it stands in the way of none. */
     private static final short ALL_RULES = 255;
 
@@ -110,9 +112,9 @@ final class Intake {
         capacity.onStall();
     }
 
-    /** Whether orders are being shed, which takes time from those that execute, or more await an outcome than can be answered in good time. */
+    /** Whether more requests await an outcome here than can be answered in good time, or than shedding can hold in check. */
     boolean isOverfull() {
-        return patience.isShedding(nowNanos) || capacity.isExceededBy(pages.requests() + inFlight);
+        return capacity.isExceededBy(pages.requests() + inFlight);
     }
 
     Backlog newBacklog() {
@@ -212,6 +214,9 @@ final class Intake {
     void poll(long cycleNanos) {
         nowNanos = cycleNanos;
 
+        // Before the turns, since what they send cannot have been committed yet.
+        capacity.followShedding(
+                patience.isShedding(nowNanos), waitsForSequencers(), pages.requests() + inFlight, nowNanos);
         turns.give(nowNanos);
         capacity.review(nowNanos, turns.crowdedNanos(nowNanos));
         habit.review(nowNanos, isCalm());
@@ -227,6 +232,11 @@ final class Intake {
             unsent = false;
             ingress.poll(nowNanos);
         }
+    }
+
+    /** Whether most of what is in flight is not yet committed. To the sequencers, a rejection is a record like any other. */
+    private boolean waitsForSequencers() {
+        return inFlight > Credits.USUAL / 8 && ingress.pendingBytes() > (long) inFlight * USUAL_REQUEST_BYTES / 2;
     }
 
     /** A silent front end's sessions are ended. The first announcement goes ahead of this desk's first login. */

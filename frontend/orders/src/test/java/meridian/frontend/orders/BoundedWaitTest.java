@@ -157,7 +157,6 @@ class BoundedWaitTest {
 
     /** Outcomes take longer than the short window, but far less than 2 s. */
     @Test
-    @ExpectedToFail(value = "O7: windows are short from the first shed order on", withExceptions = AssertionError.class)
     void nothingIsRefusedWhileSheddingKeepsUp() {
         Crowd crowd = new Crowd(venue, 1_500);
         setSpeed(30);

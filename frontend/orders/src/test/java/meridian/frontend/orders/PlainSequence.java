@@ -70,6 +70,7 @@ final class PlainSequence {
         private final int nodeId;
         private final BooleanSupplier connected;
         private final Queue<Runnable> pending = new ArrayDeque<>();
+        private int queued;
 
         Entrance(int nodeId, BooleanSupplier connected) {
             this.nodeId = nodeId;
@@ -108,7 +109,12 @@ final class PlainSequence {
                 if (recordsPerMilli == 0) {
                     pending.remove().run();
                 } else {
-                    uncommitted.add(pending.remove());
+                    Runnable input = pending.remove();
+                    queued++;
+                    uncommitted.add(() -> {
+                        queued--;
+                        input.run();
+                    });
                 }
             }
             return 0;
@@ -116,7 +122,7 @@ final class PlainSequence {
 
         @Override
         public long pendingBytes() {
-            return pending.size();
+            return 64L * (pending.size() + queued); // About what a request takes in a batch.
         }
 
         @Override
