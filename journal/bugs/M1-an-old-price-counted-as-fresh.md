@@ -55,5 +55,5 @@ outlast the latest stamp that a feed can give, and `UnmeasuredOutageTest` shows 
 ## Cost
 
 Protocol: 8 bytes are appended to two requests, and a feed that does not use the library must fill them in. Rules and recorded histories changed in every version.
-Availability: after an outage of a minute every perpetual needs a new price, and a feed whose times run ahead takes the trust from its books until a good price comes.
+Availability: after an outage of a minute every perpetual needs a new price, and a feed whose times run ahead takes the trust from its books until a good price comes, [unless another is running](M12-one-wrong-feed-of-three.md).
 After 55 s without a word from the venue, a feed's first price is refused. The `time` notice comes every 45 s instead of every minute, so that this does not befall an idle one.

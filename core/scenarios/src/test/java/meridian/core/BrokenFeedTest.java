@@ -26,6 +26,7 @@ class BrokenFeedTest {
     private static final int SOUND = 100;
     private static final int ALSO_SOUND = 101;
     private static final int BROKEN = 102;
+    private static final long SECOND_NANOS = 1_000_000_000;
 
     private final Crowd venue = new Crowd(6, 0);
     private final Sender send = venue.send;
@@ -92,6 +93,76 @@ class BrokenFeedTest {
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 130 / 100);
     }
 
+    /** The others then need two seconds to log in, and three more for their next prices. */
+    @ParameterizedTest(name = "of {0} s")
+    @ValueSource(ints = {4, 6, 59, 61})
+    void norSetTheMarkByBeingFirstAfterAnOutage(int seconds) {
+        for (int feed = SOUND; feed <= BROKEN; feed++) {
+            price(feed, 100);
+        }
+        send.advance(seconds * SECOND_NANOS);
+
+        for (int tenth = 0; tenth < 50; tenth++) {
+            price(BROKEN, 99 - tenth);
+            risk.run(100);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 98 / 100);
+        assertThat(venue.core.positionSize(LONG, BOOK)).isEqualTo(SIZE);
+    }
+
+    @Test
+    void norByOvertakingThePricesOfSlowerFeeds() {
+        for (int second = 0; second < 10; second++) {
+            price(BROKEN, 50);
+            send.index(SOUND, BOOK, MARK, send.nowNanos() - 2 * SECOND_NANOS);
+            send.index(ALSO_SOUND, BOOK, MARK, send.nowNanos() - 2 * SECOND_NANOS);
+            risk.run(1_000);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
+    }
+
+    @Test
+    void norStopLiquidationWithAClockThatIsAhead() {
+        fall(percent -> {
+            price(SOUND, percent);
+            price(ALSO_SOUND, percent);
+            priceFromTheFuture(BROKEN, percent);
+        });
+
+        expectNoLoss();
+    }
+
+    /** That is what an outage looks like which the venue could not measure. */
+    @Test
+    void butIfAllClocksAreAheadTheIndexIsStale() {
+        for (int feed = SOUND; feed <= BROKEN; feed++) {
+            price(feed, 100);
+        }
+
+        for (int feed = SOUND; feed <= BROKEN; feed++) {
+            priceFromTheFuture(feed, 100);
+        }
+
+        assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
+    }
+
+    /** The others take turns, and each has moved by more than a step since the other's last price. */
+    @Test
+    void oneThatIsStuckDoesNotHoldTheIndexBetweenTwoThatDiffer() {
+        for (int turn = 0; turn <= 5; turn++) {
+            price(BROKEN, 100);
+            price(SOUND + turn % 2, 100 - 3 * turn);
+            price(BROKEN, 100);
+            risk.run(1_400);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 88 / 100);
+        assertThat(venue.core.instrument(BOOK).staleIndex()).isTrue();
+        expectNoLoss();
+    }
+
     @Test
     @ExpectedToFail(
             value = "K12: of two feeds, the wrong one can hold the index",
@@ -101,8 +172,10 @@ class BrokenFeedTest {
             price(BROKEN, 150);
             price(SOUND, percent);
         });
-        risk.run(3_001);
-        price(SOUND, 86);
+        for (int second = 0; second < 4; second++) {
+            price(SOUND, 86);
+            risk.run(1_000);
+        }
 
         expectNoLoss();
     }
@@ -130,6 +203,10 @@ class BrokenFeedTest {
 
     private void expectNoLoss() {
         assertThat(venue.core.cover() - venue.core.asset(DOLLARS).fees()).isEqualTo(FUND);
+    }
+
+    private void priceFromTheFuture(int feed, int percent) {
+        send.index(feed, BOOK, MARK * percent / 100, send.nowNanos() + 6 * SECOND_NANOS);
     }
 
     private void price(int feed, int percent) {

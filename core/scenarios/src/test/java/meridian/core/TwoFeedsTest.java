@@ -81,15 +81,26 @@ class TwoFeedsTest {
     @Test
     void oneThatHasStoppedHoldsTheOtherBackForThreeSeconds() {
         price(OTHER, MARK);
-        send.advance(3_000 * MILLI_NANOS);
-        price(SOUND, MARK / 2);
-        price(SOUND, MARK / 2);
-        assertThat(mark()).isEqualTo(MARK);
+        for (int second = 1; second <= 3; second++) {
+            send.advance(1_000 * MILLI_NANOS);
+            price(SOUND, MARK / 2);
+            price(SOUND, MARK / 2);
+            assertThat(mark()).isEqualTo(MARK);
+        }
 
         send.advance(1);
         price(SOUND, MARK / 2);
 
         assertThat(mark()).isEqualTo(MARK / 2);
+    }
+
+    @Test
+    void butAnOutageLeavesNeitherAlone() {
+        send.advance(10_000 * MILLI_NANOS);
+        price(OTHER, MARK / 2);
+        price(OTHER, MARK / 2);
+
+        assertThat(mark()).isEqualTo(MARK);
     }
 
     private void price(int feed, long price) {

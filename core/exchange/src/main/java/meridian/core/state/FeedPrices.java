@@ -19,8 +19,10 @@ public final class FeedPrices extends DenseTable {
         super(store, LAYOUT);
     }
 
-    public void note(int id, int session, long price, long observedNanos) {
+    /** Returns whether the word before this one was the same session's. */
+    public boolean note(int id, int session, long price, long observedNanos) {
         insert(id);
+        boolean spokeLast = get(id, SESSION[0]) == session;
         int place = 0;
         while (place < PLACES - 1 && get(id, SESSION[place]) != session) {
             place++;
@@ -29,10 +31,24 @@ public final class FeedPrices extends DenseTable {
             put(id, place, get(id, SESSION[place - 1]), get(id, PRICE[place - 1]), get(id, OBSERVED[place - 1]));
         }
         put(id, 0, session, price, observedNanos);
+        return spokeLast;
     }
 
-    /** The price so many places behind the one just noted, or 0 if there is none, or it was observed before this time. */
-    public long opinion(int id, int place, long sinceNanos) {
+    /** Its last word is no longer anybody's opinion. */
+    public void discredit(int id, int session) {
+        for (int place = 0; place < PLACES && exists(id); place++) {
+            if (get(id, SESSION[place]) == session) {
+                set(id, OBSERVED[place], 0);
+            }
+        }
+    }
+
+    /** The latest (0) or the next latest (1) word of another session, or 0 if there is none, or it was observed before this time. */
+    public long othersWord(int id, int session, int rank, long sinceNanos) {
+        if (!exists(id)) {
+            return 0;
+        }
+        int place = get(id, SESSION[0]) == session || get(id, SESSION[rank]) == session ? rank + 1 : rank;
         return get(id, OBSERVED[place]) >= sinceNanos ? get(id, PRICE[place]) : 0;
     }
 

@@ -233,7 +233,7 @@ public final class Instrument extends Cursor {
 
     /** Whether a liquidation may close a position of this size. A suspect price in its favour may be the true one. */
     public boolean allowsLiquidating(long size, long nowNanos) {
-        boolean reprieved = suspectPrice() != 0 && suspectPrice() > indexPrice() == size > 0;
+        boolean reprieved = suspectPrice() != 0 && Long.signum(suspectPrice() - indexPrice()) == Long.signum(size);
         return size != 0 && status() == InstrumentStatus.Open && !reprieved && hasLiveIndex(nowNanos);
     }
 

@@ -20,6 +20,11 @@ public final class Pricing extends DenseTable {
     private static final Column ACCRUED = LAYOUT.number("accrued");
     private static final Column REMAINDER = LAYOUT.number("fundingRemainder");
     private static final Column NEXT_FUNDING = LAYOUT.number("nextFundingNanos");
+    private static final Column LAST_WORD = LAYOUT.number("lastFeedsWordNanos");
+    private static final Column ALONE = LAYOUT.number("aloneNanos");
+
+    /** A longer pause may be the venue's own, in which no other feed could have spoken. */
+    private static final long LONGEST_PAUSE_NANOS = 1_000_000_000L;
 
     Pricing(Store store) {
         super(store, LAYOUT);
@@ -69,6 +74,16 @@ public final class Pricing extends DenseTable {
 
     public void noteObservation(int id, long observedNanos) {
         set(id, NEWEST_OBSERVATION, Math.max(get(id, NEWEST_OBSERVATION), observedNanos));
+    }
+
+    public void noteFeedsWord(int id, boolean sameFeed, long nowNanos) {
+        set(id, ALONE, (sameFeed ? aloneNanos(id) : 0) + Math.min(LONGEST_PAUSE_NANOS, nowNanos - get(id, LAST_WORD)));
+        set(id, LAST_WORD, nowNanos);
+    }
+
+    /** For how long one feed has been speaking, and no other. */
+    public long aloneNanos(int id) {
+        return get(id, ALONE);
     }
 
     public long suspectObservedNanos(int id) {

@@ -74,58 +74,104 @@ public final class IndexPrices {
         boolean vouched = request.observedAt() == 0 && sender.kind() == SessionKind.Operator;
         long observedNanos = vouched ? nowNanos : request.observedAt();
         pricing.check(instrument.id());
+        boolean fromFeed = sender.kind() == SessionKind.PriceFeed;
         if (observedNanos > nowNanos + OLDEST_PRICE_NANOS) {
-            // The sender has counted time that the venue has not, so its earlier prices were older than they looked.
-            expire(instrument);
+            onPriceFromTheFuture(instrument, sender, fromFeed);
             return RejectReason.StaleIndex;
         }
-        if (!isFresh(instrument, observedNanos, nowNanos)) {
+        if (observedNanos < nowNanos - OLDEST_PRICE_NANOS) {
             return RejectReason.StaleIndex;
         }
-        return weigh(instrument, sender, price, Math.min(observedNanos, nowNanos));
+        observedNanos = Math.min(observedNanos, nowNanos);
+        if (fromFeed) {
+            // Even if it is overtaken, or a quick feed could be rid of the opinions of slower ones.
+            boolean spokeLast = feedPrices.note(instrument.id(), sender.id(), price, observedNanos);
+            pricing.noteFeedsWord(instrument.id(), spokeLast, nowNanos);
+        }
+        if (observedNanos < pricing.newestObservationNanos(instrument.id()) - DISORDER_NANOS) {
+            return RejectReason.StaleIndex;
+        }
+        return fromFeed
+                ? weigh(instrument, sender.id(), price, observedNanos)
+                : judgeAlone(instrument, price, observedNanos);
     }
 
-    private RejectReason weigh(Instrument instrument, Session sender, long price, long observedNanos) {
+    /** The sender has counted time that the venue has not, so its earlier prices were older than they looked. */
+    private void onPriceFromTheFuture(Instrument instrument, Session sender, boolean fromFeed) {
         int id = instrument.id();
-        pricing.noteObservation(id, observedNanos);
-        long opinion = 0;
-        if (sender.kind() == SessionKind.PriceFeed) {
-            feedPrices.note(id, sender.id(), price, observedNanos);
-            long later = feedPrices.opinion(id, 1, venue.nowNanos() - OLDEST_OPINION_NANOS);
-            long earlier = feedPrices.opinion(id, 2, venue.nowNanos() - OLDEST_OPINION_NANOS);
-            opinion = later == 0 || earlier != 0 && follows(instrument, price, earlier) ? earlier : later;
-            if (later != 0
-                    && earlier != 0
-                    && !follows(instrument, price, opinion)
-                    && follows(instrument, later, earlier)) {
-                // Outvoted. Were it to become suspect, it could stop the liquidations that it would help.
-                pricing.countSuspectPrice(id);
-                return RejectReason.SuspectIndex;
-            }
+        if (fromFeed) {
+            feedPrices.discredit(id, sender.id());
         }
-        long believed = opinion == 0 ? believeAlone(instrument, price) : believeWith(opinion, instrument, price);
-        long index = believed == 0 ? instrument.indexPrice() : believed;
-        boolean disputed = opinion != 0 && !follows(instrument, price, opinion);
-        instrument.setSuspectPrice(price != index ? price : disputed ? opinion : 0);
-        pricing.setSuspectObservedNanos(id, observedNanos);
-        if (believed == 0) {
-            pricing.countSuspectPrice(id);
+        if (!fromFeed || (opinion(id, sender.id(), 0) | opinion(id, sender.id(), 1)) == 0) {
+            expire(instrument);
+        }
+    }
+
+    private long opinion(int id, int sender, int rank) {
+        return feedPrices.othersWord(id, sender, rank, venue.nowNanos() - OLDEST_OPINION_NANOS);
+    }
+
+    private RejectReason weigh(Instrument instrument, int sender, long price, long observedNanos) {
+        long later = opinion(instrument.id(), sender, 0);
+        long earlier = opinion(instrument.id(), sender, 1);
+        long index = instrument.indexPrice();
+        if (later == 0 && earlier == 0) {
+            return weighWithoutOpinion(instrument, sender, price, observedNanos);
+        }
+        if (follows(instrument, price, later) || follows(instrument, price, earlier)) {
+            return decide(instrument, price, 0, observedNanos);
+        }
+        if (later == 0 || earlier == 0) {
+            long opinion = later + earlier;
+            long believed = asFarAsBoth(instrument, price, opinion);
+            return decide(
+                    instrument, believed, price != (believed == 0 ? index : believed) ? price : opinion, observedNanos);
+        }
+        if (follows(instrument, later, earlier)) {
+            // Outvoted. Were it to become suspect, it could stop the liquidations that it would help.
+            pricing.countSuspectPrice(instrument.id());
+            return RejectReason.SuspectIndex;
+        }
+        // Whichever of the three is wrong, this lies between the other two.
+        long middle = Math.max(Math.min(later, earlier), Math.min(Math.max(later, earlier), price));
+        return decide(instrument, middle == index ? 0 : middle, middle, observedNanos);
+    }
+
+    /** After an outage or a failover, the first feed to get through is not yet the only one. */
+    private RejectReason weighWithoutOpinion(Instrument instrument, int sender, long price, long observedNanos) {
+        long later = feedPrices.othersWord(instrument.id(), sender, 0, Long.MIN_VALUE);
+        long earlier = feedPrices.othersWord(instrument.id(), sender, 1, Long.MIN_VALUE);
+        if (later == 0 || pricing.aloneNanos(instrument.id()) > (earlier == 0 ? 1 : 2) * OLDEST_OPINION_NANOS) {
+            return judgeAlone(instrument, price, observedNanos);
+        }
+        boolean nothingNew = follows(instrument, price, instrument.indexPrice())
+                && (follows(instrument, price, later) || follows(instrument, price, earlier));
+        return decide(instrument, nothingNew ? price : 0, nothingNew ? 0 : price, observedNanos);
+    }
+
+    private RejectReason judgeAlone(Instrument instrument, long price, long observedNanos) {
+        long believed = believeAlone(instrument, price);
+        return decide(instrument, believed, price == believed ? 0 : price, observedNanos);
+    }
+
+    /** Either price may be 0, for none. */
+    private RejectReason decide(Instrument instrument, long index, long suspect, long observedNanos) {
+        pricing.noteObservation(instrument.id(), observedNanos);
+        instrument.setSuspectPrice(suspect);
+        pricing.setSuspectObservedNanos(instrument.id(), observedNanos);
+        if (index == 0) {
+            pricing.countSuspectPrice(instrument.id());
         } else {
-            setIndex(instrument, believed, observedNanos);
+            setIndex(instrument, index, observedNanos);
         }
         distrusted.onChange(instrument);
-        return believed == 0 ? RejectReason.SuspectIndex : null;
+        return index == 0 ? RejectReason.SuspectIndex : null;
     }
 
     private void expire(Instrument instrument) {
         instrument.setIndexPrice(instrument.indexPrice(), 0);
         pricing.setSuspectObservedNanos(pricing.check(instrument.id()), 0);
         distrusted.onChange(instrument);
-    }
-
-    private boolean isFresh(Instrument instrument, long observedNanos, long nowNanos) {
-        return observedNanos >= nowNanos - OLDEST_PRICE_NANOS
-                && observedNanos >= pricing.newestObservationNanos(instrument.id()) - DISORDER_NANOS;
     }
 
     /** Returns the new index, or 0 if nothing bears this price out. */
@@ -140,10 +186,6 @@ public final class IndexPrices {
         return confirmed != 0 && follows(instrument, price, confirmed) ? price : confirmed;
     }
 
-    private long believeWith(long opinion, Instrument instrument, long price) {
-        return follows(instrument, price, opinion) ? price : asFarAsBoth(instrument, price, opinion);
-    }
-
     /** The nearer of two prices on one side of the index, and otherwise 0. */
     private static long asFarAsBoth(Instrument instrument, long one, long other) {
         long lower = Math.min(one, other);
@@ -151,9 +193,10 @@ public final class IndexPrices {
         return lower > instrument.indexPrice() ? lower : higher < instrument.indexPrice() ? higher : 0;
     }
 
+    /** Nothing follows 0, which stands for no price. */
     private boolean follows(Instrument instrument, long price, long from) {
         long step = Math.max(instrument.tickSize(), Arithmetic.bps(from, pricing.indexStepBps(instrument.id())));
-        return Math.abs(price - from) <= step;
+        return from != 0 && Math.abs(price - from) <= step;
     }
 
     private void setIndex(Instrument instrument, long index, long observedNanos) {

@@ -77,7 +77,7 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(1, unspoiled(1, deepBooks::any));
         weigh(1, unspoiled(4, scenarios::ruinWithOrderOpen));
         weigh(1, unspoiled(20, scenarios::endlessFunding));
-        weigh(1, unspoiled(20, scenarios::catastrophe));
+        weigh(1, unspoiled(dice.hostile ? 8 : 20, scenarios::catastrophe));
         weigh(1, nodes::activateAsNodesExpire);
         weigh(1, () -> tape.nowNanos += dice.oneOf(300, 3_000, 70_000) * Tape.MILLISECOND);
     }

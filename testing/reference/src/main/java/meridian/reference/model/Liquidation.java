@@ -109,7 +109,8 @@ final class Liquidation {
         if (size == 0 || instrument.status != InstrumentStatus.Open || !instrument.indexIsLive(venue.nowNanos)) {
             return false;
         }
-        boolean favoured = instrument.suspect != 0 && instrument.suspect > instrument.index == size > 0;
+        boolean favoured = instrument.suspect != 0
+                && (size > 0 ? instrument.suspect > instrument.index : instrument.suspect < instrument.index);
         venue.countIf(favoured, Case.LIQUIDATION_WAITS_FOR_SUSPECT);
         return !favoured;
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -29,6 +30,9 @@ final class Prices {
     private final Cancelling cancelling;
     /** For each instrument, the last price of each feed, the latest first. */
     private final Map<Instrument, List<Price>> lastPrices = new HashMap<>();
+
+    private final Map<Instrument, Long> spokenAloneNanos = new HashMap<>();
+    private final Map<Instrument, Long> lastWordNanos = new HashMap<>();
 
     private record Price(Session sender, long value, long observedNanos) {}
 
@@ -55,21 +59,42 @@ final class Prices {
 
         long observedAt = checkedTime(sender, request.observedAt(), instrument);
         Price price = new Price(sender, request.price(), Math.min(observedAt, venue.nowNanos));
-        instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, price.observedNanos);
-        List<Long> opinions = sender.kind == SessionKind.PriceFeed ? opinions(instrument, price) : List.of();
+        if (sender.kind == SessionKind.PriceFeed) {
+            keepLastWord(instrument, price);
+        }
+        venue.check(
+                instrument.newestObservationNanos - observedAt <= Numbers.SECOND,
+                RejectReason.StaleIndex,
+                Case.PRICE_OVERTAKEN);
+        List<Price> words = othersWords(instrument, sender);
+        List<Long> opinions = opinions(words);
+        venue.countIf(opinions.isEmpty() && !words.isEmpty(), Case.SECOND_OPINION_TOO_OLD);
         boolean borneOut = opinions.stream().anyMatch(opinion -> follows(instrument, price.value, opinion));
         venue.check(
                 borneOut || opinions.size() < 2 || !follows(instrument, opinions.get(0), opinions.get(1)),
                 RejectReason.SuspectIndex,
                 Case.FEED_OUTVOTED);
+        instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, price.observedNanos);
         long suspectObservedNanos = instrument.suspectObservedNanos;
         instrument.suspectObservedNanos = price.observedNanos;
-        if (opinions.isEmpty()) {
+        if (opinions.isEmpty()
+                && !words.isEmpty()
+                && spokenAloneNanos.get(instrument) <= words.size() * 3 * Numbers.SECOND) {
+            waitForOthers(words, instrument, price.value);
+        } else if (opinions.isEmpty()) {
             moveIndex(instrument, price.value, suspectObservedNanos);
         } else if (borneOut) {
             venue.count(follows(instrument, price.value, opinions.get(0)) ? Case.FEEDS_AGREE : Case.THIRD_FEED_AGREES);
             instrument.index = price.value;
             instrument.suspect = 0;
+        } else if (opinions.size() == 2) {
+            instrument.suspect = Stream.of(price.value, opinions.get(0), opinions.get(1))
+                    .sorted()
+                    .toList()
+                    .get(1);
+            require(instrument.suspect != instrument.index, RejectReason.SuspectIndex);
+            venue.count(Case.MIDDLE_OF_THREE_FEEDS);
+            instrument.index = instrument.suspect;
         } else {
             moveIndexAgainst(opinions.get(0), instrument, price.value);
         }
@@ -90,13 +115,14 @@ final class Prices {
         long time = standsForNow ? venue.nowNanos : given;
         venue.check(time >= venue.nowNanos - 5 * Numbers.SECOND, RejectReason.StaleIndex, Case.PRICE_TOO_OLD);
         if (time > venue.nowNanos + 5 * Numbers.SECOND) {
-            endLife(instrument, Case.PRICE_FROM_THE_FUTURE);
+            lastPrices
+                    .getOrDefault(instrument, new ArrayList<>())
+                    .replaceAll(word -> word.sender == sender ? new Price(sender, word.value, 0) : word);
+            if (opinions(othersWords(instrument, sender)).isEmpty()) {
+                endLife(instrument, Case.PRICE_FROM_THE_FUTURE);
+            }
             throw new Rejection(RejectReason.StaleIndex, 0);
         }
-        venue.check(
-                instrument.newestObservationNanos - time <= Numbers.SECOND,
-                RejectReason.StaleIndex,
-                Case.PRICE_OVERTAKEN);
         return time;
     }
 
@@ -106,18 +132,45 @@ final class Prices {
         instrument.suspectObservedNanos = 0;
     }
 
-    /** The later first. This price may be one of the next one's. */
-    private List<Long> opinions(Instrument instrument, Price price) {
+    private void keepLastWord(Instrument instrument, Price price) {
         List<Price> last = lastPrices.computeIfAbsent(instrument, none -> new ArrayList<>());
+        if (!last.isEmpty()) {
+            if (last.get(0).sender != price.sender) {
+                spokenAloneNanos.put(instrument, 0L);
+            }
+            long since = venue.nowNanos - lastWordNanos.get(instrument);
+            spokenAloneNanos.merge(instrument, Math.min(Numbers.SECOND, since), Long::sum);
+        }
+        lastWordNanos.put(instrument, venue.nowNanos);
         last.removeIf(earlier -> earlier.sender == price.sender);
-        List<Long> opinions = last.stream()
+        last.add(0, price);
+    }
+
+    /** The later first. An operator's price is checked against none. */
+    private List<Price> othersWords(Instrument instrument, Session sender) {
+        return lastPrices.getOrDefault(instrument, List.of()).stream()
+                .filter(word -> sender.kind == SessionKind.PriceFeed && word.sender != sender)
                 .limit(2)
-                .filter(other -> venue.nowNanos - other.observedNanos <= 3 * Numbers.SECOND)
+                .toList();
+    }
+
+    private List<Long> opinions(List<Price> words) {
+        return words.stream()
+                .filter(word -> venue.nowNanos - word.observedNanos <= 3 * Numbers.SECOND)
                 .map(Price::value)
                 .toList();
-        venue.countIf(opinions.isEmpty() && !last.isEmpty(), Case.SECOND_OPINION_TOO_OLD);
-        last.add(0, price);
-        return opinions;
+    }
+
+    private void waitForOthers(List<Price> words, Instrument instrument, long price) {
+        if (follows(instrument, price, instrument.index)
+                && words.stream().anyMatch(word -> follows(instrument, price, word.value))) {
+            instrument.index = price;
+            instrument.suspect = 0;
+        } else {
+            venue.count(Case.FEED_WAITS_FOR_OTHERS);
+            instrument.suspect = price;
+            throw new Rejection(RejectReason.SuspectIndex, 0);
+        }
     }
 
     private void moveIndexAgainst(long opinion, Instrument instrument, long price) {
@@ -143,7 +196,7 @@ final class Prices {
         if (follows(instrument, price, index)) {
             instrument.index = price;
             instrument.suspect = 0;
-        } else if (suspect != 0 && suspect > index == price > index) {
+        } else if (suspect != 0 && (suspect > index && price > index || suspect < index && price < index)) {
             long nearer = price > index ? Math.min(price, suspect) : Math.max(price, suspect);
             boolean whole = follows(instrument, price, nearer);
             instrument.index = whole ? price : nearer;

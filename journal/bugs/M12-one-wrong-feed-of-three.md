@@ -1,0 +1,35 @@
+# M12: One wrong price feed of three could set the mark, or stop liquidation
+
+Status: fixed.
+
+Found by: a tester of the rules and a review of the fix for K12, each on real processes.
+
+## How it showed
+
+- After 4 to 6 s without a quorum, a feed that had been outvoted at every price halved the mark. A healthy trader was liquidated, and the fund went from $1,000,000 to nothing.
+- A feed whose clock was 6 s ahead kept the index stale beside two sound ones. Nothing was liquidated in a fall, and the fund lost up to $182,960.
+- A feed that was stuck held the index still for a whole fall, because the two sound ones were more than a step apart. The fund lost $662,960.
+
+## Cause
+
+Opinions aged also while the venue could hear nobody, so the first feed to get through counted as alone. Its prices then made the others' waiting ones look overtaken. A price from the future ended the index's life before any vote.
+And of two opinions that differed only the later was used, which was always that of the feed that spoke most.
+
+## Fix
+
+A feed is believed alone only once it has been *speaking* alone, for 3 s or, where there were two others, 6 s. That covers a failover and their next prices. A pause in its own prices counts as a second at most, so it does not matter what kept
+the others away. An overtaken price still counts as its feed's word, and an outvoted one overtakes nobody.
+
+A price from the future discredits its own feed's last word, and ends the index only if no other feed has an opinion. If all clocks are ahead, as after an outage that the venue could not measure, the last of them still does.
+
+Where no two of three agree, the index is the middle price, which lies between the two sound ones whichever is wrong. The book is then not trusted, but liquidation goes on in both directions.
+
+## Test
+
+The cases of `BrokenFeedTest` from `norSetTheMarkByBeingFirstAfterAnOutage` to `oneThatIsStuckDoesNotHoldTheIndexBetweenTwoThatDiffer` failed before, but for `butIfAllClocksAreAheadTheIndexIsStale`, and so did `TwoFeedsTest.butAnOutageLeavesNeitherAlone`.
+`TwoFeedsTest.oneThatHasStoppedHoldsTheOtherBackForThreeSeconds` let its 3 s pass with no record at all, which is an outage. The other feed now speaks meanwhile, and the limit is checked to the nanosecond as before. `oneOfTwoDoesNotHoldUpLiquidation` needed the same change to go on showing its loss.
+
+## Cost
+
+The rules change in both versions, so the histories were recorded again, and data and snapshots have format 4. If two feeds of three die together, the third is held to a step for 6 s instead of 3, and for longer if it sends less than a price a second.
+Beside a stuck feed, in a fall so steep that the sound ones disagree, the index follows the older of those.
