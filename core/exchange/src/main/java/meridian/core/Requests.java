@@ -144,13 +144,10 @@ final class Requests {
         if (session.account() != 0 && ticket.account.moveTo(session.account()).isBlocked()) {
             return RejectReason.AccountBlocked;
         }
-        boolean allowed = hasAllowance(AHEAD_NANOS) || closesAtOnce() && hasAllowance(2 * AHEAD_NANOS);
+        boolean allowed = session.hasAllowance(venue.nowNanos(), AHEAD_NANOS)
+                        && sweepQuotas.hasAllowance(session.account(), AHEAD_NANOS)
+                || closesAtOnce() && session.hasAllowance(venue.nowNanos(), 2 * AHEAD_NANOS);
         return allowed ? null : RejectReason.RateLimit;
-    }
-
-    private boolean hasAllowance(long aheadNanos) {
-        return session.hasAllowance(venue.nowNanos(), aheadNanos)
-                && sweepQuotas.hasAllowance(session.account(), aheadNanos);
     }
 
     private boolean closesAtOnce() {

@@ -5,15 +5,21 @@ import static meridian.core.fixture.Exchange.PERPETUAL;
 import static meridian.core.fixture.Exchange.SPOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
 import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Tape;
 import meridian.core.fixture.Trader;
 import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
+import meridian.protocol.RecordHandler;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client sends 1,000 orders at once that would each meet 1,000 others. Whoever comes next waits for all that do, up to 4 ms each. */
 class SweepsTest {
@@ -96,9 +102,6 @@ class SweepsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "O10: a dear sweep overdraws the room for closing too",
-            withExceptions = AssertionError.class)
     void evenWhenOthersHaveMadeMeetingsDear() {
         Trader trader = unlimitedSession();
         exchange.trader(PERPETUAL, 1_000).sells(1).at(100);
@@ -120,7 +123,6 @@ class SweepsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "O10: every account gets one sweep in", withExceptions = AssertionError.class)
     void hundredsOfAccountsLeaveOthersTheirTwoSeconds() {
         restAThousand();
         int walked = 0;
@@ -129,6 +131,45 @@ class SweepsTest {
         }
 
         assertThat(walked).isLessThanOrEqualTo(500);
+    }
+
+    /** The generated sequences never have such a backlog, so the model is asked here. */
+    @Test
+    void beyondWhichOrdersAreCutShort() {
+        Tape tape = new Tape(1 << 20);
+        Exchange crowded = new Exchange(2, terms -> {}, tape);
+        Trader seller = crowded.trader(SPOT, 1_000_000);
+        for (int order = 0; order < 1_000; order++) {
+            seller.sells(1).at(100);
+        }
+        for (int each = 0; each < 313; each++) {
+            Trader walker = crowded.trader(SPOT, 1_000_000);
+            walker.buys(1_001).with(TimeInForce.FillOrKill).at(100);
+            walker.isRefused(RejectReason.WouldNotFill);
+        }
+
+        Trader other = crowded.trader(SPOT, 1_000_000);
+        other.buys(8).with(TimeInForce.FillOrKill).at(100);
+        other.isRefused(RejectReason.RateLimit);
+        other.buys(7).with(TimeInForce.FillOrKill).at(100);
+        other.buys(100).at(100);
+        crowded.expectAsks(SPOT, Exchange.level(986, 100));
+        crowded.send.advance(2_000_000);
+        other.buys(986).at(100);
+        crowded.expectAsks(SPOT);
+
+        assertThat(outputs(tape, meridian.reference.model.Exchange::new)).isEqualTo(outputs(tape, Core::new));
+    }
+
+    private static Set<String> outputs(Tape tape, Function<OutputHandler, RecordHandler> exchange) {
+        Set<String> outputs = new HashSet<>();
+        OutputHandler collect = (channel, key, number, message, offset, length) -> {
+            byte[] bytes = new byte[length];
+            message.getBytes(offset, bytes);
+            outputs.add(channel + " " + key + " " + number + " " + Arrays.toString(bytes));
+        };
+        tape.player().play(tape.records(), exchange.apply(collect));
+        return outputs;
     }
 
     private int walks(Trader sweeper, int tries) {

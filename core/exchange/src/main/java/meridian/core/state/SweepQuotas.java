@@ -6,8 +6,8 @@ import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
 /**
- * Shares the core's thread among the accounts that sweep, however many sessions each has. A limit for the whole venue would let one
- * client deny everybody their large orders, so a backlog there only raises the price. Its rows are the accounts' IDs.
+ * Shares the core's thread among the accounts that sweep, however many sessions each has. A limit for the whole venue lets one
+ * client deny everybody their large orders, so a backlog there first raises the price, and hundreds of accounts are needed to reach the limit. Its rows are the accounts' IDs.
  */
 public final class SweepQuotas extends DenseTable {
     /** What eight meetings take on a crowded machine. */
@@ -18,6 +18,11 @@ public final class SweepQuotas extends DenseTable {
     private static final long FREE_BACKLOG_NANOS = 500_000_000;
     /** The work of the longest sweep. So the price settles where each account that sweeps has about one in the backlog. */
     private static final long BACKLOG_PER_RISE_NANOS = 4_000_000;
+
+    /** It leaves the rest of the two seconds to everything else. */
+    private static final long LONGEST_BACKLOG_NANOS = 1_250_000_000;
+    /** Only orders that close a position get this far. */
+    private static final long FURTHEST_AHEAD_NANOS = 1_000_000_000;
 
     private static final Layout LAYOUT = new Layout("sweepQuota", 4);
     private static final Column DUE = LAYOUT.number("dueNanos");
@@ -31,6 +36,12 @@ public final class SweepQuotas extends DenseTable {
 
     public boolean hasAllowance(int account, long aheadNanos) {
         return !exists(account) || get(account, DUE) - venue.nowNanos() <= aheadNanos;
+    }
+
+    /** Whether the account's order may have only the few meetings that cost nothing. */
+    public boolean cutsShort(int account) {
+        return venue.sweptUntilNanos() - venue.nowNanos() > LONGEST_BACKLOG_NANOS
+                || !hasAllowance(account, FURTHEST_AHEAD_NANOS);
     }
 
     public void charge(int account, int units) {

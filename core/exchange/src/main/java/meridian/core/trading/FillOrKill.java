@@ -16,13 +16,15 @@ final class FillOrKill {
     private final Order resting;
     private long missing;
     private int meetings;
+    private int mostMeetings;
 
     FillOrKill(State state) {
         this.books = state.books;
         this.resting = new Order(state.orders);
     }
 
-    boolean wouldFill(Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule) {
+    boolean wouldFill(Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule, int most) {
+        mostMeetings = most;
         missing = quantity;
         meetings = 0;
         int first = books.first(instrument, Sides.opposite(side));
@@ -65,6 +67,6 @@ final class FillOrKill {
 
     private boolean meet(long quantity) {
         missing -= quantity;
-        return ++meetings < Matching.MAX_MEETINGS && missing > 0;
+        return ++meetings < mostMeetings && missing > 0;
     }
 }

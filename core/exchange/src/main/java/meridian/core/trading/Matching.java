@@ -22,7 +22,7 @@ import meridian.protocol.sbe.TimeInForce;
 /** An incoming order meets the resting ones. */
 final class Matching {
     /** Bounds the work of one record. */
-    static final int MAX_MEETINGS = 1_000;
+    private static final int MAX_MEETINGS = 1_000;
 
     /** An iceberg is paid for once and can be met a hundred times, so takers pay for meetings too. */
     private static final int MEETINGS_PER_UNIT = 8;
@@ -75,6 +75,14 @@ final class Matching {
         }
     }
 
+    boolean cutsShort(int account) {
+        return sweepQuotas.cutsShort(account);
+    }
+
+    static int mostMeetings(boolean cutShort) {
+        return cutShort ? MEETINGS_PER_UNIT - 1 : MAX_MEETINGS;
+    }
+
     /** At most a burst, so that dust on the book cannot shut a slow trader out for long. */
     void charge(Ticket incoming, int meetings) {
         int units = meetings / MEETINGS_PER_UNIT;
@@ -95,7 +103,7 @@ final class Matching {
         long firstFeedNumber = instrument.lastFeedNumber() + 1;
         meetings = 0;
         while (books.crosses(instrument, side, limit) && incoming.order.open() > 0) {
-            if (meetings == MAX_MEETINGS) {
+            if (meetings == MAX_MEETINGS || meetings == mostMeetings(true) && !incoming.order.isImposed() && cutsShort(incoming.order.account())) {
                 return CancelReason.MatchLimit;
             }
             resting.pickUp(instrument, books.first(instrument, Sides.opposite(side)));

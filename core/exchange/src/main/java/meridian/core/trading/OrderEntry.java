@@ -211,11 +211,13 @@ public final class OrderEntry {
         if (refusal == null) {
             refusal = checkPostOnly(instrument, side, price, timeInForce);
         }
-        if (refusal == null
-                && timeInForce == TimeInForce.FillOrKill
-                && !fillOrKill.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule())) {
-            matching.charge(ticket, fillOrKill.meetings());
-            refusal = RejectReason.WouldNotFill;
+        if (refusal == null && timeInForce == TimeInForce.FillOrKill) {
+            boolean cutShort = matching.cutsShort(account.id());
+            int most = Matching.mostMeetings(cutShort);
+            if (!fillOrKill.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule(), most)) {
+                matching.charge(ticket, fillOrKill.meetings());
+                refusal = cutShort && fillOrKill.meetings() == most ? RejectReason.RateLimit : RejectReason.WouldNotFill;
+            }
         }
         return refusal;
     }

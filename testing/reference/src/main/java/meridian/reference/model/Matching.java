@@ -13,6 +13,7 @@ import meridian.reference.model.Settlement.Execution;
 /** Section 5: how an incoming order meets the resting ones, with what section 10 adds for icebergs. */
 final class Matching {
     static final int MAX_MEETINGS = 1_000;
+    static final int FEW_MEETINGS = 7;
 
     private final Venue venue;
     private final Outputs outputs;
@@ -57,7 +58,7 @@ final class Matching {
             if (resting == null || wanted.applyAsLong(resting.price) == 0) {
                 break;
             }
-            if (meetings == MAX_MEETINGS) {
+            if (meetings == (venue.isCutShort(incoming) ? FEW_MEETINGS : MAX_MEETINGS)) {
                 return CancelReason.MatchLimit;
             }
             meetings++;

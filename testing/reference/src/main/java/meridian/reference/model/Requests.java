@@ -83,7 +83,7 @@ final class Requests {
             long aheadNanos = closes ? Numbers.SECOND : Numbers.SECOND / 2;
             require(session.hasAllowance(venue.nowNanos, aheadNanos), RejectReason.RateLimit);
             venue.check(
-                    session.account == null || session.account.dueNanos - venue.nowNanos <= aheadNanos,
+                    closes || session.account == null || session.account.dueNanos - venue.nowNanos <= aheadNanos,
                     RejectReason.RateLimit,
                     Case.ACCOUNT_WITHOUT_ALLOWANCE);
             venue.countIf(

@@ -188,7 +188,9 @@ final class Trading {
     }
 
     private void checkFillOrKill(Order order) {
-        Walk walk = new Walk(order);
+        boolean cutShort = venue.isCutShort(order);
+        Walk walk = new Walk(order, cutShort ? Matching.FEW_MEETINGS : Matching.MAX_MEETINGS);
+        require(walk.fills() || !cutShort || walk.meetings < Matching.FEW_MEETINGS, RejectReason.RateLimit);
         if (walk.meetings == Matching.MAX_MEETINGS) {
             venue.count(walk.fills() ? Case.FILL_OR_KILL_FILLS_AT_LAST_MEETING : Case.FILL_OR_KILL_OUT_OF_MEETINGS);
         }

@@ -78,6 +78,12 @@ final class Venue {
         return cover;
     }
 
+    /** Section 3. A liquidation is no trader's order. */
+    boolean isCutShort(Order order) {
+        return order.session != null
+                && (order.account.dueNanos - nowNanos > Numbers.SECOND || dueNanos - nowNanos > Numbers.SECOND * 5 / 4);
+    }
+
     void count(Case reached) {
         caseCounts[reached.ordinal()]++;
     }

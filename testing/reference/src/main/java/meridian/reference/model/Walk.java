@@ -9,9 +9,11 @@ final class Walk {
     int meetings;
 
     private final Order incoming;
+    private final int mostMeetings;
     private long unfilled;
 
-    Walk(Order incoming) {
+    Walk(Order incoming, int mostMeetings) {
+        this.mostMeetings = mostMeetings;
         this.incoming = incoming;
         unfilled = incoming.open;
         for (BookSide.Level level :
@@ -55,7 +57,7 @@ final class Walk {
     }
 
     private boolean meetsAnother() {
-        if (fills() || meetings == Matching.MAX_MEETINGS) {
+        if (fills() || meetings == mostMeetings) {
             return false;
         }
         meetings++;
