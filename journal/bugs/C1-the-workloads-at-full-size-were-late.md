@@ -23,6 +23,8 @@ and `outage.toml`. There `crash.toml` still had five late outcomes: see [the fig
 
 A later `crash.toml` on the calm host was in time, but failed for [its risk replicas](C2-risk-replicas-fall-behind.md), and shed 6.4 million. Both have been worked on since. On the slower machine three runs of three then [still failed](../../docs/performance.md#with-the-present-admission), with 30, 1 and 1 late outcomes, but with the risk replicas in time.
 
+On a faster machine, 3a99bf5c passed `crash.toml`, `peak.toml`, `flood.toml` and `failover.toml`, once each. In the crash it shed 634,802 of 15 million requests, of which the library refused 118,440, and the worst wait was 1,040 ms.
+
 We take K26 for no bug, though that one run left nothing to prove it by. It was stopped from outside after 240 s. The same commit needs 197 s on a calm and faster host, and is silent for the last 96 of them, while the checker works.
 A host a quarter slower explains it, and no run since has hung.
 

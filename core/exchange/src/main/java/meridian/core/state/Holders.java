@@ -3,7 +3,6 @@ package meridian.core.state;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import meridian.core.store.Layout;
 import meridian.core.store.Places;
 
@@ -16,7 +15,7 @@ public final class Holders {
     /** As many as one record may deleverage, so that none makes more than two visits to every account. */
     private static final int LISTED = 1_024;
 
-    private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long KEPT_NANOS = 3_000_000_000L;
     private static final int SIDES = 2 * (Instruments.MAX_ID + 1);
     private static final long ACCOUNT_MASK = (1 << Layout.ID_BITS) - 1;
 
