@@ -31,7 +31,8 @@ counts all left a loss. Now the core goes on with [the largest holders](M3-liqui
 With 5 s of lag even the first try is too late: the replica has not yet seen the fall when the margin is gone. Nothing that it can see helps then. So once it has been behind for a second it *calls the roll*: it names every account twice a second, and the core
 liquidates those below a quarter of maintenance (`RollCall`). The core could do that at each tick instead, but then every replica would always pay for it. We ran falls with 2 to 60,000 accounts, with and without bids, and with 0.6 to 30 s of lag.
 Waiting for 2 s of lag before the roll call lost up to $1,292, and waiting for 1 s lost money too, so the size of the lag does not count. The only other losses were of one account against 60,000 with no bids: $5,479 at 3 s, and $268,613 at 30 s.
-A record must be bounded, so to end that the core would have to carry an unfinished account from one roll call to the next. That has not been tried.
+A record must be bounded, so the core now carries an unfinished account on to the roll calls that follow. Eight such accounts with neighbouring IDs still lost $10,382, so accounts are named in a random order.
+An account that is opened, funded and bankrupted within the lag is unknown to the replica, and is not named.
 
 ## Why `crash.toml` shows twice the liquidations of c2afe8e
 
@@ -48,7 +49,7 @@ being behind, and so silent, but we did not measure that.
 ## Test
 
 `KeepingUpTest.liquidationGoesOnWhileTheRiskReplicasAreBehind` and the four cases of `evenIfAllThatTheySeeIsSecondsOld` failed before. In those the liquidators read a second core, which gets each record late.
-Their looks take no time. `orWhereThereAreNone` and `orOlderThanHalfOfThatWithNoBids` failed until the core found holders, and `orOlderThanTheFallTakesToUseUpAMargin` until the roll call. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. With that limit, no risk replica was behind in [three runs of the whole workload](../../docs/performance.md#with-the-present-admission).
+Their looks take no time. `orWhereThereAreNone` and `orOlderThanHalfOfThatWithNoBids` failed until the core found holders, `orOlderThanTheFallTakesToUseUpAMargin` until the roll call, and `evenForAccountsThatFaceEverybody` until its last two changes. `butTakesNoMoreThanATwentiethOfTheirTime` failed before the limit on looks. With that limit, no risk replica was behind in [three runs of the whole workload](../../docs/performance.md#with-the-present-admission).
 
 `SlowRiskTest.theFasterRiskReplicaKeepsUpWithAnOverload` failed before admission counted the lag, with 2.1 and 2.6 s and rising. It now stays at 0.5 to 1 s. `RiskBehindTest` follows the word from the risk replicas to the desks.
 In a shortened `crash.toml`, from before the limit on looks, the risk replicas were over 2 s behind in all three runs without it, and in neither of two with it ([the figures](../../docs/performance.md#on-a-calm-host)).
@@ -63,4 +64,4 @@ Traders below maintenance may get more `Liquidated` notices with a quantity of 0
 
 ## Still open
 
-Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused. Liquidation goes on, but from about 3 s behind and with no bids, an account that faces tens of thousands of holders can cost the insurance fund money in a fall of 1% a second: `KeepingUpTest.evenForOneAccountThatFacesEverybody`.
+Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused.

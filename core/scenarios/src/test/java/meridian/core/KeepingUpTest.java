@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -318,12 +317,10 @@ class KeepingUpTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "C2: each roll call closes an account against only 1,000 holders",
-            withExceptions = AssertionError.class)
-    void evenForOneAccountThatFacesEverybody() throws IOException {
-        evenIfAllThatTheySeeIsSecondsOld(1, 60_000, 99, 8_000);
+    @ParameterizedTest(name = "{0} of them")
+    @ValueSource(ints = {1, 8})
+    void evenForAccountsThatFaceEverybody(int longs) throws IOException {
+        evenIfAllThatTheySeeIsSecondsOld(longs, 60_000, 99, 8_000);
     }
 
     private void trade(int longs, int shorts) {

@@ -97,6 +97,8 @@ class LargestHoldersTest {
         send.liquidate(ROLL_CALL, 0, 0, WHALE, WHALE, WHALE);
 
         assertThat(holders()).hasSize(1_500);
+        send.liquidate(ROLL_CALL, 0, 0);
+        assertThat(holders()).as("after the next, which names nobody").hasSize(500);
     }
 
     /** The whale, at full leverage, and those who are short against it. */

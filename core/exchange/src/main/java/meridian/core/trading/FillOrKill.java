@@ -23,7 +23,8 @@ final class FillOrKill {
         this.resting = new Order(state.orders);
     }
 
-    boolean wouldFill(Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule, int most) {
+    boolean wouldFill(
+            Instrument instrument, int account, Side side, long limit, long quantity, SelfTradeRule rule, int most) {
         mostMeetings = most;
         missing = quantity;
         meetings = 0;

@@ -31,6 +31,8 @@ public final class Liquidations {
     private final Account account;
     private final Session firstSession;
     private final Closeout closeout;
+    /** Of the roll call in hand. */
+    private long mostWork;
 
     Liquidations(
             State state,
@@ -67,19 +69,30 @@ public final class Liquidations {
 
     /** It waits for a quarter of maintenance, so that a replica that is not behind can come first, with its ranking. */
     private void onRollCall(LiquidateDecoder call) {
-        long mostWork = work() + MOST_WORK_OF_ROLL_CALL;
+        mostWork = work() + MOST_WORK_OF_ROLL_CALL;
         for (int index = 0; index < LiquidateDecoder.counterpartiesLength() && work() < mostWork; index++) {
             if (account.find(call.counterparties(index)) && isBelowMaintenanceOver(4)) {
-                int id = state.positions.nextId(account.id(), 0);
-                for (; id != 0 && work() < mostWork; id = state.positions.nextId(account.id(), id)) {
-                    if (canClose(state.instruments.listed(id))) {
-                        if (!isBelowMaintenanceOver(2)) {
-                            break;
-                        }
-                        liquidate((short) id, ONLY_LARGEST_HOLDERS);
-                        mostWork--;
-                    }
+                liquidateEachPosition();
+                if (work() >= mostWork && state.venue.unfinishedAccount() == 0) {
+                    state.venue.setUnfinishedAccount(account.id());
                 }
+            }
+        }
+        if (work() < mostWork && account.find(state.venue.unfinishedAccount())) {
+            liquidateEachPosition();
+            state.venue.setUnfinishedAccount(work() < mostWork ? 0 : account.id());
+        }
+    }
+
+    private void liquidateEachPosition() {
+        int id = state.positions.nextId(account.id(), 0);
+        for (; id != 0 && work() < mostWork; id = state.positions.nextId(account.id(), id)) {
+            if (canClose(state.instruments.listed(id))) {
+                if (!isBelowMaintenanceOver(2)) {
+                    return;
+                }
+                liquidate((short) id, ONLY_LARGEST_HOLDERS);
+                mostWork--;
             }
         }
     }

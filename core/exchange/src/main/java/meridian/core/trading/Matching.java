@@ -103,7 +103,10 @@ final class Matching {
         long firstFeedNumber = instrument.lastFeedNumber() + 1;
         meetings = 0;
         while (books.crosses(instrument, side, limit) && incoming.order.open() > 0) {
-            if (meetings == MAX_MEETINGS || meetings == mostMeetings(true) && !incoming.order.isImposed() && cutsShort(incoming.order.account())) {
+            if (meetings == MAX_MEETINGS
+                    || meetings == mostMeetings(true)
+                            && !incoming.order.isImposed()
+                            && cutsShort(incoming.order.account())) {
                 return CancelReason.MatchLimit;
             }
             resting.pickUp(instrument, books.first(instrument, Sides.opposite(side)));

@@ -216,7 +216,8 @@ public final class OrderEntry {
             int most = Matching.mostMeetings(cutShort);
             if (!fillOrKill.wouldFill(instrument, account.id(), side, price, quantity, request.selfTradeRule(), most)) {
                 matching.charge(ticket, fillOrKill.meetings());
-                refusal = cutShort && fillOrKill.meetings() == most ? RejectReason.RateLimit : RejectReason.WouldNotFill;
+                refusal =
+                        cutShort && fillOrKill.meetings() == most ? RejectReason.RateLimit : RejectReason.WouldNotFill;
             }
         }
         return refusal;

@@ -1,5 +1,6 @@
 package meridian.risk.liquidation;
 
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import meridian.core.trading.Liquidations;
 import org.agrona.collections.IntArrayList;
@@ -13,16 +14,23 @@ final class RollCall {
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final IntArrayList accounts = new IntArrayList();
+    private final SplittableRandom random;
     private long steppedNanos;
     private long dueNanos;
     private int next;
 
     RollCall(long nowNanos) {
+        random = new SplittableRandom(nowNanos);
         steppedNanos = dueNanos = nowNanos;
     }
 
+    /** Each goes to a random place, since large accounts that are named together would have to take turns. */
     void add(IntArrayList newAccounts) {
-        accounts.addAll(newAccounts);
+        for (int index = 0; index < newAccounts.size(); index++) {
+            accounts.addInt(newAccounts.getInt(index));
+            int place = random.nextInt(accounts.size());
+            accounts.setInt(accounts.size() - 1, accounts.setInt(place, newAccounts.getInt(index)));
+        }
     }
 
     void step(long nowNanos) {

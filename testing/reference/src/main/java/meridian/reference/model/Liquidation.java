@@ -30,6 +30,7 @@ final class Liquidation {
     private final Cancelling cancelling;
     private final Matching matching;
     private final Settlement settlement;
+    private Account unfinished;
 
     Liquidation(Venue venue, Outputs outputs, Cancelling cancelling, Matching matching, Settlement settlement) {
         this.venue = venue;
@@ -54,17 +55,35 @@ final class Liquidation {
     }
 
     private void callRoll(List<Integer> names) {
-        long firstExecutionId = venue.lastExecutionId;
-        int ordersBefore = venue.openOrders;
-        int liquidations = 0;
+        RollCall call = new RollCall();
         for (int name : names) {
             Account account = venue.accounts.get(name);
-            if (account == null || account.equity() >= account.maintenance() / 4) {
-                continue;
+            if (account != null && !call.isOver() && account.equity() < account.maintenance() / 4) {
+                call.giveTurn(account);
+                if (call.isOver() && unfinished == null) {
+                    unfinished = account;
+                }
             }
+        }
+        if (unfinished != null && !call.isOver()) {
+            call.giveTurn(unfinished);
+            unfinished = call.isOver() ? unfinished : null;
+        }
+    }
+
+    private final class RollCall {
+        private final long firstExecutionId = venue.lastExecutionId;
+        private final int ordersBefore = venue.openOrders;
+        private int liquidations;
+
+        boolean isOver() {
+            return liquidations + venue.lastExecutionId - firstExecutionId + ordersBefore - venue.openOrders
+                    >= MAX_ROLL_CALL_WORK;
+        }
+
+        void giveTurn(Account account) {
             for (Position position : account.perpetuals.byInstrument.values()) {
-                long done = liquidations + venue.lastExecutionId - firstExecutionId + ordersBefore - venue.openOrders;
-                if (done < MAX_ROLL_CALL_WORK
+                if (!isOver()
                         && canClose(account, position.instrument)
                         && account.equity() < account.maintenance() / 2) {
                     venue.count(Case.LIQUIDATION_BY_ROLL_CALL);
