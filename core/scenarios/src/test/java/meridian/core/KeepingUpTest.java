@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -180,6 +181,25 @@ class KeepingUpTest {
         fall(books, 14, Integer.MAX_VALUE, millis -> {});
 
         expectNoLoss();
+    }
+
+    /** These hold only coins. Cancelling a million takes seconds, however soon it is proposed. */
+    @Test
+    @ExpectedToFail(value = "M13: nothing is closed while any order is left", withExceptions = AssertionError.class)
+    void anAccountsOwnOrdersDoNotPutOffItsLiquidation() {
+        int spot = 2;
+        list(1);
+        send.listAsset(COINS, 0);
+        send.listing(spot, InstrumentKind.Spot, COINS, 1).maxPrice(1).maxQuantity(1);
+        send.request(Sender.OPERATOR);
+        int trader = leveragedLong(BOOK, WHALE_DOLLARS, hedge) - 1;
+        send.deposit(trader, COINS, 30_000);
+        IntStream.range(0, 30_000).forEach(each -> venue.order(trader + 1, spot, Side.Sell, 1, 1));
+        send.index(BOOK, MARK * 92 / 100);
+
+        send.liquidate(trader, BOOK, 0, hedge - 1);
+
+        assertThat(core.belowMaintenance(trader)).isFalse();
     }
 
     @Test
