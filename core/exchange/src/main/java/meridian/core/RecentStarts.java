@@ -1,10 +1,11 @@
 package meridian.core;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import meridian.core.state.Logins;
 import meridian.protocol.DeskAddress;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * When each start of a front end that holds a login last announced itself. The state has only a node's newest announcement, so whoever
@@ -12,8 +13,8 @@ import org.agrona.collections.Long2LongHashMap;
  * alone can make any number of them. This is no part of the state: no rule reads it, and a copy that has been loaded has heard nobody.
  */
 public final class RecentStarts {
-    private static final long UNKNOWN = -1;
     private static final long NOT_HEARD = 0;
+    private static final Comparator<Start> BY_KEY = Comparator.comparingLong(start -> start.key);
 
     /** So many may have lost their last login before the sessions are gone through to find them. */
     private static final int SPARE = 1_024;
@@ -21,9 +22,16 @@ public final class RecentStarts {
     /** @param nanos the venue time of its newest announcement, or else of its first login */
     public record Heard(int nodeId, int incarnation, long nanos) {}
 
-    private final Logins logins;
+    private static final class Start {
+        long key;
+        long heardNanos = NOT_HEARD;
+    }
 
-    private Long2LongHashMap heardNanos = new Long2LongHashMap(UNKNOWN);
+    private final Logins logins;
+    /** So that finding one allocates nothing. */
+    private final Start sought = new Start();
+
+    private TreeMap<Start, Start> starts = new TreeMap<>(BY_KEY);
     private int limit = SPARE;
 
     RecentStarts(Logins logins) {
@@ -31,39 +39,55 @@ public final class RecentStarts {
     }
 
     void onAnnouncement(int nodeId, int incarnation, long nowNanos) {
-        if (heardNanos.containsKey(key(nodeId, incarnation))) {
-            heardNanos.put(key(nodeId, incarnation), nowNanos);
+        Start start = find(key(nodeId, incarnation));
+        if (start != null) {
+            start.heardNanos = nowNanos;
         }
     }
 
     void onLogin(int session, long nowNanos) {
-        if (logins.exists(session) && heardNanos.get(holderOf(session)) == UNKNOWN) {
-            heardNanos.put(holderOf(session), nowNanos);
-            if (heardNanos.size() > limit) {
+        if (logins.exists(session) && find(holderOf(session)) == null) {
+            Start start = unheard(holderOf(session));
+            start.heardNanos = nowNanos;
+            starts.put(start, start);
+            if (starts.size() > limit) {
                 findHolders();
             }
         }
     }
 
     void findHolders() {
-        Long2LongHashMap holders = new Long2LongHashMap(UNKNOWN);
+        TreeMap<Start, Start> holders = new TreeMap<>(BY_KEY);
         logins.forEach(session -> {
             if (logins.isLoggedIn(session)) {
-                holders.put(holderOf(session), Math.max(NOT_HEARD, heardNanos.get(holderOf(session))));
+                Start known = find(holderOf(session));
+                Start start = known == null ? unheard(holderOf(session)) : known;
+                holders.put(start, start);
             }
         });
-        heardNanos = holders;
+        starts = holders;
         limit = holders.size() + SPARE;
     }
 
     public List<Heard> all() {
         List<Heard> all = new ArrayList<>();
-        heardNanos.forEachLong((key, nanos) -> {
-            if (nanos != NOT_HEARD) {
-                all.add(new Heard((int) (key >>> Integer.SIZE), (int) key, nanos));
+        for (Start start : starts.values()) {
+            if (start.heardNanos != NOT_HEARD) {
+                all.add(new Heard((int) (start.key >>> Integer.SIZE), (int) start.key, start.heardNanos));
             }
-        });
+        }
         return all;
+    }
+
+    private Start find(long key) {
+        sought.key = key;
+        return starts.get(sought);
+    }
+
+    private static Start unheard(long key) {
+        Start start = new Start();
+        start.key = key;
+        return start;
     }
 
     private long holderOf(int session) {
