@@ -24,3 +24,5 @@ goes by the messages' own numbers, and is right as long as no chunk lies wholly 
 
 **What it leaves.** With no snapshotter at all nothing is saved, and the stream grows. While one is away, archived output has
 one copy. A chunk that is damaged in place is still not replaced.
+
+[R24](bugs/R24-history-went-behind-one-archive.md) later made history wait for a second archive too.

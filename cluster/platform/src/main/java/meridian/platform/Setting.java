@@ -29,7 +29,8 @@ public enum Setting {
     RETAIN_MB(65_536, 4, 1 << 30, "unless it is larger than this; history that no snapshot covers always stays"),
     // Keeps the venue trading when the stream would fill a disk while no snapshotter runs. How much time that gains was
     // not measured. It is off because it loses responses and reports that their owners have not been sent. Turn it on
-    // only if a stop would be worse than that loss (journal/bugs/K20).
+    // only if a stop would be worse than that loss (journal/bugs/K20). While just one snapshotter runs, it lets a disk
+    // that is short of room make do with one archive (journal/bugs/R24).
     DROP_UNARCHIVED_HISTORY(0, 0, 1, "1 loses clients' output sooner than let a disk fill while no snapshotter runs"),
     OUTPUT_ARCHIVE_MB(
             4096,

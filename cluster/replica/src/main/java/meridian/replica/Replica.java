@@ -146,8 +146,9 @@ public final class Replica implements Duty {
         keeper = new SnapshotKeeper(node, store, sources, ingress, memory::stateBytes);
         SnapshotWriter writer = new SnapshotWriter(node, store, sources);
         saving = new Saving(writer, keeper.rescue());
-        snapshotting =
-                has(NodeRole.SNAPSHOTTER) ? new Snapshotting(node, writer, keeper, announcer, peers, mailbox) : null;
+        snapshotting = has(NodeRole.SNAPSHOTTER)
+                ? new Snapshotting(node, writer, keeper, sources, announcer, peers, mailbox)
+                : null;
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
         nextUpkeepNanos = startNanos;
@@ -266,7 +267,7 @@ public final class Replica implements Duty {
             memory.poll(nowNanos, follower.summary()); // Before the roles open, where possible: it may pause.
         }
         if (snapshotting == null) {
-            keeper.poll(nowNanos, follower.applied(), coreThread.oldest(), Long.MAX_VALUE, Long.MAX_VALUE);
+            keeper.poll(nowNanos, follower.applied(), coreThread.oldest(), Long.MAX_VALUE, () -> Long.MAX_VALUE);
         }
         lookForTwin();
         decideWhetherLive(nowNanos, warm);
@@ -328,6 +329,12 @@ public final class Replica implements Duty {
             rebuild("the witnesses differ and none has a majority; replaying settles it", fencing::noteDispute);
         } else if (oldest > follower.applied() + 1) {
             rebuild("the stream now starts at " + oldest + "; a snapshot is needed", stopped -> {});
+        } else if (snapshotting != null
+                && snapshotting.wantsEarlierCore()
+                && agreement.progress().current(nowNanos)) {
+            rebuild(
+                    "the archive has a gap that no other snapshotter can fill; replaying makes it again",
+                    stopped -> {});
         } else if (has(NodeRole.MATCHING)
                 && agreement.progress().reachedHead()
                 && !follower.summary().started()) {
@@ -339,15 +346,16 @@ public final class Replica implements Duty {
         wantsCore = false;
         nextLoadNanos = nowNanos + RELOAD_PAUSE_NANOS;
         status.enter(ReplicaState.LOADING);
-        long latestStart = snapshotting == null ? Long.MAX_VALUE : snapshotting.latestStart();
-        loader.load(output, coreThread.oldest(), latestStart)
-                .whenComplete((core, failure) -> mailbox.execute(() -> {
-                    if (failure == null) {
-                        followFrom(core);
-                    } else {
-                        haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
-                    }
-                }));
+        CompletableFuture<Core> loading = snapshotting == null
+                ? loader.load(output, coreThread.oldest(), Long.MAX_VALUE)
+                : snapshotting.load(loader, output, coreThread.oldest());
+        loading.whenComplete((core, failure) -> mailbox.execute(() -> {
+            if (failure == null) {
+                followFrom(core);
+            } else {
+                haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
+            }
+        }));
     }
 
     private void followFrom(Core core) {

@@ -3,17 +3,22 @@ package meridian.replica;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import meridian.core.Core;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.replica.archive.ArchiveRefill;
+import meridian.replica.archive.ArchiveReplay;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.archive.OutputArchive;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.snapshot.SnapshotKeeper;
+import meridian.replica.snapshot.SnapshotLoader;
 import meridian.replica.snapshot.SnapshotOnDemand;
 import meridian.replica.snapshot.SnapshotSchedule;
+import meridian.replica.snapshot.SnapshotSources;
 import meridian.replica.snapshot.SnapshotTurns;
 import meridian.replica.snapshot.SnapshotWriter;
 
@@ -30,9 +35,11 @@ final class Snapshotting {
     private final SnapshotKeeper keeper;
     private final OutputArchive archive;
     private final ArchiveRefill refill;
+    private final ArchiveReplay replay;
     private final SnapshotOnDemand onDemand;
     private final SnapshotSchedule schedule;
     private final SnapshotTurns turns;
+    private final LongSupplier needsHistoryAfter;
     private ArchiveWriter outputs;
     private long coreStart;
     private long passedOverMarker;
@@ -42,6 +49,7 @@ final class Snapshotting {
             Node node,
             SnapshotWriter writer,
             SnapshotKeeper keeper,
+            SnapshotSources sources,
             Announcer announcer,
             PeerClient peers,
             Executor replicaThread) {
@@ -49,7 +57,9 @@ final class Snapshotting {
         this.writer = writer;
         this.keeper = keeper;
         archive = OutputArchive.start(node);
+        needsHistoryAfter = archive.files()::needsHistoryAfter;
         refill = archive.newRefill(peers, replicaThread);
+        replay = archive.newReplay(refill, peers, sources::earliestStart);
         schedule = new SnapshotSchedule(
                 node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES),
                 TimeUnit.SECONDS.toNanos(node.cluster().get(Setting.SNAPSHOT_EVERY_S)));
@@ -58,9 +68,17 @@ final class Snapshotting {
         node.admin().gauge("snapshot", "The newest snapshot that this process has written", writer::published);
     }
 
-    /** A core that starts after this would leave a gap in the archive. */
-    long latestStart() {
-        return archive.resumeAfter();
+    /** Whether the core should be given up for an earlier one, since only a replay can fill a gap in the archive. */
+    boolean wantsEarlierCore() {
+        return replay.isDue();
+    }
+
+    /** Loads a core that leaves no gap in the archive, if there is one. */
+    CompletableFuture<Core> load(SnapshotLoader loader, CoreOutput output, long oldestRecord) {
+        long gapStart = replay.begin();
+        return gapStart == ArchiveReplay.NOT_DUE
+                ? loader.load(output, oldestRecord, archive.resumeAfter())
+                : loader.loadToReplay(output, oldestRecord, Math.min(gapStart, archive.resumeAfter()));
     }
 
     ArchivedFiles archivedFiles() {
@@ -101,6 +119,7 @@ final class Snapshotting {
     void poll(long nowNanos, Follower follower, Progress progress, long oldestRecord) {
         archive.onVenueTime(follower.summary().timeNanos());
         refill.poll(nowNanos, coreStart);
+        replay.poll(nowNanos, coreStart, oldestRecord, progress.current(nowNanos));
         CoreSummary core = follower.summary();
         long marker = core.lastMarker();
         int proposer = core.lastMarkerProposer();
@@ -130,7 +149,7 @@ final class Snapshotting {
         }
         boolean ownCopyMayCome = !passedOver && (writer.isWriting() || sinceMarkerNanos <= OWN_COPY_GRACE_NANOS);
         long ownThrough = ownCopyMayCome ? marker - 1 : Math.max(marker, coreStart);
-        keeper.poll(nowNanos, follower.applied(), oldestRecord, ownThrough, archive.throughSequence());
+        keeper.poll(nowNanos, follower.applied(), oldestRecord, ownThrough, needsHistoryAfter);
     }
 
     void abandon() {

@@ -53,12 +53,15 @@ class SnapshotTurnsTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void historyIsStillDroppedWhileOneIsAway(long seed) {
+    void historyIsStillDroppedWhileOneIsAwayIfTheOperatorPrefersThatToAFullDisk(long seed) {
         try (Venue venue = new Venue(seed, Layout.COMPACT, Fabric.Tap.NONE, SnapshotTurnsTest::keepingLittle)) {
             Simulation simulation = started(venue);
             Machine away = venue.machines(node -> node.is(NodeRole.SNAPSHOTTER)).get(0);
             Machine relay = venue.machines(node -> node.is(NodeRole.RELAY)).get(0);
             away.process().kill();
+            venue.machines(node -> node.is(NodeRole.SNAPSHOTTER))
+                    .forEach(
+                            node -> node.host().setFreeBytes(() -> venue.cluster.bytes(Setting.OUTPUT_RESERVE_MB) - 1));
             long killedAt = venue.oracle.sequence();
 
             venue.scheduler.runFor(SECONDS.toNanos(20));
@@ -83,6 +86,7 @@ class SnapshotTurnsTest {
     private static ClusterConfig keepingLittle(ClusterConfig drawn) {
         Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
         settings.put(Setting.RETAIN_MESSAGES, 0L);
+        settings.put(Setting.DROP_UNARCHIVED_HISTORY, 1L);
         return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
     }
 }

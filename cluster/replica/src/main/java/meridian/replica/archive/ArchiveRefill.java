@@ -5,7 +5,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,10 @@ public final class ArchiveRefill {
     private final Executor replicaThread;
     private final List<NodeConfig> others;
     private final Path draft;
+    /** The gaps that the last whole sweep of each peer set out to fill. */
+    private final Map<NodeConfig, List<Chunk>> sought = new HashMap<>();
+
+    private List<Chunk> seeking;
     private boolean busy;
     private boolean metDamage;
     private long sweeps;
@@ -57,13 +63,22 @@ public final class ArchiveRefill {
         busy = true;
         metDamage = false;
         NodeConfig peer = others.get((int) (sweeps++ % others.size()));
-        sweep(peer, Math.max(coreStart, store.throughSequence()));
+        long throughSequence = Math.max(coreStart, store.throughSequence());
+        seeking = store.holdings().gaps(0, throughSequence);
+        sweep(peer, throughSequence);
+    }
+
+    /** Whether every other snapshotter has been asked for this gap, and had no sound copy. */
+    boolean cannotFill(Chunk gap) {
+        return others.stream()
+                .allMatch(peer -> sought.getOrDefault(peer, List.of()).stream().anyMatch(each -> each.covers(gap)));
     }
 
     /** A peer that is away, or that drops a file meanwhile, merely ends this sweep. */
     private void sweep(NodeConfig peer, long throughSequence) {
         Chunk gap = store.holdings().newestGap(throughSequence);
         if (gap == null) {
+            sought.put(peer, seeking);
             rest();
             return;
         }
@@ -76,6 +91,7 @@ public final class ArchiveRefill {
                     if (failure == null && reached < throughSequence) {
                         sweep(peer, reached);
                     } else {
+                        sought.remove(peer);
                         rest();
                     }
                 });
@@ -87,6 +103,7 @@ public final class ArchiveRefill {
     }
 
     private CompletableFuture<Void> copy(NodeConfig peer, Chunk chunk) {
+        sought.remove(peer);
         return inBackground(() -> SharedDisk.delete(draft))
                 .thenCompose(cleared -> fetch(peer, chunk, 0))
                 .thenCompose(fetched -> inBackground(() -> adopt(peer, chunk)));

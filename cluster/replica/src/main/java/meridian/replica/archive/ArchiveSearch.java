@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Answers one question from the chunks. It goes by the messages' own numbers, so a missing or damaged chunk ends an
- * answer early or makes it "gone", and can never make it skip. Blocks on the disk.
+ * answer early or makes it "later" or "gone", and can never make it skip. Blocks on the disk.
  */
 final class ArchiveSearch {
     private static final long NONE = Long.MAX_VALUE;
@@ -52,6 +52,8 @@ final class ArchiveSearch {
         }
         boolean settled =
                 nextHeld != NONE || holdings.throughSequence > 0 && holdings.throughSequence >= question.producedBy();
+        // Nothing says which messages a gap had.
+        inDoubt |= !store.replayableGaps(holdings, holdings.throughSequence).isEmpty();
         return new ArchiveAnswer(settled && !inDoubt ? ArchiveAnswer.GONE : ArchiveAnswer.LATER, nextHeld, question);
     }
 

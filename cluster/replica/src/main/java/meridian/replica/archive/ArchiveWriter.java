@@ -3,6 +3,7 @@ package meridian.replica.archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,7 +18,7 @@ import org.agrona.DirectBuffer;
 /**
  * Takes one core's output as it is made, even during a replay that nobody has certified yet, and writes it out in the
  * background. A chunk is published only once the witnesses agree with this core through its end. The core's thread
- * only copies each message into a batch, and never waits here.
+ * only copies each message into a batch, and never waits here. Of what lies before the archive's end, it writes only the gaps.
  */
 public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     /** Every output message has its record's number first, after the SBE header. */
@@ -36,6 +37,10 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private final Queue<Unwritten> unwritten = new ConcurrentLinkedQueue<>();
     private final Queue<OutputBatch> spares = new ConcurrentLinkedQueue<>();
     private OutputBatch filling = new OutputBatch();
+    /** The runs of records whose output is to be written. The last has no end. */
+    private final Queue<Chunk> wanted = new ArrayDeque<>();
+
+    private long wantedThrough;
     private long cutSequence;
     private long outputSequence;
     private volatile long certified;
@@ -51,12 +56,30 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         this.background = background;
         this.cutWanted = cutWanted;
         this.batchBytes = batchBytes;
-        this.cutSequence = Math.max(afterSequence, store.throughSequence());
+        Holdings held = store.holdings();
+        wanted.addAll(held.gaps(Math.max(afterSequence, store.givenUpThrough()), held.throughSequence));
+        wanted.add(new Chunk(Math.max(afterSequence, held.throughSequence), Long.MAX_VALUE, 0));
+        beginNextRun();
+    }
+
+    private void beginNextRun() {
+        Chunk run = wanted.remove();
+        cutSequence = Math.max(cutSequence, run.afterSequence());
+        wantedThrough = run.throughSequence();
+    }
+
+    /** The chunk may end later than its gap, since any output in between would have ended it sooner. */
+    private void endGapsThrough(long sequence) {
+        while (wantedThrough <= sequence) {
+            endChunk(sequence);
+            beginNextRun();
+        }
     }
 
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         long sequence = message.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
+        endGapsThrough(sequence - 1);
         if (sequence <= cutSequence) {
             return; // A replay of what is archived already.
         }
@@ -77,6 +100,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             throw new DamagedStateException("output changed in memory on its way to the archive: " + damage);
         }
         certified = certifiedSequence;
+        endGapsThrough(appliedSequence);
         if (unwritten.isEmpty() && cutWanted.getAsBoolean()) {
             cut(appliedSequence);
         }
@@ -93,6 +117,11 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
 
     /** Ends the chunk after this record. Done at each snapshot, it lets a restart resume from that snapshot. */
     public void cut(long throughSequence) {
+        endGapsThrough(throughSequence);
+        endChunk(throughSequence);
+    }
+
+    private void endChunk(long throughSequence) {
         if (throughSequence <= cutSequence) {
             return;
         }

@@ -30,6 +30,7 @@ final class ChunkStore implements ArchivedFiles {
     private final Path directory;
     private final SpareFiles spares;
     private final long maxBytes;
+    private final GivenUp givenUp;
     private final Deliveries deliveries = new Deliveries();
     private final StreamIndex index = new StreamIndex();
     private final ChunkReader reader = new ChunkReader();
@@ -41,11 +42,13 @@ final class ChunkStore implements ArchivedFiles {
     private volatile Holdings holdings;
     private volatile long venueSecond;
     private volatile boolean awaitsRoom;
+    private volatile long replayableAfter;
 
     ChunkStore(Path directory, long maxBytes) throws IOException {
         this.directory = Files.createDirectories(directory);
         this.spares = new SpareFiles(directory.resolveSibling(directory.getFileName() + "-spare"), MOST_SPARES);
         this.maxBytes = maxBytes;
+        givenUp = new GivenUp(directory, files());
         deleteUncertified();
         List<Chunk> found =
                 files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
@@ -81,6 +84,28 @@ final class ChunkStore implements ArchivedFiles {
     /** The last record whose output is here, or 0. */
     long throughSequence() {
         return holdings.throughSequence;
+    }
+
+    /** No replay is to make the output of this record or an earlier one. Until it is known, any may be. */
+    void replayableAfter(long sequence) {
+        replayableAfter = sequence;
+    }
+
+    /** The runs of records, up to this one, whose output is missing although a replay can make it. Oldest first. */
+    List<Chunk> replayableGaps(Holdings held, long through) {
+        return held.gaps(Math.max(replayableAfter, givenUpThrough()), through);
+    }
+
+    @Override
+    public long givenUpThrough() {
+        return givenUp.through();
+    }
+
+    @Override
+    public long needsHistoryAfter() {
+        Holdings held = holdings;
+        List<Chunk> gaps = replayableGaps(held, held.throughSequence);
+        return gaps.isEmpty() ? held.throughSequence : gaps.get(0).afterSequence();
     }
 
     /** 0 until it is known. */
@@ -156,6 +181,7 @@ final class ChunkStore implements ArchivedFiles {
         Chunk oldest = thinnedEarly.poll();
         if (oldest != null) {
             SharedDisk.delete(oldest.uncertifiedPath(directory));
+            givenUp.note(oldest.throughSequence());
         }
         return oldest;
     }
@@ -211,9 +237,10 @@ final class ChunkStore implements ArchivedFiles {
                 holdings.sound().filter(held -> !held.equals(chunk)),
                 holdings.damaged.stream(),
                 Math.max(holdings.expiredThrough, chunk.throughSequence()));
+        givenUp.note(chunk.throughSequence());
     }
 
-    /** Its records then count as a gap, which {@link ArchiveRefill} fills. Ignored for a chunk that has gone meanwhile. */
+    /** Its records then count as a gap, which {@link ArchiveRefill} or {@link ArchiveReplay} fills. Ignored for a chunk that has gone meanwhile. */
     synchronized void markDamaged(Chunk chunk, String damage) throws IOException {
         if (holdings.sound().anyMatch(chunk::equals)) {
             onDamage.accept(chunk, damage);

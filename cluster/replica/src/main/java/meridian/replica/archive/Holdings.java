@@ -62,6 +62,17 @@ final class Holdings {
         return null;
     }
 
+    /** The same for all such runs between two records, oldest first. */
+    List<Chunk> gaps(long after, long through) {
+        List<Chunk> gaps = new ArrayList<>();
+        for (Chunk gap = newestGap(through);
+                gap != null && gap.throughSequence() > after;
+                gap = newestGap(gap.afterSequence())) {
+            gaps.add(0, new Chunk(Math.max(after, gap.afterSequence()), gap.throughSequence(), 0));
+        }
+        return gaps;
+    }
+
     /** The output of every record after this one is here, or has been delivered or given up. */
     long gaplessAfter() {
         Chunk gap = newestGap(throughSequence);

@@ -2,8 +2,10 @@ package meridian.replica.archive;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import meridian.platform.Admin;
 import meridian.platform.Node;
@@ -92,9 +94,10 @@ public final class OutputArchive {
         return new ArchiveRefill(node, store, peers, replicaThread);
     }
 
-    /** The last record whose output is certified and on the disk; 0 if none. */
-    public long throughSequence() {
-        return store.throughSequence();
+    /** @param earliestStart gives the earliest number from which a core can replay, if the stream starts at a given one */
+    public ArchiveReplay newReplay(
+            ArchiveRefill refill, PeerClient peers, LongFunction<CompletableFuture<Long>> earliestStart) {
+        return new ArchiveReplay(node, store, refill, peers, earliestStart);
     }
 
     /** A core that starts at or before this number leaves no gap. An empty archive may start anywhere. */

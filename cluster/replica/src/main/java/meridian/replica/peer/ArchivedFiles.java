@@ -9,4 +9,10 @@ public interface ArchivedFiles {
 
     /** By the ID that follows from its description. Throws if there is none. */
     Path chunkFile(long id);
+
+    /** The output up to this record is certified and on the disk, as far as any replay could make it. */
+    long needsHistoryAfter();
+
+    /** The output up to this record has been dropped on purpose. */
+    long givenUpThrough();
 }

@@ -45,7 +45,21 @@ public final class PeerClient implements LinkHandler {
 
     /** Gives 0 if the peer takes none, or cannot be asked. */
     public CompletableFuture<Long> freshSnapshot(NodeConfig peer) {
-        return ask(peer, PeerQuestion.FRESH_SNAPSHOT, 0, 0, SNAPSHOT_TIMEOUT_NANOS)
+        return numberOrZero(peer, PeerQuestion.FRESH_SNAPSHOT, SNAPSHOT_TIMEOUT_NANOS);
+    }
+
+    /** Gives 0 if the peer cannot be asked. */
+    public CompletableFuture<Long> needsHistoryAfter(NodeConfig peer) {
+        return numberOrZero(peer, PeerQuestion.NEEDS_HISTORY_AFTER, LIST_TIMEOUT_NANOS);
+    }
+
+    /** Gives 0 if the peer cannot be asked. */
+    public CompletableFuture<Long> givenUpThrough(NodeConfig peer) {
+        return numberOrZero(peer, PeerQuestion.GIVEN_UP_THROUGH, LIST_TIMEOUT_NANOS);
+    }
+
+    private CompletableFuture<Long> numberOrZero(NodeConfig peer, PeerQuestion kind, long timeoutNanos) {
+        return ask(peer, kind, 0, 0, timeoutNanos)
                 .thenApply(answer -> PeerQuestion.unpack(answer)[0])
                 .exceptionally(failure -> 0L);
     }

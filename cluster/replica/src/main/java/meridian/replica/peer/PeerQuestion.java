@@ -17,7 +17,11 @@ enum PeerQuestion {
     /** No arguments. The number of a snapshot taken for the asker, once it is certified; 0 if none is worth the wait. */
     FRESH_SNAPSHOT,
     /** The last marker that the asker knows; answered with the ordinal of an {@link Availability}. */
-    AVAILABILITY;
+    AVAILABILITY,
+    /** No arguments. See {@link ArchivedFiles#needsHistoryAfter}. */
+    NEEDS_HISTORY_AFTER,
+    /** No arguments. See {@link ArchivedFiles#givenUpThrough}. */
+    GIVEN_UP_THROUGH;
 
     static final int LENGTH = 1 + 2 * Long.BYTES;
     static final byte ANSWERED = 0;

@@ -81,6 +81,10 @@ public final class PeerServer implements LinkHandler {
                 inBackground(
                         () -> reply.put(PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second))));
             case CHUNK_PART -> inBackground(() -> readPart(archive.orElseThrow().chunkFile(first), second, reply));
+            case NEEDS_HISTORY_AFTER ->
+                inBackground(() -> reply.putLong(archive.orElseThrow().needsHistoryAfter()));
+            case GIVEN_UP_THROUGH ->
+                inBackground(() -> reply.putLong(archive.orElseThrow().givenUpThrough()));
             case FRESH_SNAPSHOT -> replica.freshSnapshot().thenAccept(reply::putLong);
             case AVAILABILITY ->
                 CompletableFuture.completedFuture(

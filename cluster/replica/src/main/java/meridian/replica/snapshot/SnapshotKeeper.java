@@ -24,8 +24,8 @@ import meridian.stream.log.StreamSize;
  * A replica's housekeeping, in rounds: checks some of its files, and copies from a peer what it should hold.
  *
  * <ul>
- *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that snapshots safely replace.
- *   <li>A stand-in holds those that too few snapshotters hold, so that history can go on being dropped while one is away.
+ *   <li>A snapshotter holds all that {@link Retention} keeps, and lets go of history that snapshots and two archives safely replace.
+ *   <li>A stand-in holds those that too few snapshotters hold, so that each is on two disks while one is away.
  *   <li>Every replica holds one to start from, in reserve. While all snapshotters are away, the matching replicas do
  *       their part, but drop no history unless the cluster file prefers that to a full disk.
  * </ul>
@@ -96,7 +96,7 @@ public final class SnapshotKeeper {
      * @param ownThrough snapshots up to here are no longer expected from this node's own core
      * @param archived a snapshotter needs the history after this, until the output that it has made of it is certified and on its disk
      */
-    public void poll(long nowNanos, long head, long oldestRecord, long ownThrough, long archived) {
+    public void poll(long nowNanos, long head, long oldestRecord, long ownThrough, LongSupplier archived) {
         // With no snapshotter in the cluster, all history stays.
         if (busy || nowNanos - nextRoundNanos < 0 || snapshotters.isEmpty()) {
             return;
@@ -108,13 +108,15 @@ public final class SnapshotKeeper {
                         check.checkSome(oldestRecord);
                         lastState.check();
                     }
-                    streamRoomBytes = has(NodeRole.MATCHING) ? measureStreamRoom() : Long.MAX_VALUE;
+                    streamRoomBytes =
+                            has(NodeRole.MATCHING) || has(NodeRole.SNAPSHOTTER) ? measureStreamRoom() : Long.MAX_VALUE;
                     hasAnyRoom = DiskRoom.hasRoomFor(node.config().directory(), 0);
                     hasRoom = DiskRoom.hasRoomFor(node.config().directory(), stateBytes.getAsLong());
                     streamSize = measureStream();
                 })
                 .thenCompose(checked -> survey(oldestRecord))
-                .thenCompose(survey -> tidy(survey, head, oldestRecord, ownThrough, archived)
+                .thenCompose(survey -> latestBase(archived)
+                        .thenCompose(latestBase -> tidy(survey, head, oldestRecord, ownThrough, latestBase))
                         .thenCombine(reviewLastState(survey, oldestRecord), (tidied, reviewed) -> null))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
@@ -139,6 +141,18 @@ public final class SnapshotKeeper {
                 .orElse(StreamSize.UNKNOWN);
     }
 
+    /** Undelivered output can be made only from the stream, so history stays until that is on two disks, as snapshots are. */
+    private CompletableFuture<Long> latestBase(LongSupplier archived) {
+        return has(NodeRole.SNAPSHOTTER) && !prefersRoomToOutput()
+                ? sources.inASecondArchive().thenApply(second -> Math.min(second, archived.getAsLong()))
+                : CompletableFuture.completedFuture(archived.getAsLong());
+    }
+
+    private boolean prefersRoomToOutput() {
+        return node.cluster().get(Setting.DROP_UNARCHIVED_HISTORY) != 0
+                && streamRoomBytes < node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
+    }
+
     /** The least room that a node of this machine has for its stream. */
     private long measureStreamRoom() {
         return node.cluster().nodes().stream()
@@ -154,12 +168,11 @@ public final class SnapshotKeeper {
      * acts for them gives up none, or if it is told to, only as much as restores twice the reserve.
      */
     private long unaffordableThrough() {
-        long reserve = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
-        long room = streamRoomBytes;
-        if (room >= reserve || node.cluster().get(Setting.DROP_UNARCHIVED_HISTORY) == 0) {
+        if (!prefersRoomToOutput()) {
             return 0;
         }
-        long affordable = streamSize.bytesAfter(0) + room - 2 * reserve;
+        long reserve = node.cluster().bytes(Setting.OUTPUT_RESERVE_MB);
+        long affordable = streamSize.bytesAfter(0) + streamRoomBytes - 2 * reserve;
         return streamSize.excessThrough(Math.max(affordable, node.cluster().bytes(Setting.RETAIN_MB)));
     }
 
@@ -179,7 +192,8 @@ public final class SnapshotKeeper {
         });
     }
 
-    private CompletableFuture<Void> tidy(Survey survey, long head, long oldestRecord, long ownThrough, long archived) {
+    private CompletableFuture<Void> tidy(
+            Survey survey, long head, long oldestRecord, long ownThrough, long latestBase) {
         List<Copy> copies = survey.copies();
         newestHeld = own(copies).stream().findFirst().orElse(0L);
         boolean startOnOffer = survey.offersStart(oldestRecord);
@@ -194,13 +208,16 @@ public final class SnapshotKeeper {
                 acting
                         ? unaffordableThrough()
                         : streamSize.excessThrough(node.cluster().bytes(Setting.RETAIN_MB)),
-                archived,
+                latestBase,
                 MAX_SNAPSHOTS);
         if (has(NodeRole.SNAPSHOTTER)) {
+            Set<Long> kept = new HashSet<>(retention.kept());
+            if (retention.base() + 1 < oldestRecord) {
+                // History is being held back, and is of use only with a snapshot at its start.
+                survey.earliestStart(oldestRecord).ifPresent(kept::add);
+            }
             return release.sparingReserves(retention.base(), oldestRecord)
-                    .thenCombine(
-                            holdOnly(retention.kept(), copies, sequence -> sequence <= ownThrough),
-                            (released, held) -> null);
+                    .thenCombine(holdOnly(kept, copies, sequence -> sequence <= ownThrough), (released, held) -> null);
         }
         if (acting) {
             release.unarchived(retention.base());

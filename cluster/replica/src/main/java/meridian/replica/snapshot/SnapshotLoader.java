@@ -53,6 +53,14 @@ public final class SnapshotLoader {
                 .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> new Core(outputs))));
     }
 
+    /** For the output after a number: a core at or before that, or else as early as can be had. Fails as {@link #load} does. */
+    public CompletableFuture<Core> loadToReplay(OutputHandler outputs, long oldestRecord, long afterSequence) {
+        streamStart = oldestRecord;
+        return sources.surveyEveryReplica()
+                .thenCompose(all -> atOrBefore(afterSequence, copiesIn(all), outputs, oldestRecord))
+                .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> new Core(outputs))));
+    }
+
     /** Gives nothing if no snapshot after that number can be had and verified. */
     public CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
         return sources.surveyForTheNewest()
@@ -89,7 +97,12 @@ public final class SnapshotLoader {
         CompletableFuture<Long> archiveEnd = ownEnd != Long.MAX_VALUE && canContinue.test(ownEnd)
                 ? CompletableFuture.completedFuture(ownEnd)
                 : sources.archivedByOthers();
-        return archiveEnd.thenCompose(end -> firstUsable(
+        return archiveEnd.thenCompose(end -> atOrBefore(end, copies, outputs, oldestRecord));
+    }
+
+    private CompletableFuture<Optional<Core>> atOrBefore(
+            long end, List<Copy> copies, OutputHandler outputs, long oldestRecord) {
+        return firstUsable(
                         copies.stream().filter(copy -> copy.sequence() <= end).toList(), outputs, oldestRecord, end)
                 .thenCompose(found -> found.isPresent() || oldestRecord <= 1
                         ? CompletableFuture.completedFuture(found)
@@ -97,7 +110,7 @@ public final class SnapshotLoader {
                 .exceptionallyCompose(unknownRules -> loadAfter(end, outputs)
                         .thenCompose(later -> later.isPresent()
                                 ? CompletableFuture.completedFuture(later)
-                                : CompletableFuture.failedFuture(unknownRules))));
+                                : CompletableFuture.failedFuture(unknownRules)));
     }
 
     private CompletableFuture<Optional<Core>> earliest(OutputHandler outputs, long oldestRecord) {

@@ -125,6 +125,34 @@ public final class SnapshotSources {
                 .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));
     }
 
+    /**
+     * How far a second archive does without the stream. Where the snapshotters have machines of their own, only one on
+     * another machine counts.
+     */
+    CompletableFuture<Long> inASecondArchive() {
+        List<NodeConfig> others = node.cluster().nodes(NodeRole.SNAPSHOTTER).stream()
+                .filter(peer -> peer.id() != node.config().id())
+                .toList();
+        List<NodeConfig> elsewhere = others.stream()
+                .filter(peer -> !peer.host().equals(node.config().host()))
+                .toList();
+        return (elsewhere.isEmpty() ? others : elsewhere)
+                .stream()
+                        .map(peers::needsHistoryAfter)
+                        .reduce((one, other) -> one.thenCombine(other, Math::max))
+                        .orElse(CompletableFuture.completedFuture(Long.MAX_VALUE));
+    }
+
+    /** The earliest number from which a core can replay. A snapshotter that is silent may hold any snapshot. */
+    public CompletableFuture<Long> earliestStart(long oldestRecord) {
+        return oldestRecord <= 1
+                ? CompletableFuture.completedFuture(0L)
+                : surveyEveryReplica()
+                        .thenApply(survey -> survey.silent().stream().anyMatch(each -> each.has(NodeRole.SNAPSHOTTER))
+                                ? oldestRecord - 1
+                                : survey.earliestStart(oldestRecord).orElse(oldestRecord - 1));
+    }
+
     boolean isOwn(Copy copy) {
         return copy.holder().id() == node.config().id();
     }

@@ -1,6 +1,7 @@
 package meridian.replica.snapshot;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import meridian.platform.NodeConfig;
 import meridian.replica.snapshot.SnapshotSources.Copy;
@@ -28,6 +29,14 @@ record Survey(List<Copy> copies, List<NodeConfig> silent) {
                 .mapToLong(Copy::sequence)
                 .max()
                 .orElse(0);
+    }
+
+    /** The oldest that the stream reaches back to, if it begins at this number. */
+    OptionalLong earliestStart(long oldestRecord) {
+        return copies.stream()
+                .mapToLong(Copy::sequence)
+                .filter(sequence -> sequence + 1 >= oldestRecord)
+                .min();
     }
 
     /** Whether a replica with nothing could start, if the stream begins at this number. */

@@ -94,6 +94,24 @@ class ArchiveFaultTest {
     }
 
     @Test
+    void norWhileAReplayCanStillMakeIt() throws IOException {
+        for (int chunk = 0; chunk < 3; chunk++) {
+            venue.produce(RESPONSE, TRADER, 100);
+            venue.cut();
+        }
+        for (var snapshotter : venue.snapshotters) {
+            Files.delete(snapshotter.files().get(1));
+        }
+
+        assertThat(venue.read(RESPONSE, TRADER, 150, 1).oldestRetained).isZero();
+        for (var snapshotter : venue.snapshotters) {
+            assertThat(snapshotter.archive.files().needsHistoryAfter()).isEqualTo(100);
+            ((ChunkStore) snapshotter.archive.files()).replayableAfter(200);
+        }
+        assertThat(venue.read(RESPONSE, TRADER, 150, 1).oldestRetained).isEqualTo(201);
+    }
+
+    @Test
     void aSoundPageBehindADamagedOneIsNotGone() throws IOException {
         venue.produce(RESPONSE, TRADER, 5_000);
         venue.cut();

@@ -78,6 +78,21 @@ class UndeliveredOutputTest {
     }
 
     @Test
+    void whatHasGoneOnPurposeIsNotTakenForAGapAfterARestart() {
+        startWithUndeliveredOutput();
+        venue.venueAheadNanos = HOURS.toNanos(25);
+        venue.runMillis(MINUTES.toMillis(61));
+
+        for (int each = 0; each < 2; each++) {
+            venue.kill(each);
+            venue.start(each);
+        }
+        venue.runMillis(5_000);
+
+        assertThat(venue.read(RESPONSE, AWAY, 1, 1).oldestRetained).isEqualTo(11);
+    }
+
+    @Test
     void nobodyIsAlertedToWhatHasBeenDeliveredSince() {
         startWithUndeliveredOutput();
         venue.client.onDelivered(RESPONSE, AWAY, 1, 10);

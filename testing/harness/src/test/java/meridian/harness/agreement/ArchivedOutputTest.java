@@ -60,6 +60,9 @@ class ArchivedOutputTest {
                 .nodes(NodeRole.DROPCOPY, 0)
                 .set(Setting.SEGMENT_MB, 1)
                 .set(Setting.RETAIN_MESSAGES, 0)
+                // One archive is enough only for an operator who has said so, and on a disk that is short of room.
+                .set(Setting.DROP_UNARCHIVED_HISTORY, 1)
+                .set(Setting.OUTPUT_RESERVE_MB, 1 << 24)
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, SNAPSHOT_EVERY))) {
             List<Response> outcomes = new ArrayList<>(trade(venue));
             venue.cluster.wipe("snapshotter-2");
