@@ -211,7 +211,12 @@ class ReplicaReturnTest {
             });
             simulation.awaitEveryNode();
         }
-        await("some history", () -> venue.oracle.sequence() > 1_000);
+        // How long this takes is up to the traders, of whom some seeds draw few and slow ones.
+        while (venue.oracle.sequence() <= 1_000) {
+            long before = venue.oracle.sequence();
+            runFor(500);
+            assertThat(venue.oracle.sequence()).isGreaterThan(before);
+        }
 
         for (Machine witness : witnesses.subList(1, 3)) {
             witness.process().kill();
