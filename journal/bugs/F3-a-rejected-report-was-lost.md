@@ -33,6 +33,9 @@ A third review found three more ways to lose a rejection, and they are mended:
 - A connection was read no further while 4,096 repeats waited, as in an outage, and over 256 kB that are unread when a firm hangs up are dropped. Now 131,072 may wait.
 - The leader dropped a repeat whose [ticket](F16-a-clearing-key-used-up-fix-numbers.md) came from a secret that had just been retired. A repeat that has not been seen in the stream is now asked for again when the ticket changes.
 
+A review of that fix, on real processes, found that an old rejection holds up the search while a replica that may have its report is away. The connection's receipts meanwhile let the archive drop what the search had yet to read, and it then gave up.
+No receipt is now passed on during a search (`DropCopyTest.noReceiptIsPassedOnWhileAResentRejectIsLookedInto`, which failed before). The repeat still waits for that replica.
+
 ## Why the rest cannot be fixed
 
 If the front end dies, or the connection breaks, before a session's Reject has been sequenced, the report is not repeated. Take two histories, in which the venue sends report N and then loses the front end with all that the firm has sent since.
@@ -51,7 +54,7 @@ Nor can the venue keep the second history from happening, since an engine can st
 - *Pacing a resend by TestRequests* does not work: every number in a resend is taken, and engines queue a TestRequest with a later one.
 
 A review found this sound for a session's Reject, but it shows only that a loss and a duplicate cannot both be avoided: the venue has chosen the loss.
-A BusinessMessageReject is lost in the same way only if the engine does not resend it, or if another of the session's engines has had the same report repeated.
+A BusinessMessageReject is lost in the same way only if the engine does not resend it, or if another of the session's engines has had the same report repeated, or has given receipts for what follows it.
 
 The report itself is not lost. No receipt covers it, so the archive [keeps it](../../docs/stream.md#what-is-dropped-first) for a day, and the firm, whose log has its number, can ask for it. An engine with `CheckLatency=N`, as drop-copy.md has it, does not reject for time.
 

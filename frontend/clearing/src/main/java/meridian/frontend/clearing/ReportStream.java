@@ -252,6 +252,9 @@ final class ReportStream {
 
     /** Reports the last receipt, and asks for the next. */
     void report(DeliveryReport delivered) {
+        if (resentRejects != null && resentRejects.isSearching()) {
+            return; // The archive would drop what the search has yet to read.
+        }
         receipts.report(delivered, firm.sessionId);
         if (receipts.isDue() && resendThrough == 0) {
             enqueue(SessionMessage.testRequest(receipts.ask(rejections.owesNothing())));

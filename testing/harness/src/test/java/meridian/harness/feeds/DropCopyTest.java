@@ -531,6 +531,23 @@ class DropCopyTest {
                 "every repeat", () -> venue.stream(Channel.CLEARING, FIRM).size() == 2 * rejects + 3);
     }
 
+    /** The archive would drop what follows the lost one's report, and the search could then not tell whether it was repeated. */
+    @Test
+    void noReceiptIsPassedOnWhileAResentRejectIsLookedInto() {
+        venue.replicas.forEach(replica -> replica.isAtHand = key -> false);
+        firmsLastNumber = 3;
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A", "4 2 1 3");
+        firm.rejectAgain(3, 2);
+        venue.trade(10, 11, 1, MID, 1);
+        firm.stay(41, true);
+        assertThat(venue.delivered).isEmpty();
+
+        firm.heard.clear();
+        venue.replicas.forEach(replica -> replica.isAtHand = key -> true);
+        venue.runUntil("the repeat", () -> firm.heard.stream().anyMatch(line -> line.endsWith("repeat 2-2")));
+    }
+
     @Test
     void aFirmsNumbersMayStartAnywhereAndItNeedNotResend() {
         firmsLastNumber = 100_000;
