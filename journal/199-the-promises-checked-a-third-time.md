@@ -68,6 +68,7 @@ The commit is the venue's. Runs 95, 98 and 104 used that commit's outsider, and 
 | 117 | 06:08 | 9134b77 | `tools` | 52 to 70 | 137 | Held |
 | 118 | 06:11 | 9134b77 | `wild seed=305 disks=ext4 tls=1 acts=3 rate=3000 passwords=1 library=1` | 88 to 98 | 159 | Held |
 | 119 | 06:13 | 9134b77 | `lost-quorum` | 60 to 78 | 149 | Held. After the fix of D26 |
+| 120 | 06:15 | e3cc59d | `fall` | 70 to 81 | 85 | Held |
 
 ## Not run
 
