@@ -14,14 +14,18 @@ A front end has links to two replicas, and took a refusal as final after the sec
 
 ## Fix
 
-A refusal is final only when every replica of the role has refused, or declines connections and so has no memory. A third link is opened to ask those outside the pair, and closed a second after its last use (`OpenQuestions`, `ThirdLink`).
-If one stays silent for half a second, the answer is that the messages cannot be had just now. This holds for responses, feeds and drop copy alike.
+A refusal is final only when every replica of the role has refused. A third link is opened to ask those outside the pair, and closed a second after its last use (`OpenQuestions`, `ThirdLink`).
+If one stays silent for half a second, the answer is that the messages cannot be had just now. For market data alone, a replica that declines connections counts as having refused, since a subscriber needs only a new snapshot, and would otherwise have no feed while a replica is dead.
 
 ## Test
 
-Three cases of `ReplicaPairTest`, beginning with `nothingIsGoneThatTheThirdReplicaStillHas`, which were seen to fail first.
+Four cases of `ReplicaPairTest`, beginning with `nothingIsGoneThatTheThirdReplicaStillHas`, which were seen to fail first.
 
 ## Cost
 
-`gone` takes one more connection, and is not said while a replica is paused or its machine is silent. A replica sends a front end's thread one more copy of the output while that link lasts.
-A firewall that rejects connections, rather than dropping them, makes a running replica look like one that is not.
+`gone` takes one more connection, and is not said of responses or reports while any replica of the role is out of reach. A replica sends a front end's thread one more copy of the output while that link lasts.
+A firewall that resets connections can still make a subscriber take a new snapshot where one replica could have replayed its feed.
+
+## Review
+
+The first fix took every replica that declined connections for dead. The same tester then got a false `gone` with a firewall that resets them (`last-memory-resets-a-front-end`).

@@ -11,7 +11,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * A front end's unanswered questions. Each goes to one replica, and soon to the other too, so a stall costs little. A refusal
- * is final only when every replica of the role has refused, or is not running and so remembers nothing.
+ * is final only when every replica of the role has refused.
  */
 final class OpenQuestions {
     private static final long SECOND_OPINION_NANOS = MILLISECONDS.toNanos(20);
@@ -62,10 +62,17 @@ final class OpenQuestions {
     private final Source[] sources;
     private final ThirdLink third;
 
+    /**
+     * A replica that declines connections may be dead or behind a firewall. For responses and reports it is waited for. A
+     * subscriber needs only a new snapshot, and must not be left without a feed for as long as a replica is down.
+     */
+    private final boolean replaceable;
+
     private long lastId;
     private long reviewedNanos;
 
-    OpenQuestions(List<NodeConfig> replicas, Source[] sources, ThirdLink third) {
+    OpenQuestions(List<NodeConfig> replicas, Source[] sources, ThirdLink third, boolean replaceable) {
+        this.replaceable = replaceable;
         this.replicas = replicas;
         this.sources = sources;
         this.third = third;
@@ -122,7 +129,7 @@ final class OpenQuestions {
             return;
         }
         reviewedNanos = nowNanos;
-        NodeConfig notRunning = third.takeOneThatHungUp(nowNanos);
+        NodeConfig notRunning = replaceable ? third.takeOneThatHungUp(nowNanos) : null;
         List<Open> refused = null;
         for (var questions = open.values().iterator(); questions.hasNext(); ) {
             Open question = questions.next();

@@ -13,6 +13,7 @@ final class ThirdLink {
     /** Each review asks for it anew, so it is free for another replica after this long. */
     private static final long FREE_NANOS = MILLISECONDS.toNanos(15);
 
+    private static final long REDIAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long SILENT_NANOS = MILLISECONDS.toNanos(1_000);
 
     private final Function<NodeConfig, Source> dial;
@@ -31,16 +32,18 @@ final class ThirdLink {
     }
 
     void want(NodeConfig replica, long nowNanos) {
-        if (source == null || (source.replica != replica && nowNanos - wantedNanos >= FREE_NANOS)) {
+        if (source == null
+                || (source.isClosed() && source.silentNanos(nowNanos) >= REDIAL_NANOS)
+                || (source.replica != replica && nowNanos - wantedNanos >= FREE_NANOS)) {
             close();
             source = dial.apply(replica);
         }
         wantedNanos = source.replica == replica ? nowNanos : wantedNanos;
     }
 
-    /** Whether the link has come up or ended since the last {@link #poll}. A login may be waiting for that. */
+    /** Whether the link has come up since the last {@link #poll}. A login may be waiting for that. */
     boolean hasNews() {
-        return source != null && (source.isClosed() || (source.isServing() && !hasServed));
+        return source != null && source.isServing() && !hasServed;
     }
 
     /** The replica that has just declined the connection, or null. One that is paused or cut off stays silent until the attempt times out. */

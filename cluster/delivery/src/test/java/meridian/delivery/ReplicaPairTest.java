@@ -301,12 +301,19 @@ class ReplicaPairTest {
     }
 
     @Test
-    void itIsGoneOnceEachReplicaHasRefusedOrIsDead() {
+    void itIsGoneOnceEachReplicaHasRefused() {
         third().oldestKept = 50;
-        assertThat(replayFrom(5)).containsExactly("gone before 50");
 
+        assertThat(replayFrom(5)).containsExactly("gone before 50");
+        assertNothingWasNoticed();
+    }
+
+    /** A firewall that resets connections looks just the same. */
+    @Test
+    void aReplicaThatDeclinesConnectionsMayStillHaveResponses() {
         third().node.process().kill();
-        assertThat(replayFrom(5)).containsExactly("gone before 100");
+
+        assertThat(replayFrom(5)).containsExactly("end");
         assertNothingWasNoticed();
     }
 
