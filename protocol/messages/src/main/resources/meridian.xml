@@ -272,6 +272,7 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="nodeId" id="2" type="int16"/>
     <field name="witness" id="3" type="Flag"/>
+    <field name="expectedCount" id="4" type="uint8" sinceVersion="2"/>
   </sbe:message>
   <sbe:message name="DisableSession" id="32">
     <field name="clientOrderId" id="1" type="int64"/>

@@ -168,10 +168,16 @@ public abstract class OperatorRequests {
     }
 
     public CompletableFuture<Response.Done> setWitness(int nodeId, boolean witness) {
+        return setWitness(nodeId, witness, 0);
+    }
+
+    /** @param expectedCount it is refused unless there are this many witnesses before it; 0 is any number */
+    public CompletableFuture<Response.Done> setWitness(int nodeId, boolean witness, int expectedCount) {
         return call(buffer -> new SetWitnessEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .nodeId(int16(nodeId))
-                .witness(flag(witness)));
+                .witness(flag(witness))
+                .expectedCount(uint8(expectedCount)));
     }
 
     /**

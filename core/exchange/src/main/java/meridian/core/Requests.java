@@ -283,11 +283,12 @@ final class Requests {
                 ActivateDecoder.BLOCK_LENGTH,
                 new ActivateDecoder()::wrap,
                 ruleSwitch::onActivate);
-        operator(
+        routeExtended(
                 SetWitnessDecoder.TEMPLATE_ID,
+                SetWitnessDecoder.expectedCountEncodingOffset(),
                 SetWitnessDecoder.BLOCK_LENGTH,
-                new SetWitnessDecoder()::wrap,
-                control::onSetWitness);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new SetWitnessDecoder()::wrap), control::onSetWitness));
         operator(
                 SetCapacityDecoder.TEMPLATE_ID,
                 SetCapacityDecoder.BLOCK_LENGTH,

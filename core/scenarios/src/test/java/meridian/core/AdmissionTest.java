@@ -14,6 +14,7 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +146,23 @@ class AdmissionTest {
 
         send.send(RecordKind.REQUEST, alice.session(), 3);
         alice.isRefused(RejectReason.Malformed);
+    }
+
+    @Test
+    void ofTwoOperatorsWhoEachSawFourWitnessesOnlyOneRemovesOne() {
+        for (int node = 7; node <= 9; node++) {
+            send.setWitness(node, Flag.Yes);
+        }
+
+        for (int node = 7; node <= 8; node++) {
+            send.write(new SetWitnessEncoder()::wrapAndApplyHeader)
+                    .nodeId((short) node)
+                    .witness(Flag.No)
+                    .expectedCount((short) 4);
+            send.request(Sender.OPERATOR);
+        }
+
+        assertThat(exchange.core.control().witnesses()).containsExactly(8, 9, Sender.NODE);
     }
 
     @Test

@@ -283,7 +283,9 @@ final class Faults {
                 .orElseThrow();
         venue.clients.operate(Messages.of(
                 new SetWitnessEncoder(),
-                change -> change.nodeId((short) (leaves ? nodeId : lastId)).witness(leaves ? Flag.No : Flag.Yes)));
+                change -> change.nodeId((short) (leaves ? nodeId : lastId))
+                        .witness(leaves ? Flag.No : Flag.Yes)
+                        .expectedCount((short) 0)));
     }
 
     private boolean isFirst(String fault) {

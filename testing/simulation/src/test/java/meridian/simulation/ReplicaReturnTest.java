@@ -206,7 +206,9 @@ class ReplicaReturnTest {
             await("a further witness", () -> {
                 venue.clients.operate(Messages.of(
                         new SetWitnessEncoder(),
-                        change -> change.nodeId((short) risk.config().id()).witness(Flag.Yes)));
+                        change -> change.nodeId((short) risk.config().id())
+                                .witness(Flag.Yes)
+                                .expectedCount((short) 0)));
                 return venue.oracle.control().witnesses().length > before;
             });
             simulation.awaitEveryNode();

@@ -53,6 +53,9 @@ public final class Control {
         if (!Nodes.inRange(node) || !Input.isValid(request.witness(), Flag.SBE_UNKNOWN)) {
             return RejectReason.InvalidField;
         }
+        if (request.expectedCount() != 0 && request.expectedCount() != nodes.witnesses().length) {
+            return RejectReason.InvalidField;
+        }
         boolean witness = request.witness() == Flag.Yes;
         int change = Boolean.compare(witness, nodes.isWitness(node));
         if (!Markets.within(nodes.witnesses().length + change, 1, MAX_WITNESSES)) {

@@ -75,7 +75,8 @@ final class Nodes {
                         World.OPERATOR,
                         tape.start(new SetWitnessEncoder())
                                 .nodeId(dice.spoilShort(dice.between(1, 7)))
-                                .witness(dice.flag(dice.oneIn(2))));
+                                .witness(dice.flag(dice.oneIn(2)))
+                                .expectedCount((short) Math.max(0, tape.sequence % 12 - 6)));
         }
     }
 

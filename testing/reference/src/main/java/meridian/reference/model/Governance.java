@@ -73,6 +73,9 @@ final class Governance {
         require(
                 between(nodeId, 1, Numbers.MAX_SMALL_ID) && Numbers.isKnown(request.witness()),
                 RejectReason.InvalidField);
+        require(
+                request.expectedCount() == 0 || request.expectedCount() == venue.witnesses.size(),
+                RejectReason.InvalidField);
         Set<Integer> after = new HashSet<>(venue.witnesses);
         if (request.witness() == Flag.Yes) {
             after.add(nodeId);

@@ -8,6 +8,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SetWitnessDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -65,6 +66,7 @@ final class Payload {
             case NewOrderDecoder.TEMPLATE_ID -> NewOrderDecoder.displayQuantityEncodingOffset();
             case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.observedAtEncodingOffset();
             case IndexPriceDecoder.TEMPLATE_ID -> IndexPriceDecoder.observedAtEncodingOffset();
+            case SetWitnessDecoder.TEMPLATE_ID -> SetWitnessDecoder.expectedCountEncodingOffset();
             case NodeAliveDecoder.TEMPLATE_ID -> NodeAliveDecoder.heapMegabytesEncodingOffset();
             default -> decoder.sbeBlockLength();
         };

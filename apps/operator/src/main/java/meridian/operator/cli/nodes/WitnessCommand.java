@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
@@ -12,6 +13,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,17 +36,19 @@ public final class WitnessCommand extends OperatorCommand {
     @Override
     public Integer call() {
         Cluster cluster = venue().cluster();
+        List<Integer> witnesses = witnessIds();
         List<Change> changes = new ArrayList<>();
         if (added != null) {
             changes.add(new Change(cluster.node(added), true));
         }
         if (removed != null) {
             changes.add(
-                    witnessIds().size() == MAX_WITNESSES ? 0 : changes.size(),
-                    new Change(cluster.node(removed), false));
+                    witnesses.size() == MAX_WITNESSES ? 0 : changes.size(), new Change(cluster.node(removed), false));
         }
-        requireEnoughLeft(changes);
-        changes.forEach(this::apply);
+        requireEnoughLeft(witnesses, changes);
+        for (Change change : changes) {
+            witnesses = apply(witnesses, change);
+        }
         List<String> names = witnessIds().stream()
                 .map(id -> cluster.config().node(id).map(NodeConfig::name).orElse("node " + id))
                 .toList();
@@ -52,8 +56,8 @@ public final class WitnessCommand extends OperatorCommand {
         return 0;
     }
 
-    private void requireEnoughLeft(List<Change> changes) {
-        Set<Integer> left = new HashSet<>(witnessIds());
+    private void requireEnoughLeft(List<Integer> witnesses, List<Change> changes) {
+        Set<Integer> left = new HashSet<>(witnesses);
         int before = left.size();
         for (Change change : changes) {
             if (change.witness()) {
@@ -68,10 +72,10 @@ public final class WitnessCommand extends OperatorCommand {
         }
     }
 
-    /** The core cannot know who is running, and a set without a working majority would stop all output. */
-    private void apply(Change change) {
+    /** The core cannot know who is running, and a set without a working majority would stop all output. Returns the new set. */
+    private List<Integer> apply(List<Integer> before, Change change) {
         int id = change.node().id();
-        List<Integer> after = new ArrayList<>(witnessIds());
+        List<Integer> after = new ArrayList<>(before);
         after.remove(Integer.valueOf(id));
         if (change.witness()) {
             after.add(id);
@@ -89,11 +93,16 @@ public final class WitnessCommand extends OperatorCommand {
         }
         request(
                 change.node().name() + (change.witness() ? " is a witness" : " is no longer a witness"),
-                operator -> operator.setWitness(id, change.witness()));
+                operator -> operator.setWitness(id, change.witness(), before.size()),
+                Map.of(
+                        RejectReason.InvalidField,
+                        "there can be only 1 to " + MAX_WITNESSES
+                                + " witnesses, or somebody has just changed them; look again"));
         Await.until(
                 "the change to show",
                 PATIENCE,
                 () -> Await.unless(witnessIds().contains(id) == change.witness(), "the witnesses are " + witnessIds()));
+        return after;
     }
 
     private List<Integer> witnessIds() {
