@@ -128,6 +128,7 @@ public final class Applier implements Duty, Standing {
             Block block = numbering.apply(input);
             stampNanos = Math.max(stampNanos, Entry.timeNanos(input));
             if (block != null) {
+                exchange.origin().onBlock(block);
                 log.append(block);
             }
         } else if (entry.membership() != null) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
+import meridian.sequencer.peer.Origin;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
@@ -30,6 +31,10 @@ public final class CheckpointExchange {
         this.file = file;
         peers.handle(PeerFrame.Type.CHECKPOINT, this::onRequest);
         peers.handle(PeerFrame.Type.BEHIND, (link, frame) -> neededIndex = frame.longAt(0));
+    }
+
+    Origin origin() {
+        return peers.roll().origin();
     }
 
     /** A peer is waiting for a checkpoint of ours at or after this index. */
@@ -74,6 +79,7 @@ public final class CheckpointExchange {
         try {
             byte[] bytes = fetchRest(peerId, Position.NONE.index(), new ByteArrayOutputStream())
                     .join();
+            peers.find(peerId).ifPresent(Peer::shareOrigin);
             return bytes.length == 0 ? Optional.empty() : Optional.of(Checkpoint.decode(bytes));
         } catch (CompletionException e) {
             throw new IOException("sequencer " + peerId + " does not send its checkpoint", e);

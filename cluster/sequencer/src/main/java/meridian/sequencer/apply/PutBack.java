@@ -11,6 +11,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
+import meridian.sequencer.peer.Origin;
 import meridian.sequencer.raft.CommittedLog;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
@@ -29,9 +30,11 @@ public final class PutBack {
     private static final long POLL_NANOS = 1_000_000;
 
     private final Numbering numbering;
+    private final Origin origin;
     private boolean broken;
 
-    private PutBack(NumberingState start) {
+    private PutBack(NumberingState start, Origin origin) {
+        this.origin = origin;
         numbering = new Numbering(start);
     }
 
@@ -61,7 +64,8 @@ public final class PutBack {
                     .orElse(members);
         }
         for (NumberingState start : starts) {
-            Optional<NumberingState> state = new PutBack(start).follow(node, relay, finding.relaySequence());
+            Optional<NumberingState> state =
+                    new PutBack(start, applier.exchange().origin()).follow(node, relay, finding.relaySequence());
             if (state.isPresent()) {
                 return new Checkpoint(new Position(Math.max(1, best.term()), best.index() + 2), members, state.get());
             }
@@ -93,6 +97,9 @@ public final class PutBack {
 
     private void onBlock(Block block) {
         broken = broken || !numbering.adopt(block);
+        if (!broken) {
+            origin.onBlock(block);
+        }
     }
 
     public static void awaitInstalled(Node node, CommittedLog raft, Checkpoint rebuilt) throws IOException {

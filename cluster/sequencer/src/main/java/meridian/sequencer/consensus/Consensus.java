@@ -23,6 +23,7 @@ import meridian.sequencer.intake.Intake;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.peer.Lives;
+import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
@@ -226,7 +227,15 @@ public final class Consensus implements Duty {
                 .flatMap(RelayCheck.Finding::shortfall)
                 .map(text -> "; " + text)
                 .orElse("");
-        return whatItWaitsFor().or(this::whatItHasMissed).map(reason -> reason + shortfall);
+        return whatItWaitsFor().or(this::whatItHasMissed).map(reason -> strangers() + reason + shortfall);
+    }
+
+    private String strangers() {
+        List<Integer> ids = peers.all().stream()
+                .filter(Peer::hasAnotherHistory)
+                .map(Peer::id)
+                .toList();
+        return ids.isEmpty() ? "" : "sequencers " + ids + " have another history, so some disk is another cluster's; ";
     }
 
     private Optional<String> whatItHasMissed() {

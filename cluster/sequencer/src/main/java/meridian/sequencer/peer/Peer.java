@@ -34,6 +34,7 @@ public final class Peer implements LinkHandler {
     private long life = Lives.NO_LIFE;
 
     private long ownLife;
+    private volatile long origin = Origin.UNKNOWN;
     private long lastCall;
     private long nowNanos;
     private long heardNanos;
@@ -55,7 +56,17 @@ public final class Peer implements LinkHandler {
 
     /** Null unless it is open, and joins this member's present life to the peer's. */
     public Link link() {
-        return link != null && link.isOpen() && joinsPresentLives() ? link : null;
+        return link != null && link.isOpen() && joinsPresentLives() && !hasAnotherHistory() ? link : null;
+    }
+
+    /** As of its last greeting. For any thread. */
+    public boolean hasAnotherHistory() {
+        return roll.origin().differsFrom(origin);
+    }
+
+    /** This member is about to go on from that peer's checkpoint. For any thread. */
+    public void shareOrigin() {
+        roll.origin().adoptIfUnknown(origin);
     }
 
     private boolean joinsPresentLives() {
@@ -125,7 +136,12 @@ public final class Peer implements LinkHandler {
         }
     }
 
-    private void onGreeted(Lives theirs) {
+    private void onGreeted(ByteBuffer answer) {
+        Lives theirs = Lives.decode(answer);
+        origin = answer.remaining() < Long.BYTES ? Origin.UNKNOWN : answer.getLong();
+        if (hasAnotherHistory()) {
+            return; // Nothing more is said on this link, so it is given up as silent and dialled again.
+        }
         life = theirs.of(id);
         if (life == Lives.NO_LIFE) {
             hangUp("between two lives");
@@ -142,7 +158,7 @@ public final class Peer implements LinkHandler {
             return;
         }
         if (life == Lives.NO_LIFE) {
-            onGreeted(Lives.decode(ByteBuffer.wrap(frame.body())));
+            onGreeted(ByteBuffer.wrap(frame.body()));
         } else if (frame.type() == PeerFrame.Type.APPENDED) {
             onAppended.accept(frame);
         } else if (calls.containsKey(frame.call())) {

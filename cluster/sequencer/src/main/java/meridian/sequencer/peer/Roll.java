@@ -19,12 +19,14 @@ public final class Roll {
     /** Keeps apart two processes that outbid the same life. */
     private final int salt;
 
+    private final Origin origin;
+
     private Lives lives;
     private long rivalLife = NO_LIFE;
     private Runnable onOutbid = this::outbid;
 
     /** Who was at each end of an incoming link when it opened. */
-    private record Greeted(int callerId, long callerLife, long ownLife) {}
+    private record Greeted(int callerId, long callerLife, long callerOrigin, long ownLife) {}
 
     /**
      * The clock only saves a round of outbidding. Nothing depends on its being right.
@@ -33,9 +35,15 @@ public final class Roll {
      */
     Roll(Node node, long lastLife) {
         self = node.config().id();
+        origin = new Origin(node);
         salt = node.incarnation() & SALT_MASK;
         lives = Lives.UNKNOWN.with(
                 self, lastLife != NO_LIFE ? lastLife : Math.max(1, node.clock().epochNanos()) + salt);
+    }
+
+    /** For any thread. */
+    public Origin origin() {
+        return origin;
     }
 
     /** The same object until something changes. */
@@ -77,21 +85,31 @@ public final class Roll {
     }
 
     byte[] greeting() {
-        return PeerFrame.longs(self, ownLife());
+        return PeerFrame.longs(self, ownLife(), origin.digest());
     }
 
     void onGreeting(Link link, PeerFrame greeting) {
         if (!link.maySpeakFor((int) greeting.longAt(0))) {
             throw new IllegalArgumentException("node " + link.peerId() + " greets under another's ID");
         }
-        link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), ownLife()));
-        greeting.answer(lives.encode(ByteBuffer.allocate(lives.encodedBytes())).array())
-                .sendOn(link);
+        long callerOrigin = greeting.bodyBytes() < 3 * Long.BYTES ? Origin.UNKNOWN : greeting.longAt(2);
+        link.attach(new Greeted((int) greeting.longAt(0), greeting.longAt(1), callerOrigin, ownLife()));
+        ByteBuffer answer = lives.encode(ByteBuffer.allocate(lives.encodedBytes() + Long.BYTES));
+        greeting.answer(answer.putLong(origin.digest()).array()).sendOn(link);
     }
 
-    /** Whether either end of an incoming link has been outbid since the greeting, or the caller never counted. */
+    /** This member is about to take entries from the caller on this link. */
+    public void onLedOver(Link link) {
+        if (link.attachment() instanceof Greeted leader) {
+            origin.adoptIfUnknown(leader.callerOrigin());
+        }
+    }
+
+    /** Whether either end of an incoming link has been outbid since the greeting, or the caller never counted, or has another history. */
     public boolean shutsOut(Link link) {
         return link.attachment() instanceof Greeted greeted
-                && !(isCurrent(greeted.callerId(), greeted.callerLife()) && isCurrent(self, greeted.ownLife()));
+                && (origin.differsFrom(greeted.callerOrigin())
+                        || !isCurrent(greeted.callerId(), greeted.callerLife())
+                        || !isCurrent(self, greeted.ownLife()));
     }
 }
