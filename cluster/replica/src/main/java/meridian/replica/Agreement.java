@@ -16,6 +16,9 @@ import org.agrona.collections.IntHashSet;
 final class Agreement {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** After a pause of its own, a replica needs a moment to hear how far the witnesses have got. */
+    private static final long WAKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Node node;
     private final StreamTail relays;
     private final Follower follower;
@@ -29,6 +32,8 @@ final class Agreement {
     private final IntHashSet riskReplicas = new IntHashSet();
     private final RiskLag riskLag = new RiskLag();
     private final StreamTail.AttestationHandler hear = this::onAttestation;
+    private long polledNanos;
+    private long wokeNanos;
 
     Agreement(Node node, StreamTail relays, PeerClient peers, Follower follower, List<RoleLine> lines) {
         this.node = node;
@@ -38,6 +43,8 @@ final class Agreement {
         certifier = follower.certifier();
         standing = follower.standing();
         progress = new Progress(node.clock().nanoTime(), follower);
+        polledNanos = node.clock().nanoTime();
+        wokeNanos = polledNanos;
         inquiry = new ChainInquiry(node, peers, follower);
         matches = node.config().has(NodeRole.MATCHING);
         attester = matches || node.config().has(NodeRole.RISK) ? new Attester(relays, follower.chains()) : null;
@@ -45,6 +52,8 @@ final class Agreement {
     }
 
     void poll(long nowNanos, long head, boolean ringHalfFull) {
+        wokeNanos = nowNanos - polledNanos > STALL_NANOS / 2 ? nowNanos : wokeNanos;
+        polledNanos = nowNanos;
         // A risk replica has no vote. It attests only to say how far it has got, and not while it is replaying.
         if (attester != null && (matches ? progress.reachedHead() : standing.live())) {
             attester.poll(nowNanos, isWitness());
@@ -101,7 +110,7 @@ final class Agreement {
     }
 
     boolean isStalled(long nowNanos) {
-        return progress.stalledNanos(nowNanos) > STALL_NANOS;
+        return progress.stalledNanos(nowNanos) > STALL_NANOS && nowNanos - wokeNanos > WAKING_NANOS;
     }
 
     /** A role that has lost output no longer counts, even if its thread is too stuck to close it. */
