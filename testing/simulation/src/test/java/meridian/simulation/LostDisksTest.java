@@ -252,10 +252,15 @@ class LostDisksTest {
     @MethodSource("seeds")
     void theMemoryOfOneReplicaIsEnoughOnceAnOperatorAcceptsIt(long seed, Layout layout) {
         Machine survivor = loseAllButOneCore(seed, layout);
+        long accepted = uncertifiedStates(survivor).stream()
+                .mapToLong(file -> Long.parseLong(file.getFileName().toString().split("\\.")[0]))
+                .min()
+                .orElseThrow();
 
         survivor.admin().begin("accept-state", REASON);
 
         // What was put out before the survivor's state cannot be made again. A firm's logon is enough to leave a gap.
+        venue.oracle.onOutputLostThrough(() -> accepted);
         venue.clients.acceptThatReportsAreGone();
         expectRecovery();
     }
