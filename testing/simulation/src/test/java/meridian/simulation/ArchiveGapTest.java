@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,6 +28,7 @@ class ArchiveGapTest {
     private Venue venue;
     private Simulation simulation;
     private List<Machine> pair;
+    private boolean oneSnapshotter;
 
     static Stream<Arguments> seeds() {
         return Stream.of(Layout.values())
@@ -68,6 +72,18 @@ class ArchiveGapTest {
         venue.delay(pair.get(1).host(), 0);
         await("an archive with a gap", () -> first.admin().number("archived_after") > 0);
         replaceDisk(pair.get(1));
+
+        awaitArchivesWholeAfter(0);
+    }
+
+    @Test
+    void soIsWhatAClustersOnlySnapshotterLacks() {
+        oneSnapshotter = true;
+        open(1, Layout.SPREAD, Long.MAX_VALUE);
+        pair.get(0).process().kill();
+        loseOutputOf(1);
+        loseOutputOf(bound(chunks(pair.get(0)).get(1), 1));
+        pair.get(0).start();
 
         awaitArchivesWholeAfter(0);
     }
@@ -127,7 +143,11 @@ class ArchiveGapTest {
             Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
             settings.put(Setting.RETAIN_MESSAGES, retainedMessages);
             settings.put(Setting.OUTPUT_ARCHIVE_MB, 4_096L); // So that no market data is given up either.
-            return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
+            List<NodeConfig> nodes = new ArrayList<>(drawn.nodes());
+            if (oneSnapshotter) {
+                nodes.remove(drawn.nodes(NodeRole.SNAPSHOTTER).get(1));
+            }
+            return new ClusterConfig(drawn.name(), drawn.operatorCredential(), nodes, settings);
         });
         simulation = new Simulation(venue);
         venue.machines.forEach(Machine::start);

@@ -25,6 +25,7 @@ final class ArchiveSearch {
     private long nextHeld = NONE;
     private boolean stopped;
     private boolean inDoubt;
+    private boolean settled = true;
 
     /** @param goOn asked before each chunk is opened */
     ArchiveSearch(
@@ -50,11 +51,15 @@ final class ArchiveSearch {
         if (found > 0) {
             return messages;
         }
-        boolean settled =
-                nextHeld != NONE || holdings.throughSequence > 0 && holdings.throughSequence >= question.producedBy();
+        settled = nextHeld != NONE || holdings.throughSequence > 0 && holdings.throughSequence >= question.producedBy();
         // Nothing says which messages a gap had.
         inDoubt |= !store.replayableGaps(holdings, holdings.throughSequence).isEmpty();
         return new ArchiveAnswer(settled && !inDoubt ? ArchiveAnswer.GONE : ArchiveAnswer.LATER, nextHeld, question);
+    }
+
+    /** After the answer: whether what was asked for may be newer than every chunk. */
+    boolean mayBeUnwritten() {
+        return !settled;
     }
 
     private void search(List<Chunk> chunks) throws IOException {

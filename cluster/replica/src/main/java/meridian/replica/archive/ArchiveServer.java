@@ -70,9 +70,9 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     private ArchiveAnswer search(Client client, ArchiveQuestion question) {
         try {
-            ArchiveAnswer answer =
-                    new ArchiveSearch(store, client.reader, question, client.messages, client::opensAChunk).answer();
-            if (answer.kind() == ArchiveAnswer.LATER) {
+            var search = new ArchiveSearch(store, client.reader, question, client.messages, client::opensAChunk);
+            ArchiveAnswer answer = search.answer();
+            if (search.mayBeUnwritten()) {
                 askForCut.run();
             }
             return answer;

@@ -103,12 +103,31 @@ class ArchiveFaultTest {
             Files.delete(snapshotter.files().get(1));
         }
 
+        venue.read(RESPONSE, TRADER, 150, 1); // This one finds that the files are missing.
         assertThat(venue.read(RESPONSE, TRADER, 150, 1).oldestRetained).isZero();
         for (var snapshotter : venue.snapshotters) {
             assertThat(snapshotter.archive.files().needsHistoryAfter()).isEqualTo(100);
             ((ChunkStore) snapshotter.archive.files()).replayableAfter(200);
         }
         assertThat(venue.read(RESPONSE, TRADER, 150, 1).oldestRetained).isEqualTo(201);
+    }
+
+    @Test
+    void aClientThatWaitsForAGapDoesNotCutTheArchiveIntoShreds() throws IOException {
+        for (int chunk = 0; chunk < 3; chunk++) {
+            venue.produce(RESPONSE, TRADER, 100);
+            venue.cut();
+        }
+        venue.kill(1);
+        Files.delete(venue.snapshotters[0].files().get(1));
+
+        for (int attempt = 0; attempt < 10; attempt++) {
+            venue.produce(RESPONSE, OTHER, 1);
+            venue.read(RESPONSE, TRADER, 150, 1);
+            venue.runMillis(500);
+        }
+
+        assertThat(venue.snapshotters[0].files()).hasSize(2);
     }
 
     @Test
