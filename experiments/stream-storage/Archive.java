@@ -1,3 +1,4 @@
+import meridian.replica.lineage.Stamp;
 import java.nio.file.Path;
 import java.util.*;
 import meridian.platform.*;
@@ -15,8 +16,8 @@ public class Archive {
     public static void main(String[] arguments) {
         ClusterConfig cluster = new ClusterLayout(Path.of(arguments[0])).basePort(12500).nodes(NodeRole.SNAPSHOTTER, 1).build();
         LiveNode node = LiveNode.embedded(cluster, "snapshotter-1");
-        OutputArchive archive = OutputArchive.start(node);
-        ArchiveWriter writer = archive.writerAfter(0);
+        OutputArchive archive = OutputArchive.start(node, () -> true);
+        ArchiveWriter writer = archive.writerAfter(0, sequence -> Stamp.EMPTY);
         long messages = 100_000_000, start = System.nanoTime();
         long[] numbers = new long[120_000];
         SplittableRandom random = new SplittableRandom(1);

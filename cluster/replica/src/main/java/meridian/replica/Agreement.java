@@ -55,7 +55,7 @@ final class Agreement {
         wokeNanos = nowNanos - polledNanos > STALL_NANOS / 2 ? nowNanos : wokeNanos;
         polledNanos = nowNanos;
         // A risk replica has no vote. It attests only to say how far it has got, and not while it is replaying.
-        if (attester != null && (matches ? progress.reachedHead() : standing.live())) {
+        if (attester != null && follower.hasJoinedTheStream() && (matches ? progress.reachedHead() : standing.live())) {
             attester.poll(nowNanos, isWitness());
         }
         if (!standing.live()) {

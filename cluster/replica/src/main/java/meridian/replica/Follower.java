@@ -13,7 +13,10 @@ import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.replica.certify.Certifier;
 import meridian.replica.certify.ChainHistory;
 import meridian.replica.host.Standing;
+import meridian.replica.lineage.Lineage;
+import meridian.replica.lineage.Stamp;
 import meridian.replica.output.AccessWarnings;
+import meridian.replica.snapshot.SavedState;
 import meridian.stream.StreamTail;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -29,6 +32,7 @@ final class Follower implements RecordHandler {
     private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
 
     private final Core core;
+    private final Stamp start;
     private final int nodeId;
     private final StreamTail tail;
     private final ChainHistory chains;
@@ -40,6 +44,8 @@ final class Follower implements RecordHandler {
     private final Foresight foresight;
     private final ScrubPace scrubPace = new ScrubPace();
     private final IntPredicate savesMarkerOf;
+    private Lineage lineage;
+    private long lastTimeNanos;
     private boolean atMarker;
     private boolean mayCutShort;
     private boolean cutShort;
@@ -53,8 +59,17 @@ final class Follower implements RecordHandler {
     private volatile boolean loanAsked;
 
     /** @param savesMarkerOf whether to stop at a snapshot marker that a given node put into the sequence */
-    Follower(Core core, int nodeId, StreamTail tail, CoreOutput output, IntPredicate savesMarkerOf, long nowNanos) {
-        this.core = core;
+    Follower(
+            SavedState saved,
+            int nodeId,
+            StreamTail tail,
+            CoreOutput output,
+            IntPredicate savesMarkerOf,
+            long nowNanos) {
+        core = saved.core();
+        start = saved.stamp();
+        lineage = saved.lineage();
+        lastTimeNanos = core.timeNanos();
         this.nodeId = nodeId;
         this.readAhead = core.readingAhead(this);
         this.tail = tail;
@@ -71,6 +86,19 @@ final class Follower implements RecordHandler {
 
     void begin() {
         tail.seek(core.sequence() + 1);
+        tail.insistOn(start.digest());
+    }
+
+    /** For the record that was applied last, even while the next is being applied. Another thread may ask while it {@link #isLentOut}. */
+    Stamp stampAt(long sequence) {
+        return sequence == start.sequence()
+                ? start
+                : new Stamp(sequence, tail.digestAt(sequence), lastTimeNanos, lineage.originNanos());
+    }
+
+    /** Another thread may ask while it {@link #isLentOut}. */
+    Lineage lineage() {
+        return lineage;
     }
 
     int apply(long nowNanos) {
@@ -132,6 +160,10 @@ final class Follower implements RecordHandler {
             throw new DamagedStateException("the core failed at " + sequence + ": " + e);
         }
         chains.add(sequence, core.chain());
+        if (sequence == 1 || timeNanos - lastTimeNanos >= Lineage.SHORTEST_OUTAGE_NANOS) {
+            lineage = lineage.with(sequence, timeNanos, timeNanos - lastTimeNanos);
+        }
+        lastTimeNanos = timeNanos;
         if (kind == RecordKind.REQUEST) {
             requests++;
             // Prices tick whether or not anybody is trading, and no trader waits for their outcomes.
@@ -197,6 +229,15 @@ final class Follower implements RecordHandler {
 
     void giveBack() {
         lentOut = false;
+    }
+
+    /** Until a record has followed on, the snapshot may be of another history, and its chain value is not to be told. */
+    boolean hasJoinedTheStream() {
+        return start.sequence() == 0 || applied() > start.sequence();
+    }
+
+    Stamp start() {
+        return start;
     }
 
     long applied() {

@@ -10,7 +10,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.core.UnknownRulesException;
 import meridian.platform.Duty;
@@ -27,6 +26,7 @@ import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
 import meridian.replica.snapshot.LaterSnapshot;
+import meridian.replica.snapshot.SavedState;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotLoader;
 import meridian.replica.snapshot.SnapshotOnDemand;
@@ -57,7 +57,7 @@ public final class Replica implements Duty {
     private final Future<?> warmUp;
     private final long startNanos;
     private final StreamTail records; // For the core's thread.
-    private final StreamTail relays; // For attestations.
+    private final RelayTail relays; // For attestations, and for judging files.
     private final Ingress ingress;
     private final Mailbox mailbox;
     private final CoreOutput output;
@@ -68,16 +68,20 @@ public final class Replica implements Duty {
     private final PeerClient peers;
     private final Announcer announcer;
     private final ReplicaStatus status;
+    private final SnapshotStore store;
     private final SnapshotLoader loader;
     private final Fencing fencing;
     private final Snapshotting snapshotting; // Snapshotters only.
     private final SnapshotKeeper keeper;
     private final Saving saving;
+    private final DiskCheck diskCheck;
+    private final Runnable openPeerPort;
 
     private Follower follower; // None while loading or fenced, like the next three.
     private Agreement agreement;
     private LaterSnapshot laterSnapshot;
     private TwinWatch twinWatch; // One for each core, since a replay meets this node's earlier lives again.
+    private boolean answersPeers;
     private boolean wantsCore = true;
     private boolean startedWithoutSnapshot;
     private long nextLoadNanos;
@@ -139,28 +143,42 @@ public final class Replica implements Duty {
         announcer = new Announcer(node, ingress);
         status = new ReplicaStatus(node);
         fencing = new Fencing(node, peers, announcer, status, mailbox);
-        SnapshotStore store = new SnapshotStore(node.config().directory().resolve("snapshots"));
+        store = new SnapshotStore(node.config().directory().resolve("snapshots"));
         store.deleteDrafts();
-        SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox);
+        diskCheck = new DiskCheck(node, relays, mailbox);
+        SnapshotSources sources = new SnapshotSources(node, store, peers, mailbox, diskCheck::isForeign);
         loader = new SnapshotLoader(node, store, sources);
         keeper = new SnapshotKeeper(node, store, sources, ingress, memory::stateBytes);
         SnapshotWriter writer = new SnapshotWriter(node, store, sources);
         saving = new Saving(writer, keeper.rescue());
         snapshotting = has(NodeRole.SNAPSHOTTER)
-                ? new Snapshotting(node, writer, keeper, sources, announcer, peers, mailbox)
+                ? new Snapshotting(
+                        node,
+                        writer,
+                        keeper,
+                        sources,
+                        announcer,
+                        peers,
+                        mailbox,
+                        diskCheck::hasOutputPassed,
+                        diskCheck::isForeign)
                 : null;
+        checkDisk();
         startNanos = node.clock().nanoTime();
         nextLoadNanos = startNanos;
         nextUpkeepNanos = startNanos;
-        network.listen(
+        openPeerPort = () -> network.listen(
                 node.config().peerAddress(),
                 Wire.PEER,
                 new PeerServer(
                         store,
                         new PeersAnswers(),
-                        Optional.ofNullable(snapshotting).map(Snapshotting::archivedFiles),
+                        () -> Optional.ofNullable(snapshotting)
+                                .filter(any -> diskCheck.hasOutputPassed())
+                                .map(Snapshotting::archivedFiles),
                         node.background(),
                         mailbox));
+        answerPeersOnceChecked();
         ReplicaActions.register(
                 node.admin(),
                 mailbox,
@@ -172,8 +190,16 @@ public final class Replica implements Duty {
     public int doWork(long nowNanos) {
         int work = mailbox.poll();
         idleNanos = SETTLED_NAP_NANOS;
+        answerPeersOnceChecked();
+        boolean coreWaits =
+                follower == null || follower.isLentOut() || (snapshotting != null && snapshotting.holdsCoreBack());
+        diskCheck.watch(nowNanos, coreWaits ? null : follower);
         if (follower != null) {
             superviseOrFence(nowNanos);
+        } else if (!diskCheck.hasPassed()) {
+            work += diskCheck.poll(nowNanos);
+        } else if (wantsCore && diskCheck.isOutOfDate()) {
+            checkDisk();
         } else if (wantsCore && nowNanos - nextLoadNanos >= 0) {
             load(nowNanos);
         }
@@ -191,6 +217,17 @@ public final class Replica implements Duty {
     public void close() {
         ingress.close();
         relays.close();
+    }
+
+    private void checkDisk() {
+        diskCheck.begin(store.stampedFiles(), snapshotting == null ? List.of() : snapshotting.stampedFiles());
+    }
+
+    private void answerPeersOnceChecked() {
+        if (!answersPeers && diskCheck.hasPassed()) {
+            answersPeers = true;
+            openPeerPort.run();
+        }
     }
 
     private void superviseOrFence(long nowNanos) {
@@ -307,7 +344,7 @@ public final class Replica implements Duty {
     private boolean skipAhead(long nowNanos, long head) {
         boolean maySkip = !follower.standing().live() && snapshotting == null && !fencing.savingEvidence();
         long applied = follower.applied();
-        Core later = laterSnapshot.poll(nowNanos, applied, maySkip ? Math.max(0, head - applied) : 0);
+        SavedState later = laterSnapshot.poll(nowNanos, applied, maySkip ? Math.max(0, head - applied) : 0);
         if (later != null) {
             node.admin().event("skipped_ahead", applied, "to the snapshot at " + later.sequence());
             giveUpCore(ReplicaState.CATCHING_UP, stopped -> followFrom(later));
@@ -335,6 +372,8 @@ public final class Replica implements Duty {
             rebuild(
                     "the archive has a gap that no other snapshotter can fill; replaying makes it again",
                     stopped -> {});
+        } else if (diskCheck.startedInOtherHistory(nowNanos, follower)) {
+            rebuild("its snapshot is not of this venue's history", stopped -> {});
         } else if (has(NodeRole.MATCHING)
                 && agreement.progress().reachedHead()
                 && !follower.summary().started()) {
@@ -346,25 +385,28 @@ public final class Replica implements Duty {
         wantsCore = false;
         nextLoadNanos = nowNanos + RELOAD_PAUSE_NANOS;
         status.enter(ReplicaState.LOADING);
-        CompletableFuture<Core> loading = snapshotting == null
-                ? loader.load(output, coreThread.oldest(), Long.MAX_VALUE)
-                : snapshotting.load(loader, output, coreThread.oldest());
-        loading.whenComplete((core, failure) -> mailbox.execute(() -> {
-            if (failure == null) {
-                followFrom(core);
-            } else {
-                haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
-            }
-        }));
+        long oldestRecord = coreThread.oldest();
+        CompletableFuture<SavedState> loading = snapshotting == null
+                ? loader.load(output, oldestRecord, Long.MAX_VALUE)
+                : snapshotting.load(loader, output, oldestRecord);
+        loading.thenCompose(state -> diskCheck.judgeOldOutputBy(state, oldestRecord))
+                .whenComplete((state, failure) -> mailbox.execute(() -> {
+                    if (failure == null) {
+                        followFrom(state);
+                    } else {
+                        haltUnlessASnapshotterIsSilent(failure.getCause().getMessage());
+                    }
+                }));
     }
 
-    private void followFrom(Core core) {
-        long sequence = core.sequence();
+    private void followFrom(SavedState state) {
+        long sequence = state.sequence();
         long nowNanos = node.clock().nanoTime();
         LOG.info("following from {}", sequence);
         startedWithoutSnapshot = sequence == 0;
+        diskCheck.onLoaded(sequence);
         follower = new Follower(
-                core,
+                state,
                 node.config().id(),
                 records,
                 output,
@@ -376,7 +418,7 @@ public final class Replica implements Duty {
         laterSnapshot = new LaterSnapshot(loader, output, sequence, nowNanos);
         twinWatch = new TwinWatch(node.incarnation());
         status.enter(ReplicaState.CATCHING_UP);
-        coreThread.follow(follower, lines, snapshotting == null ? null : snapshotting.begin(sequence));
+        coreThread.follow(follower, lines, snapshotting == null ? null : snapshotting.begin(follower));
     }
 
     private void fence(String reason, List<Integer> accusers) {
@@ -424,7 +466,10 @@ public final class Replica implements Duty {
     private final class PeersAnswers implements PeerServer.Answers {
         @Override
         public ChainHistory chains() {
-            return running(follower).chains();
+            if (!running(follower).hasJoinedTheStream()) {
+                throw new IllegalStateException("no record has followed its snapshot yet");
+            }
+            return follower.chains();
         }
 
         @Override

@@ -101,7 +101,9 @@ final class ReplicaStatus {
         head = newHead;
         stoppedToSave = follower.isLentOut();
         starved = applied > 0 && !follower.isLentOut() && nowNanos - appliedMovedNanos > STILL_NANOS;
-        showCertified(Math.min(applied, follower.certifier().certified()), follower.chains());
+        if (follower.hasJoinedTheStream()) {
+            showCertified(Math.min(applied, follower.certifier().certified()), follower.chains());
+        }
         requests = core.requests();
         witnesses = follower.certifier().witnesses();
         secondsToCatchUp = progress.secondsToCatchUp();

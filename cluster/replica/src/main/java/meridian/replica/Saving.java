@@ -1,6 +1,7 @@
 package meridian.replica;
 
 import java.util.concurrent.CompletableFuture;
+import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.replica.snapshot.Rescue;
 import meridian.replica.snapshot.SnapshotWriter;
@@ -49,7 +50,10 @@ final class Saving {
 
     private boolean saveAndGiveBack(Follower follower) {
         if (copying == null) {
-            copying = writer.isWriting() ? null : writer.save(follower.core().sequence(), follower.core()::freeze);
+            Core core = follower.core();
+            copying = writer.isWriting()
+                    ? null
+                    : writer.save(follower.stampAt(core.sequence()), follower.lineage(), core::freeze);
         } else if (copying.isDone()) {
             Throwable damage = copying.handle((done, failure) -> failure).join();
             copying = null;

@@ -1,19 +1,24 @@
 package meridian.replica;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import meridian.core.Core;
+import java.util.function.Predicate;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.replica.archive.ArchiveRefill;
 import meridian.replica.archive.ArchiveReplay;
 import meridian.replica.archive.ArchiveWriter;
 import meridian.replica.archive.OutputArchive;
+import meridian.replica.lineage.Stamp;
+import meridian.replica.lineage.StampedFile;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.Availability;
 import meridian.replica.peer.PeerClient;
+import meridian.replica.snapshot.SavedState;
 import meridian.replica.snapshot.SnapshotKeeper;
 import meridian.replica.snapshot.SnapshotLoader;
 import meridian.replica.snapshot.SnapshotOnDemand;
@@ -52,13 +57,15 @@ final class Snapshotting {
             SnapshotSources sources,
             Announcer announcer,
             PeerClient peers,
-            Executor replicaThread) {
+            Executor replicaThread,
+            BooleanSupplier mayServe,
+            Predicate<Stamp> isForeign) {
         this.announcer = announcer;
         this.writer = writer;
         this.keeper = keeper;
-        archive = OutputArchive.start(node);
+        archive = OutputArchive.start(node, mayServe);
         needsHistoryAfter = archive.files()::needsHistoryAfter;
-        refill = archive.newRefill(peers, replicaThread);
+        refill = archive.newRefill(peers, replicaThread, isForeign);
         replay = archive.newReplay(refill, peers, sources::earliestStart);
         schedule = new SnapshotSchedule(
                 node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES),
@@ -74,7 +81,7 @@ final class Snapshotting {
     }
 
     /** Loads a core that leaves no gap in the archive, if there is one. */
-    CompletableFuture<Core> load(SnapshotLoader loader, CoreOutput output, long oldestRecord) {
+    CompletableFuture<SavedState> load(SnapshotLoader loader, CoreOutput output, long oldestRecord) {
         long gapStart = replay.begin();
         return gapStart == ArchiveReplay.NOT_DUE
                 ? loader.load(output, oldestRecord, archive.resumeAfter())
@@ -83,6 +90,14 @@ final class Snapshotting {
 
     ArchivedFiles archivedFiles() {
         return archive.files();
+    }
+
+    boolean holdsCoreBack() {
+        return !outputs.hasRoom();
+    }
+
+    List<StampedFile> stampedFiles() {
+        return archive.stampedFiles();
     }
 
     CompletableFuture<Long> freshSnapshot(long nowNanos) {
@@ -109,10 +124,10 @@ final class Snapshotting {
         return current ? Availability.SERVING : Availability.ABSENT;
     }
 
-    /** Returns where the core's thread is to put all output after this number. */
-    ArchiveWriter begin(long sequence) {
-        coreStart = sequence;
-        outputs = archive.writerAfter(sequence);
+    /** Returns where the core's thread is to put all its output. */
+    ArchiveWriter begin(Follower follower) {
+        coreStart = follower.start().sequence();
+        outputs = archive.writerAfter(coreStart, follower::stampAt);
         return outputs;
     }
 

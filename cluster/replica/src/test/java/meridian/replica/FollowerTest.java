@@ -15,6 +15,7 @@ import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.replica.output.OutputRing;
 import meridian.replica.output.RecentOutput;
+import meridian.replica.snapshot.SavedState;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +51,7 @@ class FollowerTest {
     private static Follower follower(List<OutputRing> rings) {
         CoreOutput output = new CoreOutput(RING_BYTES);
         output.connect(rings, null);
-        return new Follower(new Core(output), 1, new Orders(), output, proposer -> false, 0);
+        return new Follower(SavedState.empty(output), 1, new Orders(), output, proposer -> false, 0);
     }
 
     /** The genesis, and then orders that are each rejected. */

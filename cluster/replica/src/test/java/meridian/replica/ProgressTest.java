@@ -11,6 +11,9 @@ import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.replica.lineage.Lineage;
+import meridian.replica.lineage.Stamp;
+import meridian.replica.snapshot.SavedState;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,7 +36,13 @@ class ProgressTest {
                 .rules((short) 1)
                 .witnesses(0, WITNESS);
         core.onRecord(1, 0, RecordKind.SERVICE, 1, payload, 0, Envelope.HEADER_BYTES + GenesisEncoder.BLOCK_LENGTH);
-        follower = new Follower(core, 1, new SilentTail(), CoreOutput.toNobody(), proposer -> false, nowNanos);
+        follower = new Follower(
+                new SavedState(core, Stamp.EMPTY, Lineage.EMPTY),
+                1,
+                new SilentTail(),
+                CoreOutput.toNobody(),
+                proposer -> false,
+                nowNanos);
         progress = new Progress(nowNanos, follower);
     }
 

@@ -14,6 +14,14 @@ class SilentTail implements StreamTail {
     public void seek(long sequence) {}
 
     @Override
+    public void insistOn(long digest) {}
+
+    @Override
+    public long digestAt(long sequence) {
+        return 0;
+    }
+
+    @Override
     public int poll(RecordHandler handler, int limit) {
         return 0;
     }

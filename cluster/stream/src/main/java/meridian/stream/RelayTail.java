@@ -25,6 +25,9 @@ public final class RelayTail implements StreamTail {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int DETOUR_BEYOND = Miniature.size((int) Source.FAR_BEHIND, 100);
 
+    /** More blocks than any poll opens. */
+    private static final int RECENT_BLOCKS = 1 << 10;
+
     private final Node node;
     private final LocalRelay[] relays;
     private final RelayConnection[] connections;
@@ -33,6 +36,11 @@ public final class RelayTail implements StreamTail {
     private final RecordCursor records = new RecordCursor();
     /** The first number and the digest of each block that the last poll read from. */
     private final LongArrayList opened = new LongArrayList();
+
+    private final RecentDigests recent = new RecentDigests(RECENT_BLOCKS);
+
+    /** Whether {@code lastDigest} is that of the record before the next, which may or may not begin a block. */
+    private boolean resumed;
 
     /** Whether the next block must be the one with {@code lastDigest}, rather than follow it. */
     private boolean rewound;
@@ -74,8 +82,40 @@ public final class RelayTail implements StreamTail {
         records.moveTo(sequence);
         chained = false;
         rewound = false;
+        resumed = false;
         opened.clear();
+        recent.clear();
         detour.close();
+    }
+
+    @Override
+    public void insistOn(long digest) {
+        lastDigest = digest;
+        chained = true;
+        resumed = true;
+    }
+
+    @Override
+    public long digestAt(long sequence) {
+        return recent.at(sequence);
+    }
+
+    /**
+     * Whether a record with this number and time lies in a block with this digest. It may read a relay's files, and is not for
+     * a tail that is also polled.
+     */
+    public Verdict judge(long sequence, long digest, long timeNanos) {
+        Verdict verdict = Verdict.NOT_YET;
+        if (isInTouch()) {
+            for (LocalRelay relay : relays) {
+                Verdict said = relay.judge(sequence, digest, timeNanos, block, upkeepNanos);
+                if (said == Verdict.SAME_HISTORY || said == Verdict.OTHER_HISTORY) {
+                    return said;
+                }
+                verdict = said == Verdict.NOT_YET || verdict == Verdict.TOO_OLD ? verdict : said;
+            }
+        }
+        return verdict;
     }
 
     @Override
@@ -149,7 +189,7 @@ public final class RelayTail implements StreamTail {
     }
 
     private boolean openIfChained(long sequence) {
-        boolean fits = rewound
+        boolean fits = rewound || (resumed && block.firstSequence() < sequence)
                 ? block.digest() == lastDigest
                 : block.firstSequence() == sequence && block.previousDigest() == lastDigest;
         if (chained && !fits) {
@@ -161,6 +201,8 @@ public final class RelayTail implements StreamTail {
         }
         chained = true;
         rewound = false;
+        resumed = false;
+        recent.add(block);
         openFirstSequence = block.firstSequence();
         lastDigest = block.digest();
         opened.addLong(openFirstSequence);

@@ -10,6 +10,12 @@ public interface StreamTail extends AutoCloseable {
     /** Sets the number of the next record to be read. */
     void seek(long sequence);
 
+    /** After a seek: yields nothing unless the record before lies in a block with this digest. */
+    void insistOn(long digest);
+
+    /** Of the block that holds a record. That must be one that was lately handed over, or the one before the first of those. */
+    long digestAt(long sequence);
+
     /** Goes back to a record that the last {@link #poll} handed over. Unlike a seek, it holds on to the history read so far. */
     default void rewind(long sequence) {
         seek(sequence);

@@ -22,6 +22,16 @@ abstract class ForwardingTail implements StreamTail {
     }
 
     @Override
+    public void insistOn(long digest) {
+        tail.insistOn(digest);
+    }
+
+    @Override
+    public long digestAt(long sequence) {
+        return tail.digestAt(sequence);
+    }
+
+    @Override
     public void rewind(long sequence) {
         tail.rewind(sequence);
     }

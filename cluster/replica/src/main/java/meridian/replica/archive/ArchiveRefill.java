@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.disk.SharedDisk;
+import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.PeerClient;
 
 /**
@@ -30,19 +32,22 @@ public final class ArchiveRefill {
     private final ChunkStore store;
     private final PeerClient peers;
     private final Executor replicaThread;
+    private final Predicate<Stamp> isForeign;
     private final List<NodeConfig> others;
     private final Path draft;
     /** The gaps that the last whole sweep of each peer set out to fill. */
     private final Map<NodeConfig, List<Chunk>> sought = new HashMap<>();
 
     private List<Chunk> seeking;
+    private Stamp draftStamp; // Null unless the draft is sound.
     private boolean busy;
     private boolean metDamage;
     private long sweeps;
     private long nextSweepNanos;
     private volatile long copied;
 
-    ArchiveRefill(Node node, ChunkStore store, PeerClient peers, Executor replicaThread) {
+    ArchiveRefill(Node node, ChunkStore store, PeerClient peers, Executor replicaThread, Predicate<Stamp> isForeign) {
+        this.isForeign = isForeign;
         this.node = node;
         this.store = store;
         this.peers = peers;
@@ -106,7 +111,10 @@ public final class ArchiveRefill {
         sought.remove(peer);
         return inBackground(() -> SharedDisk.delete(draft))
                 .thenCompose(cleared -> fetch(peer, chunk, 0))
-                .thenCompose(fetched -> inBackground(() -> adopt(peer, chunk)));
+                .thenCompose(fetched -> inBackground(() -> examine(peer, chunk)))
+                .thenCompose(examined -> draftStamp == null || isForeign.test(draftStamp)
+                        ? CompletableFuture.completedFuture(null)
+                        : inBackground(() -> adopt(chunk)));
     }
 
     private CompletableFuture<Void> fetch(NodeConfig peer, Chunk chunk, long offset) {
@@ -123,12 +131,15 @@ public final class ArchiveRefill {
         }
     }
 
-    private void adopt(NodeConfig peer, Chunk chunk) throws IOException {
+    private void examine(NodeConfig peer, Chunk chunk) throws IOException {
+        draftStamp = null;
         if (Files.size(draft) != chunk.bytes()) {
             return; // It was thinned again meanwhile.
         }
         try {
-            new ChunkReader().verify(draft);
+            ChunkReader reader = new ChunkReader();
+            reader.verify(draft);
+            draftStamp = reader.stampOf(draft);
         } catch (ChunkReader.DamagedException damage) {
             metDamage = true;
             node.admin()
@@ -136,8 +147,10 @@ public final class ArchiveRefill {
                             "archive_damaged",
                             chunk.throughSequence(),
                             "at " + peer.name() + ": " + damage.getMessage());
-            return;
         }
+    }
+
+    private void adopt(Chunk chunk) throws IOException {
         store.publish(draft, chunk);
         copied++;
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.net.Link;
@@ -24,6 +25,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     private final Network network;
     private final ChunkStore store;
     private final ArchiveUpkeep upkeep;
+    private final BooleanSupplier mayServe;
     private final Runnable askForCut;
     private final AutoCloseable listener;
     private final List<Client> clients = new ArrayList<>();
@@ -31,7 +33,14 @@ final class ArchiveServer implements Duty, LinkHandler {
     private long heartbeatNanos;
     private volatile long reads;
 
-    ArchiveServer(Node node, Network network, ChunkStore store, ArchiveUpkeep upkeep, Runnable askForCut) {
+    ArchiveServer(
+            Node node,
+            Network network,
+            ChunkStore store,
+            ArchiveUpkeep upkeep,
+            BooleanSupplier mayServe,
+            Runnable askForCut) {
+        this.mayServe = mayServe;
         this.node = node;
         this.network = network;
         this.store = store;
@@ -44,6 +53,10 @@ final class ArchiveServer implements Duty, LinkHandler {
 
     @Override
     public int doWork(long nowNanos) {
+        if (!mayServe.getAsBoolean()) {
+            List.copyOf(clients).forEach(client -> client.link.close());
+            return 0;
+        }
         boolean beat = nowNanos - heartbeatNanos >= HEARTBEAT_NANOS;
         if (beat) {
             heartbeatNanos = nowNanos;

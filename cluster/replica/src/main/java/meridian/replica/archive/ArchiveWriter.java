@@ -10,9 +10,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import meridian.core.DamagedStateException;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
+import meridian.replica.lineage.Stamp;
 import org.agrona.DirectBuffer;
 
 /**
@@ -26,9 +28,10 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
 
     private static final int MOST_UNWRITTEN_BATCHES = 8;
 
-    private record Unwritten(Chunk chunk, OutputBatch batch) {}
+    private record Unwritten(Chunk chunk, Stamp stamp, OutputBatch batch) {}
 
     private final ChunkStore store;
+    private final LongFunction<Stamp> stamps;
     private final Executor background;
     private final BooleanSupplier cutWanted;
     private final int batchBytes;
@@ -51,7 +54,13 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private volatile boolean closed;
 
     ArchiveWriter(
-            ChunkStore store, long afterSequence, int batchBytes, Executor background, BooleanSupplier cutWanted) {
+            ChunkStore store,
+            long afterSequence,
+            LongFunction<Stamp> stamps,
+            int batchBytes,
+            Executor background,
+            BooleanSupplier cutWanted) {
+        this.stamps = stamps;
         this.store = store;
         this.background = background;
         this.cutWanted = cutWanted;
@@ -125,7 +134,8 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         if (throughSequence <= cutSequence) {
             return;
         }
-        unwritten.add(new Unwritten(new Chunk(cutSequence, throughSequence, 0), filling));
+        unwritten.add(
+                new Unwritten(new Chunk(cutSequence, throughSequence, 0), stamps.apply(throughSequence), filling));
         filling = Objects.requireNonNullElseGet(spares.poll(), OutputBatch::new);
         cutSequence = throughSequence;
         schedule();
@@ -150,7 +160,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             Unwritten next = unwritten.peek();
             if (next != null) {
                 Chunk chunk = next.chunk();
-                long bytes = files.write(store.placeFor(chunk), next.batch());
+                long bytes = files.write(store.placeFor(chunk), next.stamp(), next.batch());
                 uncertified.add(new Chunk(chunk.afterSequence(), chunk.throughSequence(), bytes));
                 spares.add(unwritten.remove().batch());
             }

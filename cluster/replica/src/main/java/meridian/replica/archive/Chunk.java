@@ -17,12 +17,12 @@ import net.jpountz.lz4.LZ4Factory;
  */
 record Chunk(long afterSequence, long throughSequence, long bytes, long thinnedAtSecond) {
     static final long WHOLE = -1;
-    static final int FORMAT = 0x4D52_4132;
-    static final String FORMAT_NAME = "MRA2";
+    static final int FORMAT = 0x4D52_4133;
+    static final String FORMAT_NAME = "MRA3";
     static final int FOOTER_BYTES = 12;
     static final int INDEX_ENTRY_BYTES = 32;
     static final int RUN_HEADER_BYTES = 20;
-    /** The last page is listed under this, and has a bit for each stream in the others. */
+    /** The last page is listed under this. It has the stamp of the last record, and a bit for each stream in the others. */
     static final long STREAM_LIST = Long.MAX_VALUE;
 
     static final String UNCERTIFIED_SUFFIX = ".uncertified";
@@ -51,7 +51,7 @@ record Chunk(long afterSequence, long throughSequence, long bytes, long thinnedA
 
     /** An empty chunk lists no page but {@link #STREAM_LIST}. It still shows that its records need not be fetched again. */
     boolean isEmpty() {
-        return bytes < 2 * INDEX_ENTRY_BYTES + FOOTER_BYTES;
+        return bytes < 2 * INDEX_ENTRY_BYTES + FOOTER_BYTES + RUN_HEADER_BYTES;
     }
 
     /** What other snapshotters ask for it by. A whole chunk and a thinned one may end at the same record. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import meridian.replica.lineage.Stamp;
 import net.jpountz.lz4.LZ4Exception;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -85,10 +86,18 @@ final class ChunkReader {
 
     /** By {@link StreamId#bit}. */
     BitSet streamsIn(Path chunk) throws IOException {
+        return BitSet.valueOf(readLastPage(chunk).position(Stamp.BYTES));
+    }
+
+    Stamp stampOf(Path chunk) throws IOException {
+        return Stamp.readFrom(readLastPage(chunk));
+    }
+
+    private ByteBuffer readLastPage(Path chunk) throws IOException {
         try (FileChannel file = FileChannel.open(chunk)) {
             readIndex(file);
             readPage(file, streamListEntry());
-            return BitSet.valueOf(page);
+            return page;
         }
     }
 

@@ -1,6 +1,7 @@
 package meridian.replica.archive;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -156,8 +157,7 @@ final class ChunkStore implements ArchivedFiles {
     synchronized void thinUncertified(Chunk whole) throws IOException {
         Path file = whole.uncertifiedPath(directory);
         Chunk thinned = new Chunk(whole.afterSequence(), whole.throughSequence(), 0, venueSecond);
-        long bytes =
-                writer.write(thinned.uncertifiedPath(directory), pages -> reader.copy(file, deliveries::isOwed, pages));
+        long bytes = copyOwed(file, thinned.uncertifiedPath(directory));
         thinnedEarly.add(thinned.withBytes(bytes));
         SharedDisk.delete(file);
     }
@@ -208,12 +208,27 @@ final class ChunkStore implements ArchivedFiles {
         Files.deleteIfExists(draft);
         long bytes;
         try {
-            bytes = writer.write(draft, pages -> reader.copy(chunk.path(directory), deliveries::isOwed, pages));
+            bytes = copyOwed(chunk.path(directory), draft);
         } catch (ChunkReader.DamagedException | NoSuchFileException damage) {
             markDamaged(chunk, damage.getMessage());
             return;
         }
         install(draft, chunk.isWhole() ? thinnedFrom(chunk.withBytes(bytes)) : chunk.withBytes(bytes), chunk);
+    }
+
+    private long copyOwed(Path from, Path to) throws IOException {
+        return writer.write(to, reader.stampOf(from), pages -> reader.copy(from, deliveries::isOwed, pages));
+    }
+
+    /** For a chunk of another history. Its records then count as a gap, or as yet to come. */
+    synchronized void moveOut(Chunk chunk, Path to) throws IOException {
+        Path file = chunk.path(directory);
+        Files.move(file, to.resolve(file.getFileName()), REPLACE_EXISTING);
+        index.remove(chunk);
+        holdings = new Holdings(
+                holdings.sound().filter(held -> !held.equals(chunk)).toList(),
+                holdings.damaged,
+                holdings.expiredThrough);
     }
 
     /** It takes over the records of an empty chunk before it, so that those do not pile up. */

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import meridian.core.DamagedStateException;
 import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
+import meridian.replica.lineage.Stamp;
 import net.jpountz.lz4.LZ4Compressor;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -46,7 +47,7 @@ final class ChunkWriter {
      *
      * @throws DamagedStateException if a message has changed in memory
      */
-    long write(Path path, Contents contents) throws IOException {
+    long write(Path path, Stamp stamp, Contents contents) throws IOException {
         try (FileChannel opened = FileChannel.open(path, CREATE, WRITE)) {
             file = opened;
             fileBytes = 0;
@@ -60,7 +61,7 @@ final class ChunkWriter {
             if (writtenSum != soundSum) {
                 throw new DamagedStateException("output for the archive fails its checksum");
             }
-            return finish();
+            return finish(stamp);
         }
     }
 
@@ -85,9 +86,11 @@ final class ChunkWriter {
         }
     }
 
-    private long finish() throws IOException {
+    private long finish(Stamp stamp) throws IOException {
         write(unwritten.flip());
-        ByteBuffer list = ByteBuffer.wrap(streams.toByteArray());
+        byte[] bits = streams.toByteArray();
+        ByteBuffer list =
+                stamp.writeTo(ByteBuffer.allocate(Stamp.BYTES + bits.length)).put(bits);
         byte[] stored = compressor.compress(list.array());
         write(ByteBuffer.wrap(stored));
         listPage(Chunk.STREAM_LIST, 0, stored.length, list, list.limit());

@@ -2,15 +2,21 @@ package meridian.replica.archive;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import meridian.platform.Admin;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
+import meridian.replica.lineage.Stamp;
+import meridian.replica.lineage.StampedFile;
 import meridian.replica.peer.ArchivedFiles;
 import meridian.replica.peer.PeerClient;
 
@@ -50,11 +56,12 @@ public final class OutputArchive {
         }
     }
 
-    public static OutputArchive start(Node node) {
-        return start(node, () -> node.freeBytes(node.config().directory()));
+    /** @param mayServe whether the files are known to be of this venue's history. Any thread may ask */
+    public static OutputArchive start(Node node, BooleanSupplier mayServe) {
+        return start(node, mayServe, () -> node.freeBytes(node.config().directory()));
     }
 
-    static OutputArchive start(Node node, LongSupplier freeBytes) {
+    static OutputArchive start(Node node, BooleanSupplier mayServe, LongSupplier freeBytes) {
         OutputArchive archive;
         try {
             archive = new OutputArchive(node);
@@ -77,7 +84,10 @@ public final class OutputArchive {
                 () -> store.holdings().damaged.size());
         ArchiveUpkeep upkeep = new ArchiveUpkeep(node, store, freeBytes);
         Network network = node.newNetwork();
-        node.run("archive", network, new ArchiveServer(node, network, store, upkeep, () -> archive.cutWanted = true));
+        node.run(
+                "archive",
+                network,
+                new ArchiveServer(node, network, store, upkeep, mayServe, () -> archive.cutWanted = true));
         return archive;
     }
 
@@ -90,8 +100,35 @@ public final class OutputArchive {
         return store;
     }
 
-    public ArchiveRefill newRefill(PeerClient peers, Executor replicaThread) {
-        return new ArchiveRefill(node, store, peers, replicaThread);
+    /** They share a reader, and so are for one thread at a time. */
+    public List<StampedFile> stampedFiles() {
+        ChunkReader reader = new ChunkReader();
+        return store.holdings()
+                .sound()
+                .<StampedFile>map(chunk -> new ChunkFile(store, reader, chunk))
+                .toList();
+    }
+
+    private record ChunkFile(ChunkStore store, ChunkReader reader, Chunk chunk) implements StampedFile {
+        @Override
+        public long sequence() {
+            return chunk.throughSequence();
+        }
+
+        @Override
+        public Stamp readStamp() throws IOException {
+            return reader.stampOf(chunk.path(store.directory()));
+        }
+
+        @Override
+        public void moveInto(Path directory) throws IOException {
+            store.moveOut(chunk, directory);
+        }
+    }
+
+    /** @param isForeign whether a stamp is known to be of another history. It is asked on the replica's thread */
+    public ArchiveRefill newRefill(PeerClient peers, Executor replicaThread, Predicate<Stamp> isForeign) {
+        return new ArchiveRefill(node, store, peers, replicaThread, isForeign);
     }
 
     /** @param earliestStart gives the earliest number from which a core can replay, if the stream starts at a given one */
@@ -106,7 +143,7 @@ public final class OutputArchive {
     }
 
     /** For the output of a core that has applied this much. The writer before it must have been closed. */
-    public ArchiveWriter writerAfter(long sequence) {
+    public ArchiveWriter writerAfter(long sequence, LongFunction<Stamp> stamps) {
         if (sequence > resumeAfter()) {
             node.admin()
                     .event(
@@ -115,7 +152,7 @@ public final class OutputArchive {
                             "the output since " + resumeAfter() + " must be copied from another snapshotter");
         }
         int batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
-        return new ArchiveWriter(store, sequence, batchBytes, node.background(), this::takeCutWanted);
+        return new ArchiveWriter(store, sequence, stamps, batchBytes, node.background(), this::takeCutWanted);
     }
 
     /** Whether somebody has asked for output that may still be in memory. */

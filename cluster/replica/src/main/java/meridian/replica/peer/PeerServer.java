@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import meridian.platform.Miniature;
 import meridian.platform.net.Link;
@@ -39,7 +40,7 @@ public final class PeerServer implements LinkHandler {
 
     private final SnapshotStore snapshots;
     private final Answers replica;
-    private final Optional<ArchivedFiles> archive;
+    private final Supplier<Optional<ArchivedFiles>> archive;
     private final Executor background;
     private final Executor replicaThread;
     /** Otherwise each snapshot that is fetched would leave its size in garbage. */
@@ -48,7 +49,7 @@ public final class PeerServer implements LinkHandler {
     public PeerServer(
             SnapshotStore snapshots,
             Answers replica,
-            Optional<ArchivedFiles> archive,
+            Supplier<Optional<ArchivedFiles>> archive,
             Executor background,
             Executor replicaThread) {
         this.snapshots = snapshots;
@@ -78,13 +79,14 @@ public final class PeerServer implements LinkHandler {
             case CHAINS ->
                 CompletableFuture.runAsync(() -> reply.put(PeerQuestion.pack(chains(first, second))), replicaThread);
             case NEWEST_CHUNK ->
-                inBackground(
-                        () -> reply.put(PeerQuestion.pack(archive.orElseThrow().newestChunk(first, second))));
-            case CHUNK_PART -> inBackground(() -> readPart(archive.orElseThrow().chunkFile(first), second, reply));
+                inBackground(() ->
+                        reply.put(PeerQuestion.pack(archive.get().orElseThrow().newestChunk(first, second))));
+            case CHUNK_PART ->
+                inBackground(() -> readPart(archive.get().orElseThrow().chunkFile(first), second, reply));
             case NEEDS_HISTORY_AFTER ->
-                inBackground(() -> reply.putLong(archive.orElseThrow().needsHistoryAfter()));
+                inBackground(() -> reply.putLong(archive.get().orElseThrow().needsHistoryAfter()));
             case GIVEN_UP_THROUGH ->
-                inBackground(() -> reply.putLong(archive.orElseThrow().givenUpThrough()));
+                inBackground(() -> reply.putLong(archive.get().orElseThrow().givenUpThrough()));
             case FRESH_SNAPSHOT -> replica.freshSnapshot().thenAccept(reply::putLong);
             case AVAILABILITY ->
                 CompletableFuture.completedFuture(

@@ -3,7 +3,6 @@ package meridian.replica.snapshot;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import meridian.core.Core;
 import meridian.platform.Miniature;
 import meridian.protocol.OutputHandler;
 
@@ -25,7 +24,7 @@ public final class LaterSnapshot {
     private final long start;
     private final long startNanos;
     private boolean caughtUp;
-    private CompletableFuture<Optional<Core>> search;
+    private CompletableFuture<Optional<SavedState>> search;
     private long searchNanos;
     private long nextSearchNanos;
 
@@ -43,7 +42,7 @@ public final class LaterSnapshot {
      *
      * @param behind how much there is left to replay; 0 if no other core would be of use
      */
-    public Core poll(long nowNanos, long applied, long behind) {
+    public SavedState poll(long nowNanos, long applied, long behind) {
         caughtUp |= behind == 0 && applied > start;
         long worthwhile = worthwhileRecords(nowNanos, applied);
         if (search == null && behind > worthwhile && nowNanos - nextSearchNanos >= 0) {
@@ -54,11 +53,11 @@ public final class LaterSnapshot {
         if (search == null || !search.isDone()) {
             return null;
         }
-        Optional<Core> found = search.join();
+        Optional<SavedState> found = search.join();
         search = null;
         // Reading bad copies again and again may take half of the time at most.
         nextSearchNanos = nowNanos + Math.max(LOOK_NANOS, nowNanos - searchNanos);
-        return found.filter(core -> behind > 0 && core.sequence() > applied).orElse(null);
+        return found.filter(state -> behind > 0 && state.sequence() > applied).orElse(null);
     }
 
     /** A replica that started from a snapshot knows what a load takes, and until it has caught up, how fast it replays. */

@@ -1,5 +1,6 @@
 package meridian.replica.snapshot;
 
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -287,19 +288,22 @@ public final class SnapshotKeeper {
 
     private CompletableFuture<Void> copy(Copy copy) {
         return sources.fetch(copy)
-                .thenCompose(draft -> sources.runInBackground(() -> {
-                    try {
-                        SnapshotStore.verify(draft);
-                        store.publish(draft, copy.sequence());
-                        newestHeld = Math.max(newestHeld, copy.sequence());
-                        node.admin()
-                                .event(
-                                        "snapshot_copied",
-                                        copy.sequence(),
-                                        "from " + copy.holder().name());
-                    } finally {
-                        SnapshotStore.delete(draft);
-                    }
-                }));
+                .thenCompose(draft -> sources.inBackground(() -> {
+                            SnapshotStore.verify(draft);
+                            return SnapshotStore.stampOf(draft);
+                        })
+                        .thenAccept(sources::refuseOtherHistory)
+                        .thenCompose(sound -> sources.runInBackground(() -> adopt(draft, copy)))
+                        .whenComplete((done, failure) -> node.background().execute(() -> SnapshotStore.delete(draft))));
+    }
+
+    private void adopt(Path draft, Copy copy) {
+        store.publish(draft, copy.sequence());
+        newestHeld = Math.max(newestHeld, copy.sequence());
+        node.admin()
+                .event(
+                        "snapshot_copied",
+                        copy.sequence(),
+                        "from " + copy.holder().name());
     }
 }

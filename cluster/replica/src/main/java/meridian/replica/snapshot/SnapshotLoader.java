@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import meridian.core.Core;
 import meridian.core.UnknownRulesException;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
@@ -38,7 +37,7 @@ public final class SnapshotLoader {
      * @param oldestRecord where the stream starts
      * @param latestStart a core at or before this is preferred, as long as the stream reaches back to it and this binary has its rules
      */
-    public CompletableFuture<Core> load(OutputHandler outputs, long oldestRecord, long latestStart) {
+    public CompletableFuture<SavedState> load(OutputHandler outputs, long oldestRecord, long latestStart) {
         streamStart = oldestRecord;
         CompletableFuture<List<Copy>> held = sources.survey().thenApply(this::copiesIn);
         boolean wantsNewest = latestStart == Long.MAX_VALUE;
@@ -50,19 +49,19 @@ public final class SnapshotLoader {
                         ? CompletableFuture.completedFuture(found)
                         : sources.surveyEveryReplica()
                                 .thenCompose(all -> firstUsable(all.copies(), outputs, oldestRecord, latestStart)))
-                .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> new Core(outputs))));
+                .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> SavedState.empty(outputs))));
     }
 
     /** For the output after a number: a core at or before that, or else as early as can be had. Fails as {@link #load} does. */
-    public CompletableFuture<Core> loadToReplay(OutputHandler outputs, long oldestRecord, long afterSequence) {
+    public CompletableFuture<SavedState> loadToReplay(OutputHandler outputs, long oldestRecord, long afterSequence) {
         streamStart = oldestRecord;
         return sources.surveyEveryReplica()
                 .thenCompose(all -> atOrBefore(afterSequence, copiesIn(all), outputs, oldestRecord))
-                .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> new Core(outputs))));
+                .thenCompose(found -> sources.inBackground(() -> found.orElseGet(() -> SavedState.empty(outputs))));
     }
 
     /** Gives nothing if no snapshot after that number can be had and verified. */
-    public CompletableFuture<Optional<Core>> loadAfter(long sequence, OutputHandler outputs) {
+    public CompletableFuture<Optional<SavedState>> loadAfter(long sequence, OutputHandler outputs) {
         return sources.surveyForTheNewest()
                 .thenCompose(survey -> firstGood(
                         copiesIn(survey).stream()
@@ -90,7 +89,7 @@ public final class SnapshotLoader {
      * A snapshotter goes on from its own archive, or else from another's, which it then copies. Failing both it makes all the
      * output that the stream can still give. Another's snapshots prove nothing, since it may be replaying.
      */
-    private CompletableFuture<Optional<Core>> whereAnArchiveEnds(
+    private CompletableFuture<Optional<SavedState>> whereAnArchiveEnds(
             List<Copy> copies, OutputHandler outputs, long oldestRecord, long ownEnd) {
         LongPredicate canContinue = end -> oldestRecord <= 1
                 || copies.stream().anyMatch(copy -> copy.sequence() + 1 >= oldestRecord && copy.sequence() <= end);
@@ -100,7 +99,7 @@ public final class SnapshotLoader {
         return archiveEnd.thenCompose(end -> atOrBefore(end, copies, outputs, oldestRecord));
     }
 
-    private CompletableFuture<Optional<Core>> atOrBefore(
+    private CompletableFuture<Optional<SavedState>> atOrBefore(
             long end, List<Copy> copies, OutputHandler outputs, long oldestRecord) {
         return firstUsable(
                         copies.stream().filter(copy -> copy.sequence() <= end).toList(), outputs, oldestRecord, end)
@@ -113,7 +112,7 @@ public final class SnapshotLoader {
                                 : CompletableFuture.failedFuture(unknownRules)));
     }
 
-    private CompletableFuture<Optional<Core>> earliest(OutputHandler outputs, long oldestRecord) {
+    private CompletableFuture<Optional<SavedState>> earliest(OutputHandler outputs, long oldestRecord) {
         return sources.surveyEveryReplica()
                 .thenCompose(all -> firstGood(
                         all.copies().stream()
@@ -124,7 +123,7 @@ public final class SnapshotLoader {
                 .exceptionally(rulesSinceRolledBack -> Optional.empty());
     }
 
-    private CompletableFuture<Optional<Core>> firstUsable(
+    private CompletableFuture<Optional<SavedState>> firstUsable(
             List<Copy> copies, OutputHandler outputs, long oldestRecord, long latestStart) {
         Stream<Copy> early = copies.stream().filter(copy -> copy.sequence() <= latestStart);
         Stream<Copy> late = copies.stream().filter(copy -> copy.sequence() > latestStart && oldestRecord > 1);
@@ -135,7 +134,7 @@ public final class SnapshotLoader {
                 outputs);
     }
 
-    private CompletableFuture<Optional<Core>> firstGood(Iterator<Copy> copies, OutputHandler outputs) {
+    private CompletableFuture<Optional<SavedState>> firstGood(Iterator<Copy> copies, OutputHandler outputs) {
         if (!copies.hasNext()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -153,27 +152,34 @@ public final class SnapshotLoader {
         });
     }
 
-    private CompletableFuture<Optional<Core>> timedRead(Copy copy, OutputHandler outputs) {
+    private CompletableFuture<Optional<SavedState>> timedRead(Copy copy, OutputHandler outputs) {
         long startNanos = node.clock().nanoTime();
-        return read(copy, outputs).thenApply(core -> {
+        return read(copy, outputs).thenApply(state -> {
             lastLoadNanos = node.clock().nanoTime() - startNanos;
-            return Optional.of(core);
+            return Optional.of(state);
         });
     }
 
-    private CompletableFuture<Core> read(Copy copy, OutputHandler outputs) {
+    private CompletableFuture<SavedState> read(Copy copy, OutputHandler outputs) {
         if (sources.isOwn(copy)) {
-            return sources.inBackground(() -> SnapshotStore.read(store.file(copy.sequence()), outputs));
+            return sources.inBackground(() -> SnapshotStore.load(store.file(copy.sequence()), outputs))
+                    .thenApply(this::ofThisHistory);
         }
         return sources.fetchIntoMemory(copy)
-                .thenCompose(file -> sources.inBackground(() -> SnapshotStore.read(file, outputs))
-                        .whenComplete((core, failure) -> node.background().execute(() -> {
+                .thenCompose(file -> sources.inBackground(() -> SnapshotStore.load(file, outputs))
+                        .thenApply(this::ofThisHistory)
+                        .whenComplete((state, failure) -> node.background().execute(() -> {
                             try (file) {
                                 if (failure == null) {
                                     keepIfNeeded(file, copy.sequence());
                                 }
                             }
                         })));
+    }
+
+    private SavedState ofThisHistory(SavedState state) {
+        sources.refuseOtherHistory(state.stamp());
+        return state;
     }
 
     /** From now on this may be the last replica with the state, so it must not depend on fetching its reserve later. */

@@ -14,6 +14,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.PeerClient;
 
 /** Finds out which nodes hold which snapshots, and fetches them. Futures complete on the replica's thread. */
@@ -25,9 +26,12 @@ public final class SnapshotSources {
     private final SnapshotStore store;
     private final PeerClient peers;
     private final Executor replicaThread;
+    private final Predicate<Stamp> isForeign;
     private final List<NodeConfig> standIns;
 
-    public SnapshotSources(Node node, SnapshotStore store, PeerClient peers, Executor replicaThread) {
+    public SnapshotSources(
+            Node node, SnapshotStore store, PeerClient peers, Executor replicaThread, Predicate<Stamp> isForeign) {
+        this.isForeign = isForeign;
         this.node = node;
         this.store = store;
         this.peers = peers;
@@ -151,6 +155,13 @@ public final class SnapshotSources {
                         .thenApply(survey -> survey.silent().stream().anyMatch(each -> each.has(NodeRole.SNAPSHOTTER))
                                 ? oldestRecord - 1
                                 : survey.earliestStart(oldestRecord).orElse(oldestRecord - 1));
+    }
+
+    /** A holder has checked its files at its start, but may have been running since before the histories parted. */
+    void refuseOtherHistory(Stamp stamp) {
+        if (isForeign.test(stamp)) {
+            throw new IllegalStateException("the snapshot is not of this venue's history");
+        }
     }
 
     boolean isOwn(Copy copy) {

@@ -29,9 +29,12 @@ import meridian.platform.Miniature;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
 import meridian.protocol.OutputHandler;
+import meridian.replica.lineage.Lineage;
+import meridian.replica.lineage.Stamp;
+import meridian.replica.lineage.StampedFile;
 
 /**
- * A directory of snapshots. A file is the core's own snapshot followed by a CRC-32C of it. It is a draft until it is
+ * A directory of snapshots. A file is the core's own snapshot, a {@link SnapshotTrailer} and a CRC-32C of both. It is a draft until it is
  * known to be whole and certified, and only then takes its real name. Every method blocks.
  */
 public final class SnapshotStore {
@@ -82,23 +85,54 @@ public final class SnapshotStore {
 
     /** Restores a core, which recomputes its state hash from the records. */
     public static Core read(Path file, OutputHandler outputs) {
+        return load(file, outputs).core();
+    }
+
+    static SavedState load(Path file, OutputHandler outputs) {
         verify(file);
         return unchecked(() -> {
             try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
-                Core core = Core.readSnapshot(in, outputs);
+                SavedState state = SnapshotTrailer.readAfter(Core.readSnapshot(in, outputs), in);
                 if (Files.notExists(file)) {
                     throw new NoSuchFileException(file + " was retired, and may have been written over");
                 }
-                return core;
+                return state;
             }
         });
     }
 
-    static Core read(SnapshotInMemory file, OutputHandler outputs) {
+    static SavedState load(SnapshotInMemory file, OutputHandler outputs) {
         return unchecked(() -> {
             verify(file.newReader(), file.size(), "the copy");
-            return Core.readSnapshot(new BufferedInputStream(file.newReader(), CHECK_BUFFER_BYTES), outputs);
+            InputStream in = new BufferedInputStream(file.newReader(), CHECK_BUFFER_BYTES);
+            return SnapshotTrailer.readAfter(Core.readSnapshot(in, outputs), in);
         });
+    }
+
+    static Stamp stampOf(Path file) {
+        return unchecked(() -> SnapshotTrailer.stampOf(file));
+    }
+
+    /** Every state that is or may yet be on offer. */
+    public List<StampedFile> stampedFiles() {
+        return Stream.of(
+                        LongStream.of(list()).mapToObj(held -> new StateFile(held, file(held))),
+                        LongStream.of(allUncertified()).mapToObj(held -> new StateFile(held, uncertifiedFile(held))),
+                        LongStream.of(suspects()).mapToObj(held -> new StateFile(held, suspectFile(held))))
+                .<StampedFile>flatMap(kind -> kind)
+                .toList();
+    }
+
+    private record StateFile(long sequence, Path path) implements StampedFile {
+        @Override
+        public Stamp readStamp() throws IOException {
+            return SnapshotTrailer.stampOf(path);
+        }
+
+        @Override
+        public void moveInto(Path directory) throws IOException {
+            Files.move(path, directory.resolve(path.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     static void verify(Path file) {
@@ -125,12 +159,13 @@ public final class SnapshotStore {
         return unchecked(() -> Files.createTempFile(Files.createDirectories(directory), null, ".draft"));
     }
 
-    Path writeDraft(FrozenState state) {
+    Path writeDraft(FrozenState state, Stamp stamp, Lineage lineage) {
         Path draft = newDraft();
         try (FileChannel channel = openOverSpare(draft)) {
             OutputStream file = SharedDisk.inBursts(Channels.newOutputStream(channel));
             CheckedOutputStream checked = new CheckedOutputStream(file, new CRC32C());
             state.writeSnapshot(checked);
+            SnapshotTrailer.write(stamp, lineage, checked);
             checked.flush();
             new DataOutputStream(file).writeInt((int) checked.getChecksum().getValue());
             file.flush();

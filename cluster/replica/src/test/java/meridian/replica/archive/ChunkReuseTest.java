@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import meridian.replica.lineage.Stamp;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,7 +118,8 @@ class ChunkReuseTest {
             batch.add(STREAM, number, message, 0, message.capacity());
         }
         long through = after + Math.max(1, messages);
-        return new Chunk(after, through, writer.write(store.placeFor(new Chunk(after, through, 0)), batch));
+        return new Chunk(
+                after, through, writer.write(store.placeFor(new Chunk(after, through, 0)), Stamp.EMPTY, batch));
     }
 
     private List<Long> numbersIn(Chunk chunk) throws IOException {

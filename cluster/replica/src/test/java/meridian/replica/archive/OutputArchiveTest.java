@@ -192,8 +192,11 @@ class OutputArchiveTest {
         network.listen(
                 second.node.config().peerAddress(),
                 Wire.PEER,
-                new PeerServer(null, null, files, second.node.background(), tasks::add));
-        ArchiveRefill refill = snapshotters.get(1).archive.newRefill(new PeerClient(network, Clock.SYSTEM), tasks::add);
+                new PeerServer(null, null, () -> files, second.node.background(), tasks::add));
+        ArchiveRefill refill = snapshotters
+                .get(1)
+                .archive
+                .newRefill(new PeerClient(network, Clock.SYSTEM), tasks::add, stamp -> false);
         await(() -> {
             refill.poll(System.nanoTime(), head);
             for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
@@ -355,7 +358,7 @@ class OutputArchiveTest {
 
         Snapshotter(LiveNode node) {
             this.node = node;
-            this.archive = OutputArchive.start(node);
+            this.archive = OutputArchive.start(node, () -> true);
         }
 
         long gauge(String name) {
@@ -364,7 +367,7 @@ class OutputArchiveTest {
 
         void loadCore(long sequence) {
             applied = sequence;
-            writer = archive.writerAfter(sequence);
+            writer = archive.writerAfter(sequence, SimulatedArchives::stampAt);
         }
 
         void apply(long throughSequence, long error) {

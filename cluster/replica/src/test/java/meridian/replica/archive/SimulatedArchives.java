@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import meridian.core.DamagedStateException;
@@ -23,6 +24,7 @@ import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.Channel;
 import meridian.replica.History;
+import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.PeerClient;
 import meridian.replica.peer.PeerServer;
 import meridian.simulator.Fabric;
@@ -109,6 +111,12 @@ final class SimulatedArchives {
     }
 
     /** Ends the chunk, and lets it be written. */
+    /** As hard to compress as a real one. */
+    static Stamp stampAt(long sequence) {
+        Random bits = new Random(sequence);
+        return new Stamp(sequence, bits.nextLong(), bits.nextLong(), bits.nextLong());
+    }
+
     void cut() {
         for (Snapshotter snapshotter : snapshotters) {
             snapshotter.writer.cut(head);
@@ -177,17 +185,17 @@ final class SimulatedArchives {
 
         Snapshotter(SimulatedNode node) {
             this.node = node;
-            archive = OutputArchive.start(node, () -> diskBytes - usedBytes());
+            archive = OutputArchive.start(node, () -> true, () -> diskBytes - usedBytes());
             long coreStart = head;
-            writer = archive.writerAfter(coreStart);
+            writer = archive.writerAfter(coreStart, SimulatedArchives::stampAt);
             Network network = node.newNetwork();
             Queue<Runnable> tasks = new ArrayDeque<>();
             network.listen(
                     node.config().peerAddress(),
                     Wire.PEER,
-                    new PeerServer(null, null, Optional.of(archive.files()), node.background(), tasks::add));
+                    new PeerServer(null, null, () -> Optional.of(archive.files()), node.background(), tasks::add));
             PeerClient peers = new PeerClient(network, node.clock());
-            ArchiveRefill refill = archive.newRefill(peers, tasks::add);
+            ArchiveRefill refill = archive.newRefill(peers, tasks::add, stamp -> false);
             node.run("replica", network, slowly(nowNanos -> {
                 archive.onVenueTime(scheduler.epochNanos() + venueAheadNanos);
                 try {

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import meridian.core.Core;
 import meridian.protocol.OutputHandler;
+import meridian.replica.lineage.Lineage;
+import meridian.replica.lineage.Stamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,7 +23,7 @@ class SnapshotStoreTest {
     void aSnapshotWrittenOverARetiredOneOfAnySizeHasOnlyItsOwnBytes() throws IOException {
         SnapshotStore store = new SnapshotStore(home.resolve("snapshots"));
         Core core = new Core(UNHEARD);
-        store.publish(store.writeDraft(core.freeze()), 1);
+        store.publish(store.writeDraft(core.freeze(), Stamp.EMPTY, Lineage.EMPTY), 1);
         byte[] expected = Files.readAllBytes(store.file(1));
 
         for (int staleBytes : new int[] {3, expected.length, expected.length + 3_000_000}) {
@@ -30,7 +32,7 @@ class SnapshotStoreTest {
             assertThat(store.list()).isEmpty();
             assertThat(home.resolve("snapshots-spare")).isNotEmptyDirectory();
 
-            store.publish(store.writeDraft(core.freeze()), 1);
+            store.publish(store.writeDraft(core.freeze(), Stamp.EMPTY, Lineage.EMPTY), 1);
 
             assertThat(identityOf(store.file(1))).isEqualTo(retired);
             assertThat(store.file(1)).hasBinaryContent(expected);

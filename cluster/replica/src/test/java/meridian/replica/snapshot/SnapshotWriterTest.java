@@ -14,6 +14,8 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.node.LiveNode;
+import meridian.replica.lineage.Lineage;
+import meridian.replica.lineage.Stamp;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The test plays the replica's thread, so it knows what has been done when the core may go on. */
 class SnapshotWriterTest {
     private static final long SEQUENCE = 7;
+    private static final Stamp STAMP = new Stamp(SEQUENCE, 0, 0, 0);
 
     private final BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
     private final Core core = new Core((channel, key, number, message, offset, length) -> {});
@@ -37,7 +40,7 @@ class SnapshotWriterTest {
                 .build();
         node = LiveNode.embedded(cluster, "snapshotter-1");
         store = new SnapshotStore(node.config().directory().resolve("snapshots"));
-        writer = new SnapshotWriter(node, store, new SnapshotSources(node, store, null, replicaThread::add));
+        writer = new SnapshotWriter(node, store, new SnapshotSources(node, store, null, replicaThread::add, null));
     }
 
     @AfterEach
@@ -47,7 +50,7 @@ class SnapshotWriterTest {
 
     @Test
     void theCoreGoesOnBeforeItsCopyHasBeenWritten() throws InterruptedException {
-        CompletableFuture<Void> stop = writer.save(SEQUENCE, core::freeze);
+        CompletableFuture<Void> stop = writer.save(STAMP, Lineage.EMPTY, core::freeze);
         runUntil(stop::isDone);
 
         assertThat(stop).isCompleted();
@@ -59,7 +62,7 @@ class SnapshotWriterTest {
     /** A stop that fails is taken for damage, and fences the replica. */
     @Test
     void aWantOfMemoryForTheCopyFailsOnlyThatSnapshot() throws InterruptedException {
-        CompletableFuture<Void> stop = writer.save(SEQUENCE, () -> {
+        CompletableFuture<Void> stop = writer.save(STAMP, Lineage.EMPTY, () -> {
             throw new OutOfMemoryError("Cannot reserve direct buffer memory");
         });
         runUntil(stop::isDone);
@@ -67,13 +70,13 @@ class SnapshotWriterTest {
         assertThat(stop).isCompleted();
         assertThat(node.admin().status().get("events").toString()).contains("snapshot_failed");
         assertThat(writer.isWriting()).isFalse();
-        writer.save(SEQUENCE, core::freeze);
+        writer.save(STAMP, Lineage.EMPTY, core::freeze);
         expectPublication();
     }
 
     @Test
     void damageFailsTheStop() throws InterruptedException {
-        CompletableFuture<Void> stop = writer.save(SEQUENCE, () -> {
+        CompletableFuture<Void> stop = writer.save(STAMP, Lineage.EMPTY, () -> {
             throw new DamagedStateException("a row does not match its seal");
         });
         runUntil(stop::isDone);

@@ -5,6 +5,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import meridian.stream.StreamTail.AttestationHandler;
+import meridian.stream.Verdict;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
@@ -21,6 +22,7 @@ public final class LocalRelay implements AutoCloseable {
     private LiveFile live;
     private BroadcastReceiver attestations;
     private long heartbeat;
+    private long sequenceWhenFound;
     private long filesDueNanos;
 
     public LocalRelay(Path directory, RelayConnection connection, long nowNanos) {
@@ -42,6 +44,7 @@ public final class LocalRelay implements AutoCloseable {
                 close();
                 live = LiveFile.openForReading(published);
                 attestations = new BroadcastReceiver(live.attestations());
+                sequenceWhenFound = lastSequence();
             }
         } catch (IOException | InvalidPathException stoppedOrWiped) {
             close();
@@ -68,6 +71,32 @@ public final class LocalRelay implements AutoCloseable {
         filesDueNanos = nowNanos + RETRY_NANOS;
         connection.reportDamage(sequence);
         return false;
+    }
+
+    /**
+     * The relay may have come back on an old disk too, so its word counts only once it has added a block: a majority of
+     * sequencers has then vouched for all that it holds. Time never goes back within a history, so it settles what lies beyond
+     * the relay's last record.
+     */
+    public Verdict judge(long sequence, long digest, long timeNanos, Block block, long nowNanos) {
+        long last = lastSequence();
+        long oldest = oldestSequence();
+        if (last <= sequenceWhenFound || last < oldest) {
+            return Verdict.NOT_YET;
+        }
+        if (sequence + 1 < oldest) {
+            return Verdict.TOO_OLD;
+        }
+        long nearest = Math.min(Math.max(sequence, oldest), last);
+        if (!readRecent(nearest, block) && !readOld(nearest, block, nowNanos)) {
+            return sequence > last ? Verdict.NOT_YET : Verdict.UNREADABLE;
+        }
+        files.close(); // Or the segment would keep its space after retention has deleted it.
+        if (sequence > last) {
+            return block.timeNanos() > timeNanos ? Verdict.OTHER_HISTORY : Verdict.NOT_YET;
+        }
+        long trueDigest = block.contains(sequence) ? block.digest() : block.previousDigest();
+        return digest == trueDigest ? Verdict.SAME_HISTORY : Verdict.OTHER_HISTORY;
     }
 
     public int pollAttestations(AttestationHandler handler) {
