@@ -1,6 +1,7 @@
 package meridian.replica;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
@@ -62,6 +63,11 @@ final class Fencing {
     void noteDispute(Follower stopped) {
         ChainHistory chains = stopped.chains();
         undecided = new Dispute(stopped.certifier().certified() + 1, chains.newest(), chains.at(chains.newest()));
+    }
+
+    /** Only a core that starts at or before this number can settle the dispute, if there is one. */
+    OptionalLong disputedAt() {
+        return undecided == null ? OptionalLong.empty() : OptionalLong.of(undecided.sequence());
     }
 
     /** A wrong core is gone by now, but operators must still hear that this machine's memory failed. Returns whether it has just turned out so. */

@@ -191,8 +191,7 @@ public final class Replica implements Duty {
         int work = mailbox.poll();
         idleNanos = SETTLED_NAP_NANOS;
         answerPeersOnceChecked();
-        boolean coreWaits =
-                follower == null || follower.isLentOut() || (snapshotting != null && snapshotting.holdsCoreBack());
+        boolean coreWaits = follower == null || follower.isLentOut() || archiveHoldsCoreBack();
         diskCheck.watch(nowNanos, coreWaits ? null : follower);
         if (follower != null) {
             superviseOrFence(nowNanos);
@@ -217,6 +216,10 @@ public final class Replica implements Duty {
     public void close() {
         ingress.close();
         relays.close();
+    }
+
+    private boolean archiveHoldsCoreBack() {
+        return snapshotting != null && snapshotting.holdsCoreBack();
     }
 
     private void checkDisk() {
@@ -308,6 +311,7 @@ public final class Replica implements Duty {
         }
         lookForTwin();
         decideWhetherLive(nowNanos, warm);
+        status.onHeldBack(archiveHoldsCoreBack());
         status.update(nowNanos, follower, agreement.progress(), head);
         if (!saving.isReadingCore() && !skipAhead(nowNanos, head)) {
             review(nowNanos);
@@ -340,9 +344,12 @@ public final class Replica implements Duty {
         }
     }
 
-    /** A snapshotter never skips: its archive would lack the output between. */
+    /** A snapshotter never skips: its archive would lack the output between. Nor does a replay that is to settle a dispute. */
     private boolean skipAhead(long nowNanos, long head) {
-        boolean maySkip = !follower.standing().live() && snapshotting == null && !fencing.savingEvidence();
+        boolean maySkip = !follower.standing().live()
+                && snapshotting == null
+                && !fencing.savingEvidence()
+                && fencing.disputedAt().isEmpty();
         long applied = follower.applied();
         SavedState later = laterSnapshot.poll(nowNanos, applied, maySkip ? Math.max(0, head - applied) : 0);
         if (later != null) {
@@ -387,7 +394,7 @@ public final class Replica implements Duty {
         status.enter(ReplicaState.LOADING);
         long oldestRecord = coreThread.oldest();
         CompletableFuture<SavedState> loading = snapshotting == null
-                ? loader.load(output, oldestRecord, Long.MAX_VALUE)
+                ? loader.load(output, oldestRecord, fencing.disputedAt().orElse(Long.MAX_VALUE))
                 : snapshotting.load(loader, output, oldestRecord);
         loading.thenCompose(state -> diskCheck.judgeOldOutputBy(state, oldestRecord))
                 .whenComplete((state, failure) -> mailbox.execute(() -> {

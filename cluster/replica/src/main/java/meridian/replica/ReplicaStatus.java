@@ -46,6 +46,7 @@ final class ReplicaStatus {
     private volatile long updatedNanos;
     private volatile boolean starved;
     private volatile boolean stoppedToSave;
+    private volatile boolean heldBack;
     private long headMovedNanos;
     private long appliedMovedNanos;
 
@@ -89,6 +90,11 @@ final class ReplicaStatus {
         boolean changed = state != newState;
         state = newState;
         return changed;
+    }
+
+    /** Whether the core stands still because the archive can take no more. */
+    void onHeldBack(boolean byArchive) {
+        heldBack = byArchive;
     }
 
     void update(long nowNanos, Follower follower, Progress progress, long knownHead) {
@@ -174,7 +180,8 @@ final class ReplicaStatus {
             return "stopped to save a snapshot: " + (head - applied) + " behind";
         }
         if (starved) {
-            return "the sequence has stopped reaching it at " + applied;
+            return (heldBack ? "its archive can take no output after " : "the sequence has stopped reaching it at ")
+                    + applied;
         }
         return "catching up: " + (head - applied) + " behind"
                 + (secondsToCatchUp > 0 ? ", about " + secondsToCatchUp + " s left" : "");

@@ -83,6 +83,14 @@ class ReplicaStatusTest {
         expect("the sequence has stopped reaching it at 1002", 0);
     }
 
+    @Test
+    void aSnapshotterThatWaitsForItsDiskDoesNotBlameTheStream() {
+        status.onHeldBack(true);
+        run(3_000, () -> head++);
+
+        expect("its archive can take no output after 1001", 0);
+    }
+
     /** It cannot keep all that they say, so it goes for long stretches without an attestation to compare with. */
     @Test
     void aReplicaThatIsFarBehindThemSaysSo() {

@@ -14,9 +14,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import meridian.core.Core;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import meridian.protocol.OutputHandler;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas lose their disks after history has been dropped, so that the stream alone cannot bring them back. */
@@ -148,12 +151,32 @@ class LostDisksTest {
         survivor.start();
         runFor(15);
         assertThat(uncertifiedStates(survivor)).isNotEmpty();
+        assertThat(survivor.admin().whyNotReady("last state").orElseThrow()).contains("cannot be read");
         uncertifiedStates(survivor).forEach(Disks::flipABit);
 
         awaitCallForAnOperator(survivor);
         survivor.admin().begin("accept-state", REASON);
         runFor(15);
         simulation.awaitEveryNode();
+    }
+
+    @ParameterizedTest
+    @MethodSource("twoSeeds")
+    void norBecauseAPeerHasAFileWithALaterName(long seed, Layout layout) {
+        Machine survivor = loseAllButOneCore(seed, layout);
+        venue.clients.process().kill();
+        survivor.process().kill();
+        survivor.start();
+        awaitCallForAnOperator(survivor);
+        List<Path> saved = uncertifiedStates(survivor);
+
+        for (Machine peer : machines(NodeRole.SNAPSHOTTER)) {
+            SnapshotStore store = new SnapshotStore(peer.config().directory().resolve("snapshots"));
+            Disks.write(store.file(venue.oracle.sequence()), new byte[100]);
+        }
+        runFor(15);
+
+        assertThat(uncertifiedStates(survivor)).isEqualTo(saved);
     }
 
     @ParameterizedTest
@@ -216,23 +239,28 @@ class LostDisksTest {
         openAndDropHistory(seed, layout);
         Machine survivor = machines(NodeRole.GATEWAY).get(0);
         Machine away = machines(NodeRole.SNAPSHOTTER).get(0);
-        List<Machine> others = venue.machines(machine -> machine.config().isReplica() && machine != survivor);
-        survivor.corrupt("misread", Map.of());
-        others.forEach(machine -> machine.process().kill());
-        venue.clients.sendOneOrderEach();
-        runFor(1);
-        Disks.wipe(survivor.config().directory().resolve("snapshots"));
-        replace(machine -> others.contains(machine) && machine != away);
-        runFor(30);
-        assertThat(uncertifiedStates(survivor)).isNotEmpty();
+        saveAWrongLastState(survivor, away);
 
         away.start();
-        // A newer snapshot may come first, and then there is no such moment.
-        simulation.await(() -> Optional.of("no fence")
-                .filter(why -> survivor.admin().number("times_fenced") == 0)
-                .filter(why -> !uncertifiedStates(survivor).isEmpty()));
-        venue.scheduler.runFor(MILLISECONDS.toNanos(200));
+        awaitFence(survivor);
 
+        assertThat(uncertifiedStates(survivor)).isEmpty();
+    }
+
+    /** Two witnesses that differ outvote nobody. Each replays, and one finds that it was wrong. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void norIsOneThatItsOwnReplayHasShownToBeWrong(long seed) {
+        openAndDropHistory(seed, Layout.COMPACT);
+        Machine survivor = machines(NodeRole.MATCHING).get(0);
+        Machine away = machines(NodeRole.SNAPSHOTTER).get(0);
+        saveAWrongLastState(survivor, away);
+        machines(NodeRole.MATCHING).get(2).process().kill();
+
+        away.start();
+        awaitFence(survivor);
+
+        assertThat(survivor.admin().value("fences").toString()).contains("its own replay disagreed");
         assertThat(uncertifiedStates(survivor)).isEmpty();
     }
 
@@ -321,6 +349,28 @@ class LostDisksTest {
         assertThat(venue.trace.events()).doesNotContain("snapshot_uncertified");
     }
 
+    /** All other replicas lose their disks, but for one that stays down. */
+    private void saveAWrongLastState(Machine survivor, Machine away) {
+        List<Machine> others = venue.machines(machine -> machine.config().isReplica() && machine != survivor);
+        survivor.corrupt("misread", Map.of());
+        others.forEach(machine -> machine.process().kill());
+        venue.clients.sendOneOrderEach();
+        runFor(1);
+        Disks.wipe(survivor.config().directory().resolve("snapshots"));
+        replace(machine -> others.contains(machine) && machine != away);
+        runFor(30);
+
+        assertThat(uncertifiedStates(survivor)).hasSize(1);
+        Core saved = SnapshotStore.read(uncertifiedStates(survivor).get(0), OutputHandler.NOBODY);
+        assertThat(saved.chain()).isNotEqualTo(venue.oracle.chainAt(saved.sequence()));
+    }
+
+    private void awaitFence(Machine replica) {
+        simulation.await(
+                () -> Optional.of("no fence").filter(why -> replica.admin().number("times_fenced") == 0));
+        venue.scheduler.runFor(MILLISECONDS.toNanos(200));
+    }
+
     private Machine lastReplicaThatIsNoWitness() {
         List<Machine> gateways =
                 venue.machines(machine -> machine.is(NodeRole.GATEWAY) && !machine.is(NodeRole.MATCHING));
@@ -361,7 +411,8 @@ class LostDisksTest {
 
     private void awaitCallForAnOperator(Machine survivor) {
         simulation.await(() -> Optional.of("no call for an operator")
-                .filter(why -> survivor.admin().whyNotReady("last state").isEmpty()));
+                .filter(why ->
+                        !survivor.admin().whyNotReady("last state").orElse("").contains("accept-state")));
     }
 
     private void open(long seed, Layout layout) {

@@ -213,6 +213,10 @@ final class Oracle implements RecordHandler {
                 () -> replica + " has certified a wrong chain at " + sequence);
     }
 
+    long chainAt(long sequence) {
+        return chains.getLong((int) sequence);
+    }
+
     boolean isDigestAt(long sequence, Object digest) {
         return digest.equals(digests.get(sequence));
     }

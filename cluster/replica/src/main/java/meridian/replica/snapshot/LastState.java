@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
 import meridian.platform.Admin;
 import meridian.platform.NodeConfig;
 
@@ -17,7 +18,7 @@ final class LastState {
     private final SnapshotStore store;
     private final SnapshotSources sources;
     private long streamStart;
-    private boolean unreadable;
+    private volatile boolean unreadable;
     private volatile long sequence;
     private volatile Optional<String> objection = Optional.of("the other replicas have not been asked yet");
 
@@ -37,8 +38,10 @@ final class LastState {
             check();
         }
         OptionalLong held = store.uncertified();
-        boolean superseded =
-                held.isPresent() && (held.getAsLong() + 1 < oldestRecord || survey.newest() >= held.getAsLong());
+        // A peer gives only the names of its files. A copy here has been read.
+        boolean holdsAStart = LongStream.of(store.list()).anyMatch(certified -> certified + 1 >= oldestRecord);
+        boolean superseded = held.isPresent()
+                && (held.getAsLong() + 1 < oldestRecord || (holdsAStart && survey.newest() >= held.getAsLong()));
         if (superseded) {
             store.dropUncertified(held.getAsLong());
         }
@@ -90,10 +93,14 @@ final class LastState {
     }
 
     private Optional<String> whyWaiting() {
-        return sequence == 0 || objection.isPresent()
-                ? Optional.empty()
-                : Optional.of(
-                        "waiting for an operator: no replica has a certified snapshot, and this one has its state at "
+        if (sequence == 0 || objection.isPresent()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                unreadable
+                        ? "no replica has a certified snapshot, and this one's saved state at " + sequence
+                                + " cannot be read"
+                        : "waiting for an operator: no replica has a certified snapshot, and this one has its state at "
                                 + sequence + ". `meridian accept-state` starts the others from it");
     }
 
