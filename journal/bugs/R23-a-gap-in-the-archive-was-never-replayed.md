@@ -17,6 +17,7 @@ A gap was only ever copied from another snapshotter. A replay skipped all output
 
 A core writes the output of every gap that it passes. If no other snapshotter has a sound copy, and the stream and a snapshot reach back far enough, the snapshotter starts its core again before the gap (`ArchiveReplay`).
 Until the gap is filled it does not say `gone`, and no history from the gap on is released. It goes back only while the witnesses agree with it, since its core may otherwise be the last copy of the state, and while the other snapshotters are current.
+A snapshotter keeps its oldest snapshot until the stream has really left it behind, since history may stay long after it could go.
 This also mends the archive of a cluster with one snapshotter. An archive now remembers what it has dropped on purpose (`GivenUp`), or every restart would replay that.
 
 ## Test

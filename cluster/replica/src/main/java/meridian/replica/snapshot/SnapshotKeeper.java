@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -217,6 +218,8 @@ public final class SnapshotKeeper {
                 // History is being held back, and is of use only with a snapshot at its start.
                 survey.earliestStart(oldestRecord).ifPresent(kept::add);
             }
+            // History may stay long after it could go, and until it has gone it can still fill a gap.
+            ownEarliestStart(copies, oldestRecord).ifPresent(kept::add);
             return release.sparingReserves(retention.base(), oldestRecord)
                     .thenCombine(holdOnly(kept, copies, sequence -> sequence <= ownThrough), (released, held) -> null);
         }
@@ -233,10 +236,7 @@ public final class SnapshotKeeper {
         // A snapshotter that the stream has left behind will need the oldest, to archive all that can still be made.
         if (copies.stream()
                 .noneMatch(copy -> copy.holder().has(NodeRole.SNAPSHOTTER) && copy.sequence() + 1 >= oldestRecord)) {
-            own(copies).stream()
-                    .filter(sequence -> sequence + 1 >= oldestRecord)
-                    .min(Comparator.naturalOrder())
-                    .ifPresent(wanted::add);
+            ownEarliestStart(copies, oldestRecord).ifPresent(wanted::add);
         }
         // The reserve is renewed only when the stream is about to leave it behind, which is rare.
         long streamStart = Math.max(retention.base(), oldestRecord - 1);
@@ -275,6 +275,12 @@ public final class SnapshotKeeper {
                 .filter(missing -> has(NodeRole.SNAPSHOTTER) || hasRoom)
                 .map(missing -> pruned.thenCompose(done -> copy(missing)))
                 .orElse(pruned);
+    }
+
+    private Optional<Long> ownEarliestStart(List<Copy> copies, long oldestRecord) {
+        return own(copies).stream()
+                .filter(sequence -> sequence + 1 >= oldestRecord)
+                .min(Comparator.naturalOrder());
     }
 
     /** Newest first. */
