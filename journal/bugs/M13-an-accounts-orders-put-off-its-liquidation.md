@@ -1,6 +1,6 @@
 # M13: An account's own orders put off its liquidation
 
-Status: open.
+Status: fixed.
 
 Found by: a tester of the rules, on real processes.
 
@@ -11,24 +11,22 @@ With the default margins it lost nothing. The default limit for an account is 1,
 
 ## Cause
 
-A liquidation closes nothing while the account has any order, even one that holds no margin. A record cancels 10,000, and that machine cancelled about 400,000 a second.
+A liquidation closed nothing while the account had any order, even one that held no margin. A record cancels 10,000, and that machine cancelled about 400,000 a second.
 
 ## Fix
 
-We had the risk replica send sixteen such proposals at once, instead of waiting for each result. In simulated time that cleared 500,000 orders in under 200 ms. On real processes, with busier processors than before, the fund lost $139,957:
-the time goes on the cancelling itself, and not on round trips. It also kept everybody's orders waiting for longer, so it was not kept.
+An account with more orders than one record cancels, which is below half of the maintenance margin of its positions alone, now has those closed while its orders remain. A record that closes something
+cancels nothing but the reduce-only orders that have lost their position, or an account with many positions would wait as long as before. Its own orders in the way on the book are cancelled as self-trades, and count as dust does.
 
-What is left to try is to close an urgent account's position while its other orders remain. Its equity and margin must then be worked out as if those were gone, or it would lose more than it must. Orders on the same book would still have to go first,
-and an account can have as many of those for no more margin as its position is worth.
+Margin for orders is left out, so it is no reason to close. What they hold is not counted as equity, because an accomplice could still fill them and leave the fund to pay. But neither the fund nor a counterparty gives anything for money that is only held.
+
+We first had the risk replica send sixteen proposals to cancel at once. On real processes the fund then lost $139,957: the time goes on the cancelling itself, and not on round trips. That was not kept.
 
 ## Test
 
-`KeepingUpTest.anAccountsOwnOrdersDoNotPutOffItsLiquidation` is expected to fail.
+`KeepingUpTest.anAccountsOwnOrdersDoNotPutOffItsLiquidation` was expected to fail, and now passes. `ManyOrdersTest` has the details, and checks each record against the reference model.
+On real processes the first case then left the fund $22,862 better off, as with no orders at all.
 
 ## Cost
 
-None.
-
-## Still open
-
-An account that the operator has allowed hundreds of thousands of open orders can put off its liquidation by seconds, while they are cancelled. With thinner margins than the default, a fall of 1% a second then costs the fund money: `KeepingUpTest.anAccountsOwnOrdersDoNotPutOffItsLiquidation`.
+The rules change in both versions. An account with over 10,000 orders can have a position closed that it could have kept once they were cancelled, if their holds are what took it below half of maintenance.

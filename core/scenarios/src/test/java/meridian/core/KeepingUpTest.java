@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -185,7 +184,6 @@ class KeepingUpTest {
 
     /** These hold only coins. Cancelling a million takes seconds, however soon it is proposed. */
     @Test
-    @ExpectedToFail(value = "M13: nothing is closed while any order is left", withExceptions = AssertionError.class)
     void anAccountsOwnOrdersDoNotPutOffItsLiquidation() {
         int spot = 2;
         list(1);

@@ -35,6 +35,10 @@ public final class Balance extends AccountCursor {
         return get(BALANCE);
     }
 
+    public long holds() {
+        return get(HOLDS);
+    }
+
     /** The balance less holds. */
     public long unheld() {
         return Math.subtractExact(get(BALANCE), get(HOLDS));

@@ -31,13 +31,13 @@ final class Closeout {
         this.ticket = new Ticket(state);
     }
 
-    /** @param exact the figures of the account, which has no orders */
+    /** @param exact the figures of the account's positions alone */
     void begin(int account, Instrument perpetual, Totals exact) {
         long size = state.positions.size(account, perpetual.id());
         Side side = Sides.closing(size);
         ticket.impose(account, perpetual, side, 0, Math.abs(size));
         others.copy(exact);
-        others.count(perpetual, ticket.position, -1);
+        others.countAlone(perpetual, ticket.position, -1);
         room = room(perpetual, exact);
         ticket.order.setPrice(perpetual.clampPrice(perpetual.referencePrice() + Sides.signed(side, room)));
     }
@@ -52,10 +52,8 @@ final class Closeout {
         return room >= 0 ? 0 : Math.max(0, -room(ticket.instrument(), totals()));
     }
 
-    /** Whether waiting for the book any longer would put the fund at risk. Funding rounds up on each position. */
     boolean isUrgent() {
-        Totals now = totals();
-        return now.equity() < 0 || 2 * now.equity() < now.maintenance() + now.positions();
+        return totals().isUrgent();
     }
 
     /** It is paid out of what the fills gained over the limit, so that it never leaves the account worse margined. */
@@ -94,7 +92,7 @@ final class Closeout {
 
     /** What the order may give away on each unit, against the mark. It is negative if the fund cannot pay the shortfall. */
     private long room(Instrument perpetual, Totals exact) {
-        long equity = exact.equity();
+        long equity = equityForRoom(exact.equity());
         long withFund = equity + Math.max(0, state.venue.insuranceFund());
         if (equity >= 0) {
             return share(
@@ -111,6 +109,11 @@ final class Closeout {
         return -Math.min(perpetual.maxPrice(), perpetual.priceOf(unpaid, ticket.order.open()));
     }
 
+    /** What orders hold is not the account's to give away, but neither is it lost, so nobody else must pay for it. */
+    private long equityForRoom(long equity) {
+        return equity >= 0 ? equity : Math.min(0, equity + ticket.held.holds());
+    }
+
     /** Money is shared among the positions as their maintenance margin is, so that closing one leaves the rest no worse off. */
     private static long share(Instrument perpetual, Totals exact, long money, long mostBps) {
         long shareBps =
@@ -125,7 +128,7 @@ final class Closeout {
     private Totals totals() {
         totals.copy(others);
         totals.setCash(ticket.held.unheld());
-        totals.count(ticket.instrument(), ticket.position, 1);
+        totals.countAlone(ticket.instrument(), ticket.position, 1);
         return totals;
     }
 

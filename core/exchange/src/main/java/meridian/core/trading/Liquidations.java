@@ -3,10 +3,13 @@ package meridian.core.trading;
 import meridian.core.state.Account;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
+import meridian.core.state.Position;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.wire.Responses;
+import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.LiquidateDecoder;
+import meridian.protocol.sbe.Side;
 
 /** Restores an account's margin: by cancelling its orders, then by closing part of one position, on the book if it can. */
 public final class Liquidations {
@@ -23,6 +26,7 @@ public final class Liquidations {
     private final int[] names = new int[LiquidateDecoder.counterpartiesLength()];
     private final State state;
     private final Margin margin;
+    private final Cancels cancels;
     private final MassCancels massCancels;
     private final Matching matching;
     private final Deleveraging deleveraging;
@@ -30,6 +34,7 @@ public final class Liquidations {
     private final Responses responses;
     private final Account account;
     private final Session firstSession;
+    private final Position position;
     private final Closeout closeout;
     /** Of the roll call in hand. */
     private long mostWork;
@@ -37,6 +42,7 @@ public final class Liquidations {
     Liquidations(
             State state,
             Margin margin,
+            Cancels cancels,
             MassCancels massCancels,
             Matching matching,
             Deleveraging deleveraging,
@@ -44,6 +50,7 @@ public final class Liquidations {
             Responses responses) {
         this.state = state;
         this.margin = margin;
+        this.cancels = cancels;
         this.massCancels = massCancels;
         this.matching = matching;
         this.deleveraging = deleveraging;
@@ -51,6 +58,7 @@ public final class Liquidations {
         this.responses = responses;
         this.account = new Account(state.accounts);
         this.firstSession = new Session(state.sessions);
+        this.position = new Position(state.positions);
         this.closeout = new Closeout(state);
     }
 
@@ -115,19 +123,35 @@ public final class Liquidations {
         Instrument perpetual = state.instruments.find(instrumentId);
         long closed = 0;
         long penalty = 0;
-        if (massCancels.forLiquidation(account.id()) && !margin.isHealthy(account) && canClose(perpetual)) {
-            closeout.begin(account.id(), perpetual, margin.exact(account.id()));
+        boolean cannotWait = cannotWaitForOrders(perpetual);
+        if (cannotWait
+                || massCancels.forLiquidation(account.id()) && !margin.isHealthy(account) && canClose(perpetual)) {
+            closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account.id()));
+            Side side = closeout.ticket.order.side();
             close(perpetual, counterparties);
             closed = closeout.ticket.order.filled();
             penalty = closeout.penalty();
             closeout.end();
             shortfalls.moveToFund(account.id(), penalty);
+            if (cannotWait && closed == 0) {
+                massCancels.forLiquidation(account.id());
+            } else if (cannotWait) {
+                position.find(account.id(), perpetual.id());
+                cancels.trim(account, perpetual, position, side, CancelReason.Liquidation);
+            }
         }
         long paid = shortfalls.pay(account);
         if (margin.isHealthy(account)) {
             account.forgetStalls();
         }
         responses.liquidated(firstSession.moveTo(account.firstSession()), instrumentId, closed, penalty, paid);
+    }
+
+    /** Cancelling a million orders takes seconds. A record that closes cancels none, or many positions would take as long. */
+    private boolean cannotWaitForOrders(Instrument perpetual) {
+        return account.openOrders() > MassCancels.ORDERS_PER_RECORD
+                && canClose(perpetual)
+                && margin.ofPositionsAlone(account.id()).isUrgent();
     }
 
     void onTick() {

@@ -64,6 +64,19 @@ public final class Margin {
         return totals;
     }
 
+    /** With no margin for open orders, whose holds still count. Valid until the next call to this class. */
+    Totals ofPositionsAlone(int account) {
+        Numbers ids = positions.ids(account);
+        state.visits += ids.size;
+        totals.clear();
+        totals.setCash(cash(account));
+        for (int index = 0; index < ids.size; index++) {
+            int id = ids.values[index];
+            totals.countAlone(instruments.listed(id), visited.find(account, id), 1);
+        }
+        return totals;
+    }
+
     public boolean isHealthy(Account account) {
         return meetsMaintenance(account, 0);
     }

@@ -15,7 +15,8 @@ import meridian.protocol.sbe.RejectReason;
 
 /** Cancels all the orders of a session or an account. What is too much for one record is left to the ticks. */
 public final class MassCancels {
-    private static final int ORDERS_PER_RECORD = 10_000;
+    static final int ORDERS_PER_RECORD = 10_000;
+
     private static final int ALL_SESSIONS = 0;
     private static final int ALL_INSTRUMENTS = 0;
 

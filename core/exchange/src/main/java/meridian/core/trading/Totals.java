@@ -26,8 +26,18 @@ public final class Totals {
 
     /** Counts a position in (1) or out (-1). */
     void count(Instrument perpetual, Position position, int sign) {
+        count(perpetual, position, position.exposure(), sign);
+    }
+
+    /** The same, as if it had no orders. */
+    void countAlone(Instrument perpetual, Position position, int sign) {
+        if (position.size() != 0) {
+            count(perpetual, position, Math.abs(position.size()), sign);
+        }
+    }
+
+    private void count(Instrument perpetual, Position position, long exposure, int sign) {
         long profit = position.unrealised(perpetual);
-        long exposure = position.exposure();
         unrealised += sign * profit;
         losses += sign * Math.max(0, -profit);
         initial += sign * MarginRates.initial(perpetual, exposure);
@@ -64,6 +74,11 @@ public final class Totals {
 
     public long free() {
         return Math.min(cash, Math.subtractExact(equity(), initial));
+    }
+
+    /** Whether waiting any longer would put the fund at risk. Funding rounds up on each position. */
+    boolean isUrgent() {
+        return equity() < 0 || 2 * equity() < maintenance + positions;
     }
 
     long unrealised() {

@@ -26,7 +26,8 @@ public record Trading(
                 cancels,
                 massCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
-                new Liquidations(state, margin, massCancels, matching, deleveraging, shortfalls, output.responses()),
+                new Liquidations(
+                        state, margin, cancels, massCancels, matching, deleveraging, shortfalls, output.responses()),
                 new Delisting(state, cancels, settlement),
                 margin);
     }

@@ -81,6 +81,14 @@ final class Account {
         return perpetuals.sum(Position::maintenanceMargin);
     }
 
+    long initialOfPositions() {
+        return perpetuals.sum(position -> position.initialMargin(Math.abs(position.size)));
+    }
+
+    long maintenanceOfPositions() {
+        return perpetuals.sum(position -> position.maintenanceMargin(Math.abs(position.size)));
+    }
+
     /** How many it has that are not flat. */
     long positions() {
         return perpetuals.sum(position -> position.size == 0 ? 0 : 1);

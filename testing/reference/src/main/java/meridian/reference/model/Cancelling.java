@@ -10,8 +10,8 @@ import meridian.protocol.sbe.Side;
 /** Section 5: cancelling one order, and cancelling many. */
 final class Cancelling {
     static final int ALL_INSTRUMENTS = 0;
+    static final int MAX_PER_RECORD = 10_000;
 
-    private static final int MAX_PER_RECORD = 10_000;
     private static final Comparator<Order> BY_INSTRUMENT_THEN_ID =
             Comparator.<Order>comparingInt(order -> order.instrument.id).thenComparingLong(order -> order.id);
 

@@ -96,15 +96,16 @@ final class Liquidation {
 
     private void liquidate(Account account, short instrumentId, List<Integer> names) {
         account.liquidations++;
-        boolean noneRemains =
-                cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.Liquidation);
+        Instrument instrument = venue.instruments.get(instrumentId);
+        boolean cannotWait =
+                account.openOrders > Cancelling.MAX_PER_RECORD && canClose(account, instrument) && isBelowHalf(account);
+        boolean noneRemains = !cannotWait && cancelOrders(account);
         venue.countIf(!noneRemains, Case.LIQUIDATION_LEAVES_ORDERS);
         venue.countIf(account.isHealthy(), Case.LIQUIDATION_ONLY_CANCELS);
 
-        Instrument instrument = venue.instruments.get(instrumentId);
         long closed = 0;
         long penalty = 0;
-        if (noneRemains && !account.isHealthy() && canClose(account, instrument)) {
+        if (cannotWait || noneRemains && !account.isHealthy() && canClose(account, instrument)) {
             Order order = close(account, instrument, names);
             closed = order.filled;
             venue.countIf(closed > 0 && instrument.suspect != 0, Case.LIQUIDATION_WHILE_SUSPECT);
@@ -113,6 +114,12 @@ final class Liquidation {
             venue.insuranceFund += penalty;
             venue.countIf(closed > 0 && order.open > 0 && account.isHealthy(), Case.LIQUIDATION_IN_PART);
             venue.countIf(penalty > 0, Case.LIQUIDATION_PENALTY);
+            if (cannotWait && closed > 0) {
+                cancelling.trimBeside(order, CancelReason.Liquidation);
+            }
+        }
+        if (cannotWait && closed == 0) {
+            cancelOrders(account);
         }
         long payment = settlement.coverShortfall(account);
         venue.countIf(payment > 0, Case.SHORTFALL_IN_LIQUIDATION);
@@ -121,6 +128,15 @@ final class Liquidation {
             venue.countIf(account.stalls > 0, Case.STALLS_FORGOTTEN);
             account.stalls = 0;
         }
+    }
+
+    /** Returns whether none remains. */
+    private boolean cancelOrders(Account account) {
+        return cancelling.cancelMany(account.sessions, Cancelling.ALL_INSTRUMENTS, CancelReason.Liquidation);
+    }
+
+    private static boolean isBelowHalf(Account account) {
+        return 2 * account.equity() < account.maintenanceOfPositions() + account.positions();
     }
 
     private boolean canClose(Account account, Instrument instrument) {
@@ -146,7 +162,7 @@ final class Liquidation {
         if (stalled) {
             account.stalls = Math.min(MAX_STALLS, account.stalls + 1);
         }
-        if (order.open > 0 && 2 * account.equity() < account.maintenance() + account.positions()) {
+        if (order.open > 0 && isBelowHalf(account)) {
             if (stalled && account.stalls < MAX_STALLS) {
                 venue.count(Case.STALL_DELAYS_DELEVERAGING);
                 return order;
@@ -205,6 +221,9 @@ final class Liquidation {
     private long room(Account account, Position position) {
         Instrument instrument = position.instrument;
         long equity = account.equity();
+        if (equity < 0) {
+            equity = Math.min(0, equity + account.collateral.holds);
+        }
         long withFund = equity + Math.max(0, venue.insuranceFund);
         if (equity >= 0) {
             long spare = Math.max(0, equity - instrument.slack());
@@ -230,7 +249,7 @@ final class Liquidation {
     private static long slippage(Account account, Instrument instrument, long atoms, long atMostBps) {
         long rate = big(atoms)
                 .multiply(big(instrument.maintenanceMarginBps))
-                .divide(big(account.maintenance()))
+                .divide(big(account.maintenanceOfPositions()))
                 .min(big(atMostBps))
                 .longValueExact();
         return bps(instrument.mark(), rate);
@@ -246,7 +265,7 @@ final class Liquidation {
         Instrument instrument = order.instrument;
         long size = Math.abs(order.position.size);
         long mark = instrument.mark();
-        long missing = (3 * account.maintenance() + account.initial()) / 4
+        long missing = (3 * account.maintenanceOfPositions() + account.initialOfPositions()) / 4
                 + bps(order.filledValue, instrument.liquidationFeeBps)
                 - account.equity();
         if (missing <= 0) {

@@ -43,12 +43,18 @@ final class Position {
     }
 
     long initialMargin() {
-        long exposure = exposure();
+        return initialMargin(exposure());
+    }
+
+    long initialMargin(long exposure) {
         return exposure == 0 ? 0 : instrument.margin(exposure, instrument.initialRate(exposure)) + instrument.slack();
     }
 
     long maintenanceMargin() {
-        long exposure = exposure();
+        return maintenanceMargin(exposure());
+    }
+
+    long maintenanceMargin(long exposure) {
         return exposure == 0
                 ? 0
                 : instrument.margin(exposure, instrument.maintenanceRate(exposure)) + instrument.slack();
