@@ -6,64 +6,24 @@ import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
-import meridian.dropcopy.DropCopy;
-import meridian.platform.NodeRole;
-import meridian.platform.net.Link;
-import meridian.platform.net.LinkHandler;
-import meridian.platform.net.Wire;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
-import meridian.protocol.fix.FixMessage;
-import meridian.protocol.fix.FixReader;
-import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-class DropCopyTest {
-    private static final int FIRM = 2;
-    private static final int OTHER_FIRM = 3;
-    private static final int LONG_LIVED_FIRM = 4;
-
-    /** The last MsgSeqNum before a reset. */
-    private static final long LAST = 2_147_483_520;
-
-    private final ScriptedVenue venue = new ScriptedVenue(2);
-    private List<InetSocketAddress> frontEnds;
-    private long firmsClockErrorNanos;
-    private long firmsLastNumber;
-
-    @BeforeEach
-    void twoFirmsHaveTwoFillsEach() {
-        venue.openSession(FIRM, SessionKind.Clearing);
-        venue.openSession(OTHER_FIRM, SessionKind.Clearing);
-        venue.openTrader(10, FIRM, 1_000_000_000_000L);
-        venue.openTrader(11, OTHER_FIRM, 1_000_000_000_000L);
-        venue.trade(10, 11, 1, MID, 5);
-        venue.trade(11, 10, 1, MID, 7);
-        frontEnds = venue.start(NodeRole.DROPCOPY, DropCopy::new);
-    }
-
-    @AfterEach
-    void close() {
-        venue.close();
-    }
-
+class DropCopyTest extends DropCopyScene {
     @Test
     void aFirmGetsExactlyItsOwnFillsAcrossAFreezeAndARestartedFrontEnd() {
         List<DirectBuffer> fills = new ArrayList<>();
@@ -435,17 +395,6 @@ class DropCopyTest {
         firm.expectOnlyReports("2 8 5-1", "4 8 repeat 4-1");
     }
 
-    /** Its reports 3-1 and 4-1 have the last two numbers before the reset, and 5-1 the first after it. */
-    private void tradeAcrossTheReset() {
-        venue.openSession(LONG_LIVED_FIRM, SessionKind.Clearing);
-        venue.openTrader(12, LONG_LIVED_FIRM, 1_000_000_000_000L);
-        venue.earlierClearingMessages = LAST - 2;
-        venue.restartFrontEnds();
-        for (int count = 0; count < 3; count++) {
-            venue.trade(12, 11, 1, MID, 1);
-        }
-    }
-
     @Test
     @ExpectedToFail(value = "F3: engines send a Reject only once", withExceptions = AssertionError.class)
     void aRejectThatIsLostWithItsFrontEndStillCounts() {
@@ -744,104 +693,5 @@ class DropCopyTest {
             }
         }
         return fills;
-    }
-
-    /** Speaks FIX by hand, and notes each message as its number, its type and what tells it apart. */
-    private final class Firm implements LinkHandler {
-        private final List<String> heard = new ArrayList<>();
-        private final FixReader reader = new FixReader(this::note);
-        private final FixWriter writer = new FixWriter("FIRM", Fix.VENUE);
-        private final Link link = venue.connect(frontEnds.get(0), Wire.RAW, this);
-        private long number = firmsLastNumber;
-        private long sendingNanos;
-
-        Firm(int sessionId, String password, Consumer<FixWriter> extra) {
-            venue.runUntil("the connection", link::isOpen);
-            send(
-                    Fix.LOGON,
-                    body -> extra.accept(body.integer(Tag.ENCRYPT_METHOD, 0)
-                            .integer(Tag.HEART_BT_INT, 1)
-                            .integer(Tag.USERNAME, sessionId)
-                            .text(Tag.PASSWORD, password)));
-        }
-
-        void resend(long from, long through) {
-            send(
-                    Fix.RESEND_REQUEST,
-                    body -> body.integer(Tag.BEGIN_SEQ_NO, from).integer(Tag.END_SEQ_NO, through));
-        }
-
-        void reject(long rejected, int reason) {
-            send(
-                    Fix.REJECT,
-                    body -> body.integer(Tag.REF_SEQ_NUM, rejected).integer(Tag.SESSION_REJECT_REASON, reason));
-        }
-
-        /** A BusinessMessageReject that it first sent under that number, before this Logon. */
-        void rejectAgain(long sentAs, long rejected) {
-            long last = number;
-            number = sentAs - 1;
-            send(
-                    Fix.BUSINESS_REJECT,
-                    body -> body.character(Tag.POSS_DUP_FLAG, 'Y').integer(Tag.REF_SEQ_NUM, rejected));
-            number = last;
-        }
-
-        void stay(int seconds, boolean reading) {
-            venue.runUntil("the Logon", () -> sendingNanos != 0);
-            for (int second = 0; second < seconds; second++) {
-                heard.stream()
-                        .map(line -> line.split(" "))
-                        .filter(words -> reading && words.length == 3 && words[1].equals("1"))
-                        .forEach(test -> send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, test[2])));
-                assertThat(heard).doesNotContain("closed");
-                heard.clear();
-                send(Fix.HEARTBEAT, body -> {});
-                venue.run(1_000);
-            }
-        }
-
-        void expectOnlyReports(String... reports) {
-            venue.run(500);
-            assertThat(heard).filteredOn(line -> line.split(" ")[1].equals("8")).containsExactly(reports);
-        }
-
-        void send(char type, Consumer<FixWriter> body) {
-            body.accept(writer.begin(type, ++number, venue.epochNanos() + firmsClockErrorNanos));
-            link.send(writer.finish(), writer.offset(), writer.length());
-            link.flush();
-        }
-
-        void expect(String... messages) {
-            venue.runUntil(String.join(", ", messages), () -> heard.size() >= messages.length);
-            assertThat(heard).containsExactly(messages);
-            heard.clear();
-        }
-
-        private void note(FixMessage message) {
-            String line = message.integer(Tag.MSG_SEQ_NUM) + " " + message.type();
-            line += message.flag(Tag.POSS_DUP_FLAG) ? " again" : "";
-            line += message.flag(Tag.POSS_RESEND) ? " repeat" : "";
-            sendingNanos = message.time(Tag.SENDING_TIME);
-            for (int tag :
-                    new int[] {Tag.EXEC_ID, Tag.BEGIN_SEQ_NO, Tag.END_SEQ_NO, Tag.NEW_SEQ_NO, Tag.TEST_REQ_ID, Tag.TEXT
-                    }) {
-                line += message.has(tag) ? " " + message.text(tag) : "";
-            }
-            heard.add(line);
-        }
-
-        @Override
-        public void onOpen(Link opened) {}
-
-        @Override
-        public void onFrame(Link from, DirectBuffer bytes, int offset, int length) {
-            reader.read(bytes, offset, length);
-        }
-
-        @Override
-        public void onClose(Link closed, String reason) {
-            heard.add("closed");
-        }
     }
 }
