@@ -24,10 +24,17 @@ A price from the future discredits its own feed's last word, and ends the index 
 
 Where no two of three agree, the index is the middle price, which lies between the two sound ones whichever is wrong. The book is then not trusted, but liquidation goes on in both directions.
 
+A review found three holes in that:
+
+- Sound feeds that took turns over 3 s apart had no opinions and never spoke alone, so after a jump the index stood still for good. Such a price now confirms the jump of the feed before it.
+- A quick wrong feed overtook sound ones that were over a second late, whenever one of their words had just grown too old to outvote it. A feed's price that leaves the index in doubt now overtakes nobody, unless that feed is alone.
+- Time spoken alone before an outage counted after it, which cut the wait to as little as 2 s. It now starts again when all fell silent together.
+
 ## Test
 
 The cases of `BrokenFeedTest` from `norSetTheMarkByBeingFirstAfterAnOutage` to `oneThatIsStuckDoesNotHoldTheIndexBetweenTwoThatDiffer` failed before, but for `butIfAllClocksAreAheadTheIndexIsStale`, and so did `TwoFeedsTest.butAnOutageLeavesNeitherAlone`.
 `TwoFeedsTest.oneThatHasStoppedHoldsTheOtherBackForThreeSeconds` let its 3 s pass with no record at all, which is an outage. The other feed now speaks meanwhile, and the limit is checked to the nanosecond as before. `oneOfTwoDoesNotHoldUpLiquidation` needed the same change to go on showing its loss.
+For the review's holes, `slowFeedsThatTakeTurnsConfirmEachOthersJump`, `norByHavingSpokenAloneJustBeforeAnOutage` and two rows of `evenIfTheirWordsGrowOldBeforeTheNext` failed before.
 
 On real processes, six outages then moved nothing, and the fast clock cost the fund nothing. Beside the stuck feed it lost $9,183: that fall is too steep for feeds that speak every 2.8 s, and cost $22,346 with no wrong feed at all.
 

@@ -123,6 +123,55 @@ class BrokenFeedTest {
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
     }
 
+    /** Just before each sound feed speaks, its last word is too old to outvote anybody. */
+    @ParameterizedTest(name = "at {0}% of the first price")
+    @ValueSource(ints = {50, 100, 150})
+    void evenIfTheirWordsGrowOldBeforeTheNext(int wrong) {
+        for (int tenth = 0; tenth <= 280; tenth++) {
+            if (tenth % 10 == 0) {
+                long observedNanos = send.nowNanos() - 13 * SECOND_NANOS / 10;
+                send.index(SOUND + tenth / 10 % 2, BOOK, MARK * (2_000 - tenth) / 2_000, observedNanos);
+            }
+            price(BROKEN, tenth < 20 ? 100 : wrong);
+            risk.run(100);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isLessThanOrEqualTo(MARK * 87 / 100);
+        assertThat(venue.core.markPrice(BOOK)).isGreaterThanOrEqualTo(MARK * 86 / 100);
+        expectNoLoss();
+    }
+
+    @Test
+    void norByHavingSpokenAloneJustBeforeAnOutage() {
+        price(SOUND, 100);
+        price(ALSO_SOUND, 100);
+        for (int tenth = 0; tenth < 28; tenth++) {
+            risk.run(100);
+            price(BROKEN, 100);
+        }
+        send.advance(10 * SECOND_NANOS);
+
+        for (int tenth = 0; tenth < 59; tenth++) {
+            price(BROKEN, 50);
+            send.advance(SECOND_NANOS / 10);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
+    }
+
+    /** None has an opinion on the next, and none ever speaks alone. */
+    @ParameterizedTest(name = "{0} of them")
+    @ValueSource(ints = {2, 3})
+    void slowFeedsThatTakeTurnsConfirmEachOthersJump(int feeds) {
+        for (int turn = 0; turn < 5; turn++) {
+            price(SOUND + turn % feeds, turn < 3 ? 100 : 96);
+            risk.run(3_500);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 96 / 100);
+        assertThat(venue.core.instrument(BOOK).staleIndex()).isFalse();
+    }
+
     @Test
     void norStopLiquidationWithAClockThatIsAhead() {
         fall(percent -> {

@@ -81,6 +81,15 @@ public final class Pricing extends DenseTable {
         set(id, LAST_WORD, nowNanos);
     }
 
+    public void forgetSpeakingAlone(int id) {
+        set(id, ALONE, 0);
+    }
+
+    /** The time of the record that brought it. */
+    public long lastWordNanos(int id) {
+        return get(id, LAST_WORD);
+    }
+
     /** For how long one feed has been speaking, and no other. */
     public long aloneNanos(int id) {
         return get(id, ALONE);

@@ -83,17 +83,29 @@ public final class IndexPrices {
             return RejectReason.StaleIndex;
         }
         observedNanos = Math.min(observedNanos, nowNanos);
-        if (fromFeed) {
-            // Even if it is overtaken, or a quick feed could be rid of the opinions of slower ones.
-            boolean spokeLast = feedPrices.note(instrument.id(), sender.id(), price, observedNanos);
-            pricing.noteFeedsWord(instrument.id(), spokeLast, nowNanos);
-        }
+        // Even if it is overtaken, or a quick feed could be rid of the opinions of slower ones.
+        boolean spokeLast = fromFeed && noteWord(instrument.id(), sender.id(), price, observedNanos);
         if (observedNanos < pricing.newestObservationNanos(instrument.id()) - DISORDER_NANOS) {
             return RejectReason.StaleIndex;
         }
         return fromFeed
-                ? weigh(instrument, sender.id(), price, observedNanos)
+                ? weigh(instrument, sender.id(), spokeLast, price, observedNanos)
                 : judgeAlone(instrument, price, observedNanos);
+    }
+
+    /** Returns whether the word before this one was the same feed's. */
+    private boolean noteWord(int id, int sender, long price, long observedNanos) {
+        long beforeNanos = pricing.lastWordNanos(id);
+        long sinceNanos = beforeNanos - OLDEST_OPINION_NANOS;
+        boolean allFellSilent = venue.nowNanos() - beforeNanos > OLDEST_OPINION_NANOS
+                && (feedPrices.othersWord(id, sender, 0, sinceNanos) | feedPrices.othersWord(id, sender, 1, sinceNanos))
+                        != 0;
+        boolean spokeLast = feedPrices.note(id, sender, price, observedNanos);
+        pricing.noteFeedsWord(id, spokeLast, venue.nowNanos());
+        if (allFellSilent) {
+            pricing.forgetSpeakingAlone(id);
+        }
+        return spokeLast;
     }
 
     /** The sender has counted time that the venue has not, so its earlier prices were older than they looked. */
@@ -111,12 +123,12 @@ public final class IndexPrices {
         return feedPrices.othersWord(id, sender, rank, venue.nowNanos() - OLDEST_OPINION_NANOS);
     }
 
-    private RejectReason weigh(Instrument instrument, int sender, long price, long observedNanos) {
+    private RejectReason weigh(Instrument instrument, int sender, boolean spokeLast, long price, long observedNanos) {
         long later = opinion(instrument.id(), sender, 0);
         long earlier = opinion(instrument.id(), sender, 1);
         long index = instrument.indexPrice();
         if (later == 0 && earlier == 0) {
-            return weighWithoutOpinion(instrument, sender, price, observedNanos);
+            return weighWithoutOpinion(instrument, sender, spokeLast, price, observedNanos);
         }
         if (follows(instrument, price, later) || follows(instrument, price, earlier)) {
             return decide(instrument, price, 0, observedNanos);
@@ -138,25 +150,34 @@ public final class IndexPrices {
     }
 
     /** After an outage or a failover, the first feed to get through is not yet the only one. */
-    private RejectReason weighWithoutOpinion(Instrument instrument, int sender, long price, long observedNanos) {
+    private RejectReason weighWithoutOpinion(
+            Instrument instrument, int sender, boolean spokeLast, long price, long observedNanos) {
         long later = feedPrices.othersWord(instrument.id(), sender, 0, Long.MIN_VALUE);
         long earlier = feedPrices.othersWord(instrument.id(), sender, 1, Long.MIN_VALUE);
         if (later == 0 || pricing.aloneNanos(instrument.id()) > (earlier == 0 ? 1 : 2) * OLDEST_OPINION_NANOS) {
             return judgeAlone(instrument, price, observedNanos);
         }
-        boolean nothingNew = follows(instrument, price, instrument.indexPrice())
-                && (follows(instrument, price, later) || follows(instrument, price, earlier));
+        boolean jump = !follows(instrument, price, instrument.indexPrice());
+        if (jump && !spokeLast && later == instrument.suspectPrice()) {
+            // Slow feeds that take turns have no opinions, and never speak alone.
+            return judgeAlone(instrument, price, observedNanos);
+        }
+        boolean nothingNew = !jump && (follows(instrument, price, later) || follows(instrument, price, earlier));
         return decide(instrument, nothingNew ? price : 0, nothingNew ? 0 : price, observedNanos);
     }
 
     private RejectReason judgeAlone(Instrument instrument, long price, long observedNanos) {
+        pricing.noteObservation(instrument.id(), observedNanos);
         long believed = believeAlone(instrument, price);
         return decide(instrument, believed, price == believed ? 0 : price, observedNanos);
     }
 
     /** Either price may be 0, for none. */
     private RejectReason decide(Instrument instrument, long index, long suspect, long observedNanos) {
-        pricing.noteObservation(instrument.id(), observedNanos);
+        if (suspect == 0) {
+            // Or a quick feed that nobody bears out would make the prices of slower ones look overtaken.
+            pricing.noteObservation(instrument.id(), observedNanos);
+        }
         instrument.setSuspectPrice(suspect);
         pricing.setSuspectObservedNanos(instrument.id(), observedNanos);
         if (index == 0) {

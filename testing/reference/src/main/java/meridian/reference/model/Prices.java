@@ -59,6 +59,9 @@ final class Prices {
 
         long observedAt = checkedTime(sender, request.observedAt(), instrument);
         Price price = new Price(sender, request.price(), Math.min(observedAt, venue.nowNanos));
+        Price wordBefore = lastPrices.getOrDefault(instrument, List.of()).stream()
+                .findFirst()
+                .orElse(null);
         if (sender.kind == SessionKind.PriceFeed) {
             keepLastWord(instrument, price);
         }
@@ -74,14 +77,18 @@ final class Prices {
                 borneOut || opinions.size() < 2 || !follows(instrument, opinions.get(0), opinions.get(1)),
                 RejectReason.SuspectIndex,
                 Case.FEED_OUTVOTED);
-        instrument.newestObservationNanos = Math.max(instrument.newestObservationNanos, price.observedNanos);
+        long newest = Math.max(instrument.newestObservationNanos, price.observedNanos);
         long suspectObservedNanos = instrument.suspectObservedNanos;
         instrument.suspectObservedNanos = price.observedNanos;
         if (opinions.isEmpty()
                 && !words.isEmpty()
-                && spokenAloneNanos.get(instrument) <= words.size() * 3 * Numbers.SECOND) {
+                && spokenAloneNanos.get(instrument) <= words.size() * 3 * Numbers.SECOND
+                && (follows(instrument, price.value, instrument.index)
+                        || wordBefore.sender == sender
+                        || wordBefore.value != instrument.suspect)) {
             waitForOthers(words, instrument, price.value);
         } else if (opinions.isEmpty()) {
+            instrument.newestObservationNanos = newest;
             moveIndex(instrument, price.value, suspectObservedNanos);
         } else if (borneOut) {
             venue.count(follows(instrument, price.value, opinions.get(0)) ? Case.FEEDS_AGREE : Case.THIRD_FEED_AGREES);
@@ -97,6 +104,9 @@ final class Prices {
             instrument.index = instrument.suspect;
         } else {
             moveIndexAgainst(opinions.get(0), instrument, price.value);
+        }
+        if (instrument.suspect == 0) {
+            instrument.newestObservationNanos = newest;
         }
         instrument.reference = instrument.index;
         if (instrument.perpetual) {
@@ -140,6 +150,12 @@ final class Prices {
             }
             long since = venue.nowNanos - lastWordNanos.get(instrument);
             spokenAloneNanos.merge(instrument, Math.min(Numbers.SECOND, since), Long::sum);
+            if (since > 3 * Numbers.SECOND
+                    && othersWords(instrument, price.sender).stream()
+                            .anyMatch(
+                                    word -> lastWordNanos.get(instrument) - word.observedNanos <= 3 * Numbers.SECOND)) {
+                spokenAloneNanos.put(instrument, 0L);
+            }
         }
         lastWordNanos.put(instrument, venue.nowNanos);
         last.removeIf(earlier -> earlier.sender == price.sender);
