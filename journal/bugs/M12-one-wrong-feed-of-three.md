@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the rules and a review of the fix for K12, each on real processes.
 
@@ -34,7 +34,7 @@ A review found three holes in that:
 
 The cases of `BrokenFeedTest` from `norSetTheMarkByBeingFirstAfterAnOutage` to `oneThatIsStuckDoesNotHoldTheIndexBetweenTwoThatDiffer` failed before, but for `butIfAllClocksAreAheadTheIndexIsStale`, and so did `TwoFeedsTest.butAnOutageLeavesNeitherAlone`.
 `TwoFeedsTest.oneThatHasStoppedHoldsTheOtherBackForThreeSeconds` let its 3 s pass with no record at all, which is an outage. The other feed now speaks meanwhile, and the limit is checked to the nanosecond as before. `oneOfTwoDoesNotHoldUpLiquidation` needed the same change to go on showing its loss.
-For the review's holes, `slowFeedsThatTakeTurnsConfirmEachOthersJump`, `norByHavingSpokenAloneJustBeforeAnOutage` and two rows of `evenIfTheirWordsGrowOldBeforeTheNext` failed before.
+For the review's holes, `slowFeedsThatTakeTurnsConfirmEachOthersJump`, `norByHavingSpokenAloneJustBeforeAnOutage` and two rows of `evenIfTheirWordsGrowOldBeforeTheNext` failed before. On real processes none of the review's scenes then cost the fund anything.
 
 On real processes, six outages then moved nothing, and the fast clock cost the fund nothing. Beside the stuck feed it lost $9,183: that fall is too steep for feeds that speak every 2.8 s, and cost $22,346 with no wrong feed at all.
 
@@ -42,3 +42,8 @@ On real processes, six outages then moved nothing, and the fast clock cost the f
 
 The rules change in both versions, so the histories were recorded again, and data and snapshots have format 4. If two feeds of three die together, the third is held to a step for 6 s instead of 3, and for longer if it sends less than a price a second.
 Beside a stuck feed, in a fall so steep that the sound ones disagree, the index follows the older of those.
+
+## Still open
+
+If each sound feed's price is already over 3 s old when the other's arrives, neither bears the other out, and a quick wrong feed can hold the index still as one of two can. With a price every 3 s that takes feeds that are over 1.5 s late.
+Ageing a word from its arrival, and not from its observation, has not been tried: `BrokenFeedTest.orBeforeTheOthersNext`.

@@ -127,9 +127,22 @@ class BrokenFeedTest {
     @ParameterizedTest(name = "at {0}% of the first price")
     @ValueSource(ints = {50, 100, 150})
     void evenIfTheirWordsGrowOldBeforeTheNext(int wrong) {
+        fallBesideLateFeeds(wrong, 13);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "M12: feeds that are never each other's opinion outvote nobody",
+            withExceptions = AssertionError.class)
+    void orBeforeTheOthersNext() {
+        fallBesideLateFeeds(150, 22);
+    }
+
+    /** By 0.5% a second. The sound feeds take turns, a second apart. */
+    private void fallBesideLateFeeds(int wrong, int tenthsLate) {
         for (int tenth = 0; tenth <= 280; tenth++) {
             if (tenth % 10 == 0) {
-                long observedNanos = send.nowNanos() - 13 * SECOND_NANOS / 10;
+                long observedNanos = send.nowNanos() - tenthsLate * SECOND_NANOS / 10;
                 send.index(SOUND + tenth / 10 % 2, BOOK, MARK * (2_000 - tenth) / 2_000, observedNanos);
             }
             price(BROKEN, tenth < 20 ? 100 : wrong);
