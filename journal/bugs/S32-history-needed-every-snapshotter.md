@@ -23,3 +23,8 @@ A snapshotter that does not answer is passed over. If the replay cannot be made,
 ## Cost
 
 None.
+
+## Review
+
+A tester of this fix found that one damaged snapshot, or no live replica, still made `hashes` exit with 1, and that it waited two minutes for a paused replica. A snapshot that cannot be loaded is now passed over for the next,
+and a replica that gave no status is not asked. `orWhileItsSnapshotsAreDamaged` and `hashesDoesNotWaitForAPausedReplica` were seen to fail first.

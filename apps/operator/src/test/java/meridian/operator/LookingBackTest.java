@@ -1,6 +1,7 @@
 package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,28 @@ class LookingBackTest {
 
         assertThat(Shell.succeed(cluster.directory(), "hashes --replay")).contains("all that answered agree");
         assertThat(Shell.succeed(cluster.directory(), "replay --outputs")).isNotEmpty();
+    }
+
+    @Test
+    void orWhileItsSnapshotsAreDamaged() throws IOException {
+        Shell.succeed(cluster.directory(), "snapshot");
+        for (Path file : filesOfNodes()) {
+            if (file.getParent().endsWith("risk-1/snapshots") && file.toString().endsWith(".snapshot")) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+
+        assertThat(Shell.succeed(cluster.directory(), "hashes --replay")).contains("all that answered agree");
+    }
+
+    @Test
+    void hashesDoesNotWaitForAPausedReplica() {
+        cluster.process("risk-1").pause();
+
+        assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), () -> Shell.succeed(cluster.directory(), "hashes")))
+                .contains("all that answered agree");
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -120,8 +121,9 @@ public final class Past implements AutoCloseable {
         Core core = cluster.config().nodes(NodeRole.SNAPSHOTTER).stream()
                 .flatMap(holder -> LongStream.of(snapshotsOf(holder)).mapToObj(held -> new Snapshot(held, holder)))
                 .filter(snapshot -> snapshot.sequence() <= sequence)
-                .max(Comparator.comparingLong(Snapshot::sequence))
-                .map(snapshot -> load(snapshot, outputs))
+                .sorted(Comparator.comparingLong(Snapshot::sequence).reversed())
+                .flatMap(snapshot -> load(snapshot, outputs).stream())
+                .findFirst()
                 .orElseGet(() -> new Core(outputs));
         read(core.sequence() + 1, sequence, core);
         return core;
@@ -132,7 +134,8 @@ public final class Past implements AutoCloseable {
         return await(peers.snapshots(holder).exceptionally(outOfReach -> new long[0]));
     }
 
-    private Core load(Snapshot snapshot, OutputHandler outputs) {
+    /** Empty if it is damaged or stops coming, since another snapshot gives the same state after a longer replay. */
+    private Optional<Core> load(Snapshot snapshot, OutputHandler outputs) {
         try {
             Path file = Files.createTempFile("meridian", ".snapshot");
             try {
@@ -141,14 +144,14 @@ public final class Past implements AutoCloseable {
                     part = await(peers.snapshotPart(snapshot.holder(), snapshot.sequence(), Files.size(file)));
                     Files.write(file, part, StandardOpenOption.APPEND);
                 } while (part.length > 0);
-                return SnapshotStore.read(file, outputs);
+                return Optional.of(SnapshotStore.read(file, outputs));
             } finally {
                 Files.delete(file);
             }
-        } catch (CompletionException e) {
-            throw new OperatorException(snapshot.holder().name() + " stopped sending its snapshot; try again", e);
+        } catch (CompletionException | UncheckedIOException unusable) {
+            return Optional.empty();
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new OperatorException("cannot keep a snapshot in a temporary file: " + e, e);
         }
     }
 

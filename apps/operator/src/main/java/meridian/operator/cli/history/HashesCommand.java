@@ -42,12 +42,21 @@ public final class HashesCommand extends ClusterCommand {
         Cluster cluster = target.cluster();
         List<NodeConfig> replicas = cluster.config().replicas();
         List<NodeStatus> statuses = cluster.statuses(replicas);
+        if (at == null && statuses.stream().noneMatch(NodeStatus::ready)) {
+            out().println("Not known, since no replica is live.");
+            return NOT_KNOWN;
+        }
         long sequence = at != null ? at : newestCertifiedByAll(statuses);
         List<Integer> witnesses = NodeStatus.witnessIds(statuses);
         int witnessesHeard = 0;
         Set<String> hashes = new HashSet<>();
         Table table = new Table("REPLICA", "HASH", "");
-        for (NodeConfig replica : replicas) {
+        for (NodeStatus status : statuses) {
+            NodeConfig replica = status.node();
+            if (!status.answered()) {
+                table.row(replica.name(), "-", "it does not answer");
+                continue;
+            }
             try {
                 JsonNode answer = cluster.action(replica, "hash", Map.of("at", sequence));
                 hashes.add(answer.path("chain").asText());
@@ -96,6 +105,6 @@ public final class HashesCommand extends ClusterCommand {
                 .filter(NodeStatus::ready)
                 .mapToLong(status -> status.number("certified"))
                 .min()
-                .orElseThrow(() -> new OperatorException("no replica is live"));
+                .orElseThrow();
     }
 }
