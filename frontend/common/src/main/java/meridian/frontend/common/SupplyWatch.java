@@ -37,8 +37,8 @@ final class SupplyWatch implements Asker {
     /** Venue time may leave out an outage, so how it stands to this thread's clock is remembered for only one or two of these. */
     private static final long OFFSET_PERIOD_NANOS = MAX_BEHIND_NANOS + SECONDS.toNanos(1);
 
-    /** For the lag that even the promptest output has. */
-    private static final long LEAST_LAG_NANOS = MILLISECONDS.toNanos(20);
+    /** The promptest output may itself be late: a replica is current within half a second of its relay, and then there is the link. */
+    private static final long UNSEEN_LAG_NANOS = MILLISECONDS.toNanos(500) + MAX_ROUND_TRIP_NANOS;
 
     private final ReplicaPair replicas;
     private final int majority;
@@ -96,7 +96,7 @@ final class SupplyWatch implements Asker {
 
     /** Whether the output has come of all that was sequenced by that moment of this thread's clock. */
     boolean hasOutputAsOf(long thenNanos) {
-        return replicas.venueNanos() - thenNanos - LEAST_LAG_NANOS >= Math.max(offsetNanos, earlierOffsetNanos);
+        return replicas.venueNanos() - thenNanos - UNSEEN_LAG_NANOS >= Math.max(offsetNanos, earlierOffsetNanos);
     }
 
     private void noteOffset(long nowNanos) {

@@ -30,6 +30,7 @@ final class Subscriber extends SoupConnection {
     private Snapshots.Claim awaitedSnapshot;
     private ConflatedBook awaitedBook;
     private FullSubscription newest;
+    private boolean awaitsListing;
 
     Subscriber(Feeds feeds, Link link) {
         super(feeds, link);
@@ -41,11 +42,13 @@ final class Subscriber extends SoupConnection {
         if (newest != null && newest.isInSnapshot()) {
             return false;
         }
-        return switch (templateId) {
+        boolean served = switch (templateId) {
             case SubscribeDecoder.TEMPLATE_ID -> subscribe(decode(new SubscribeDecoder(), request));
             case UnsubscribeDecoder.TEMPLATE_ID -> unsubscribe(decode(new UnsubscribeDecoder(), request));
             default -> throw new MalformedPacketException("market data takes only Subscribe and Unsubscribe");
         };
+        awaitsListing &= !served;
+        return served;
     }
 
     @Override
@@ -107,10 +110,10 @@ final class Subscriber extends SoupConnection {
             refuse(instrumentId, RefusalReason.InvalidField, 0);
         } else if (subscriptions.containsKey(instrumentId)) {
             refuse(instrumentId, RefusalReason.AlreadySubscribed, 0);
-        } else if (from == 0
+        } else if (awaitsListing
                 && !feeds.book(instrumentId).isKnownToBeListed()
                 && !feeds.isUpToDateAsOf(requestReceivedNanos())) {
-            return false; // A refusal is final, and the listing may be on its way.
+            return false;
         } else if (view == BookView.Conflated) {
             return subscribeConflated(instrumentId, from);
         } else if (from == 0) {
@@ -133,6 +136,9 @@ final class Subscriber extends SoupConnection {
         awaitedSnapshot = null;
         if (snapshot.refusal() != null) {
             claim.release();
+            if (snapshot.refusal() == RefusalReason.UnknownInstrument) {
+                return refuseAsUnknown(instrumentId);
+            }
             refuse(instrumentId, snapshot.refusal(), 0);
         } else {
             Book book = feeds.book(instrumentId);
@@ -153,10 +159,19 @@ final class Subscriber extends SoupConnection {
         awaitedBook = null;
         if (book.number() == 0 && from == 0) {
             feeds.conflation().release(book, owner());
-            refuse(instrumentId, RefusalReason.UnknownInstrument, 0);
-        } else {
-            accept(new ConflatedSubscription(this, feeds.conflation(), book, from), BookView.Conflated, from);
+            return refuseAsUnknown(instrumentId);
         }
+        accept(new ConflatedSubscription(this, feeds.conflation(), book, from), BookView.Conflated, from);
+        return true;
+    }
+
+    /** A refusal is final, and the listing may be on its way. So the first time, the request waits and is tried again. */
+    private boolean refuseAsUnknown(int instrumentId) {
+        if (!awaitsListing) {
+            awaitsListing = true;
+            return false;
+        }
+        refuse(instrumentId, RefusalReason.UnknownInstrument, 0);
         return true;
     }
 

@@ -489,24 +489,30 @@ class MarketDataTest {
     @ParameterizedTest
     @EnumSource(names = {"Orders", "Conflated"})
     void butNotAListingThatTheReplicasHaveYetToComeTo(BookView view) {
-        subscribeToANewListingAfterALagOf(500, view);
+        subscribeToANewListingAfterALagOf(250, 500, view);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Orders", "Conflated"})
+    void howeverLongTheyHaveLagged(BookView view) {
+        subscribeToANewListingAfterALagOf(250, 23_000, view);
     }
 
     @Test
     @ExpectedToFail(
-            value = "F20: a steady lag is taken for a change of venue time",
+            value = "F20: replicas that do not know of their lag say that they are current",
             withExceptions = AssertionError.class)
-    void howeverLongTheyHaveLagged() {
-        subscribeToANewListingAfterALagOf(23_000, BookView.Orders);
+    void evenIfTheirRelaysHearOfEverythingSecondsLate() {
+        subscribeToANewListingAfterALagOf(2_000, 25_000, BookView.Orders);
     }
 
-    private void subscribeToANewListingAfterALagOf(int millis, BookView view) {
+    private void subscribeToANewListingAfterALagOf(int lagMillis, int millis, BookView view) {
         venue.run(200);
-        venue.replicas.forEach(replica -> replica.lagNanos = 250_000_000);
+        venue.replicas.forEach(replica -> replica.lagNanos = lagMillis * 1_000_000L);
         venue.run(millis);
         client.subscribe(3, view, FROM_SNAPSHOT);
         client.subscribe(4, view, FROM_SNAPSHOT);
-        venue.run(240);
+        venue.run(lagMillis - 10);
         venue.list(3);
         venue.runUntil("a refusal", () -> !subscriber.refusals.isEmpty());
 
