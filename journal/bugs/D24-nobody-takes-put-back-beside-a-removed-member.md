@@ -25,4 +25,4 @@ If the leaver was dismissed before it was sent its removal, it takes the command
 
 ## Cost
 
-None.
+None. A sequencer that was down when it was removed never heard of that. If every other disk is then lost, no record of the removal is left, so it takes the command and is a member again, as a tester saw.

@@ -136,6 +136,7 @@ class LostDisksTest {
 
         runFor(15);
         simulation.awaitEveryNode();
+        assertThat(venue.trace.events()).contains("snapshot_uncertified");
     }
 
     /** With its process gone it cannot be saved again, and a read may fail for a reason that passes. */
@@ -158,6 +159,7 @@ class LostDisksTest {
         survivor.admin().begin("accept-state", REASON);
         runFor(15);
         simulation.awaitEveryNode();
+        assertThat(venue.trace.events()).contains("snapshot_uncertified");
     }
 
     @ParameterizedTest
@@ -291,6 +293,7 @@ class LostDisksTest {
         venue.oracle.onOutputLostThrough(() -> accepted);
         venue.clients.acceptThatReportsAreGone();
         expectRecovery();
+        assertThat(venue.trace.events()).contains("snapshot_uncertified");
     }
 
     /** The operator may take a while, and until then there is no other copy. */
@@ -307,6 +310,7 @@ class LostDisksTest {
 
         runFor(15);
         simulation.awaitEveryNode();
+        assertThat(venue.trace.events()).contains("snapshot_uncertified");
     }
 
     /** Witnesses that started from it would all agree with it. */
