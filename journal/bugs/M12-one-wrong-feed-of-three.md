@@ -28,7 +28,7 @@ A review found three holes in that:
 
 - Sound feeds that took turns over 3 s apart had no opinions and never spoke alone, so after a jump the index stood still for good. Such a price now confirms the jump of the feed before it.
 - A quick wrong feed overtook sound ones that were over a second late, whenever one of their words had just grown too old to outvote it. A feed's price that leaves the index in doubt now overtakes nobody, unless that feed is alone.
-- Time spoken alone before an outage counted after it, which cut the wait to as little as 2 s. It now starts again when all fell silent together.
+- Time spoken alone before an outage counted after it, which cut the wait to as little as 2 s. It now starts again when all fell silent together for over a second. That was first 3 s, until the same tester got through with an outage of 2.5 s.
 
 ## Test
 

@@ -154,15 +154,16 @@ class BrokenFeedTest {
         expectNoLoss();
     }
 
-    @Test
-    void norByHavingSpokenAloneJustBeforeAnOutage() {
+    @ParameterizedTest(name = "of {0} ms")
+    @ValueSource(ints = {1_001, 2_500, 10_000})
+    void norByHavingSpokenAloneJustBeforeAnOutage(int millis) {
         price(SOUND, 100);
         price(ALSO_SOUND, 100);
         for (int tenth = 0; tenth < 28; tenth++) {
             risk.run(100);
             price(BROKEN, 100);
         }
-        send.advance(10 * SECOND_NANOS);
+        send.advance(millis * SECOND_NANOS / 1_000);
 
         for (int tenth = 0; tenth < 59; tenth++) {
             price(BROKEN, 50);

@@ -95,6 +95,19 @@ class TwoFeedsTest {
     }
 
     @Test
+    void aWordIsAnOpinionForExactlyThreeSeconds() {
+        for (int nanosMore = 1; nanosMore >= 0; nanosMore--) {
+            price(OTHER, MARK / 2);
+            price(Sender.OPERATOR, MARK);
+            send.advance(3_000 * MILLI_NANOS + nanosMore);
+            price(SOUND, MARK / 2);
+
+            assertThat(mark()).isEqualTo(nanosMore == 0 ? MARK / 2 : MARK);
+            price(SOUND, MARK);
+        }
+    }
+
+    @Test
     void butAnOutageLeavesNeitherAlone() {
         send.advance(10_000 * MILLI_NANOS);
         price(OTHER, MARK / 2);

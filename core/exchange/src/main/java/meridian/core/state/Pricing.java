@@ -24,7 +24,7 @@ public final class Pricing extends DenseTable {
     private static final Column ALONE = LAYOUT.number("aloneNanos");
 
     /** A longer pause may be the venue's own, in which no other feed could have spoken. */
-    private static final long LONGEST_PAUSE_NANOS = 1_000_000_000L;
+    public static final long LONGEST_PAUSE_NANOS = 1_000_000_000L;
 
     Pricing(Store store) {
         super(store, LAYOUT);

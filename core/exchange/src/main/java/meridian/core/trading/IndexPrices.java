@@ -97,7 +97,7 @@ public final class IndexPrices {
     private boolean noteWord(int id, int sender, long price, long observedNanos) {
         long beforeNanos = pricing.lastWordNanos(id);
         long sinceNanos = beforeNanos - OLDEST_OPINION_NANOS;
-        boolean allFellSilent = venue.nowNanos() - beforeNanos > OLDEST_OPINION_NANOS
+        boolean allFellSilent = venue.nowNanos() - beforeNanos > Pricing.LONGEST_PAUSE_NANOS
                 && (feedPrices.othersWord(id, sender, 0, sinceNanos) | feedPrices.othersWord(id, sender, 1, sinceNanos))
                         != 0;
         boolean spokeLast = feedPrices.note(id, sender, price, observedNanos);

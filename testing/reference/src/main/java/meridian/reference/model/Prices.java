@@ -150,7 +150,7 @@ final class Prices {
             }
             long since = venue.nowNanos - lastWordNanos.get(instrument);
             spokenAloneNanos.merge(instrument, Math.min(Numbers.SECOND, since), Long::sum);
-            if (since > 3 * Numbers.SECOND
+            if (since > Numbers.SECOND
                     && othersWords(instrument, price.sender).stream()
                             .anyMatch(
                                     word -> lastWordNanos.get(instrument) - word.observedNanos <= 3 * Numbers.SECOND)) {
