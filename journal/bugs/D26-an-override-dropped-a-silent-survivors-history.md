@@ -28,3 +28,11 @@ That leaves its use when one is dead and another has rebooted. A sequencer that 
 
 With one of three dead and another's disk lost, an empty replacement for the dead one must run somewhere before an override is taken.
 If a sequencer dies with entries that nobody else has, just after a rebooted one has heard it, the rebooted one's process must be restarted before an override helps.
+
+## Review
+
+A tester of the operator's tools, on real processes, found that the runbook could leave the venue down. If the survivor was replaced by an empty one after the others had been overridden,
+they said for ever that they waited for a leader to bring a log that nobody had. Nothing was lost.
+
+Once no member reports that log, they now give the survey's own reason, which asks for `put-back` or another `override`. They still give nothing up by themselves.
+`OverrideTest.thoseThatWereOverriddenBeforeItWasReplacedAskForTheOperatorAgain` failed first.

@@ -73,6 +73,27 @@ class OverrideTest {
         }
     }
 
+    @Test
+    void thoseThatWereOverriddenBeforeItWasReplacedAskForTheOperatorAgain() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            loseTwoDisksAndCutOffTheSurvivor(cluster);
+            for (String member : LOST) {
+                override(cluster, member);
+            }
+            cluster.crash(SURVIVOR);
+            cluster.wipe(SURVIVOR);
+            cluster.start(SURVIVOR);
+
+            awaitAllToSay(cluster, "waiting for an operator: only sequencers []");
+
+            assertThat(cluster.leaders()).isEmpty();
+            for (String member : LOST) {
+                override(cluster, member);
+            }
+            cluster.leader();
+        }
+    }
+
     private static void loseTwoDisksAndCutOffTheSurvivor(Cluster cluster) throws IOException {
         cluster.trade(100);
         cluster.awaitAllApplied();

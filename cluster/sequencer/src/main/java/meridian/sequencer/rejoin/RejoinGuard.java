@@ -109,8 +109,11 @@ public final class RejoinGuard {
             waitingFor = "its peers to find it at its address. If it has been replaced, stop it";
         }
         if (surveyed && own.last().isBefore(floor)) {
-            waitingFor = "a leader to bring its log from " + own.last() + " up to " + floor
-                    + ", which it may have acknowledged";
+            // If the log that an override went by is gone, no leader can bring it, and the survey's reason stands.
+            if (!overridden || !best.last().isBefore(floor)) {
+                waitingFor = "a leader to bring its log from " + own.last() + " up to " + floor
+                        + ", which it may have acknowledged";
+            }
         } else if (surveyed) {
             trust();
         }
