@@ -1,6 +1,6 @@
 # D27: One sequencer on another cluster's disk could overwrite two sound ones
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a tester of the operator's tools, on real processes.
 
@@ -28,3 +28,19 @@ Two clusters of which one was made from a copy of the other's disks have one ori
 ## Cost
 
 Eight bytes in each greeting and its answer, and one small file. After a reboot of all, the venue waits until the wrong disk has been emptied.
+
+## Review
+
+A tester of the operator's tools, on real processes, found that the fix had caused a new bug. The disk of a cluster of one sequencer is a majority by its own list of members, and the others could no longer depose it.
+Submitters followed its higher term and dropped what it called committed, so trading stopped while every node was ready.
+
+Now a sequencer takes no input, and is not ready, while most of the cluster file's sequencers have another history (`Peers.mayBeOutnumbered`). One that it has yet to dial counts as such, so that it cannot win by starting quickly.
+`ForeignDiskTest.oneThatLedAloneTakesNoInput` failed first. The cost is that a sound cluster of one stops if two newcomers are started on foreign disks, until they have been emptied.
+
+The same tester found that the runbook took the odd one out for the foreign one, which is wrong if two disks come from one backup. It now has the operator compare each disk with a relay's, and forbids `put-back` and `override` until then.
+
+## Still open
+
+A foreign sequencer that led alone still takes the input if it has reached too few of the others since it started, and that input gets no outcome.
+Submitters would have to know the origin too, which changes the ingress protocol and has not been tried.
+Beside one foreign and one empty disk, `status` can still ask for `put-back` on the foreign one. Test, of the first: `ForeignDiskTest.norWhileTheOthersAreDown`.

@@ -7,11 +7,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One sequencer is restored from the backup of an earlier cluster of the same name, whose log looks the better. */
 @Timeout(180)
 class ForeignDiskTest {
     private static final String RESTORED = "sequencer-3";
+    private static final String LONE = "sequencer-1";
+    private static final int LONE_TERM = 5;
     private static final int ELECTION_MILLIS = 2_000;
 
     @TempDir
@@ -55,6 +58,63 @@ class ForeignDiskTest {
             }
 
             expectItToBeShutOut(cluster, "sequencer-2");
+        }
+    }
+
+    /** It is a majority by its own membership, and submitters follow whoever leads in the highest term. */
+    @Test
+    void oneThatLedAloneTakesNoInput() throws Exception {
+        Path backup = backUpALoneSequencer();
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            cluster.awaitAllApplied();
+            cluster.crash(LONE);
+            cluster.restoreDisk(LONE, backup);
+
+            cluster.start(LONE);
+
+            expectItNotToLead(cluster);
+            assertThat(cluster.whyNotReady(LONE)).contains("sequencers [2, 3] have another");
+            cluster.trade(100);
+            cluster.crash(LONE);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "D27: submitters cannot tell whose history a leader has",
+            withExceptions = AssertionError.class)
+    void norWhileTheOthersAreDown() throws Exception {
+        Path backup = backUpALoneSequencer();
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            cluster.names().forEach(cluster::crash);
+            cluster.restoreDisk(LONE, backup);
+
+            cluster.start(LONE);
+
+            expectItNotToLead(cluster);
+        }
+    }
+
+    private static void expectItNotToLead(Cluster cluster) {
+        cluster.await("it to elect itself", () -> cluster.gauge(LONE, "term") > LONE_TERM);
+        Cluster.pause(ELECTION_MILLIS);
+        assertThat(cluster.leaders()).doesNotContain(LONE);
+    }
+
+    private Path backUpALoneSequencer() throws Exception {
+        try (Cluster earlier = Cluster.of(directory, 1)) {
+            earlier.trade(100);
+            while (earlier.gauge(earlier.leader(), "term") < LONE_TERM) {
+                earlier.crash(LONE);
+                earlier.start(LONE);
+            }
+            Path backup = earlier.copyDisk(LONE);
+            earlier.crash(LONE);
+            earlier.wipe(LONE);
+            return backup;
         }
     }
 

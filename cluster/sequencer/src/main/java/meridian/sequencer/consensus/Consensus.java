@@ -91,7 +91,7 @@ public final class Consensus implements Duty {
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
         links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
         time = new Timekeeper(node);
-        leadership = new Leadership(node, raft, guard, survey, links, time.venueClock());
+        leadership = new Leadership(node, peers, raft, guard, survey, links, time.venueClock());
         relays = new RelayCheck(node, network, applier.checkpoints());
         intake = new Intake(
                 leadership, time.venueClock()::timeNanos, node.cluster().get(Setting.ENTRY_INTERVAL_US) * 1_000);

@@ -11,6 +11,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.Setting;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
+import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.RejoinGuard;
@@ -33,6 +34,7 @@ public final class Leadership implements ReplicatedLog {
             Comparator.comparing((Report peer) -> peer.is(Flag.WELL_LINKED)).thenComparing(Report::last);
 
     private final Node node;
+    private final Peers peers;
     private final RaftMember raft;
     private final RejoinGuard guard;
     private final Survey survey;
@@ -48,9 +50,17 @@ public final class Leadership implements ReplicatedLog {
     private long reviewedTerm;
     private long leadsSinceNanos;
 
-    Leadership(Node node, RaftMember raft, RejoinGuard guard, Survey survey, LinkWatch links, VenueClock venueClock) {
+    Leadership(
+            Node node,
+            Peers peers,
+            RaftMember raft,
+            RejoinGuard guard,
+            Survey survey,
+            LinkWatch links,
+            VenueClock venueClock) {
         this.venueClock = venueClock;
         this.node = node;
+        this.peers = peers;
         this.raft = raft;
         this.guard = guard;
         this.survey = survey;
@@ -63,7 +73,9 @@ public final class Leadership implements ReplicatedLog {
     public long leadingTerm() {
         RatisServer ratis = raft.server();
         long term = ratis == null || handingOver.get() ? NOT_LEADING : ratis.readyLeaderTerm();
-        return term != NOT_LEADING && guard.isTrusted() && venueClock.isSet() ? term : NOT_LEADING;
+        return term != NOT_LEADING && guard.isTrusted() && venueClock.isSet() && !peers.mayBeOutnumbered()
+                ? term
+                : NOT_LEADING;
     }
 
     @Override

@@ -35,6 +35,7 @@ public final class Peer implements LinkHandler {
 
     private long ownLife;
     private volatile long origin = Origin.UNKNOWN;
+    private volatile boolean tried;
     private long lastCall;
     private long nowNanos;
     private long heardNanos;
@@ -62,6 +63,11 @@ public final class Peer implements LinkHandler {
     /** As of its last greeting. For any thread. */
     public boolean hasAnotherHistory() {
         return roll.origin().differsFrom(origin);
+    }
+
+    /** Also until the first attempt to greet it has ended, one way or the other. For any thread. */
+    boolean mayHaveAnotherHistory() {
+        return !tried || hasAnotherHistory();
     }
 
     /** This member is about to go on from that peer's checkpoint. For any thread. */
@@ -105,6 +111,7 @@ public final class Peer implements LinkHandler {
             link = network.connect(address, Wire.PEER, this);
             heardNanos = nowNanos;
         } else if (link != null && link.isOverdue(nowNanos - heardNanos, SILENCE_NANOS)) {
+            tried = true;
             hangUp("silent");
         } else if (isOutdated()) {
             hangUp("outbid");
@@ -139,6 +146,7 @@ public final class Peer implements LinkHandler {
     private void onGreeted(ByteBuffer answer) {
         Lives theirs = Lives.decode(answer);
         origin = answer.remaining() < Long.BYTES ? Origin.UNKNOWN : answer.getLong();
+        tried = true;
         if (hasAnotherHistory()) {
             return; // Nothing more is said on this link, so it is given up as silent and dialled again.
         }
@@ -169,6 +177,7 @@ public final class Peer implements LinkHandler {
     @Override
     public void onClose(Link closed, String reason) {
         if (closed == link) {
+            tried = true;
             hangUp(reason);
         }
     }

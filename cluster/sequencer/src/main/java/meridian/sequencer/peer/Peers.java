@@ -69,6 +69,18 @@ public final class Peers implements LinkHandler {
         return all;
     }
 
+    /**
+     * Whether most of the cluster file's sequencers may have another history. A disk brings its own list of members, by which
+     * it can be a majority all alone. For any thread.
+     */
+    public boolean mayBeOutnumbered() {
+        int strangers = 0;
+        for (int i = 0; i < all.size(); i++) {
+            strangers += all.get(i).mayHaveAnotherHistory() ? 1 : 0;
+        }
+        return 2 * strangers > all.size() + 1;
+    }
+
     public Optional<Peer> find(int id) {
         return all.stream().filter(peer -> peer.id() == id).findFirst();
     }
