@@ -38,3 +38,9 @@ Only `drain --undo` ends it, or `await-ready` once the process is younger than t
 
 A script that drains and restarts a node must now call `await-ready`, as `deploy/roll` does, with an operator's key. That is taken as the word that the node's stop is over, whoever gives it.
 A node that keeps a claim for another, and is silent just then, brings the claim back, and the command must be given again.
+
+A tester of the operator's tools then found, on real processes, that two rolls could both drain one node. The first one's `await-ready` ended both claims, and it went on to the next witness with the second one's restart still to come.
+So a node now has one claimant at a time: a `drain` looks for another's claim before and after it leaves its own. The claim is always left with the other nodes too, since a node that is down for its restart cannot show it.
+`aNodeIsDrainedForOneCommandAtATime` and `evenWhileItIsDownForTheFirstOnesRestart` failed first.
+
+Every `drain` is now an action at every node. The claim of an interrupted roll must be ended before that node is drained again.

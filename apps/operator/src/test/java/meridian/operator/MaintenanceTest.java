@@ -179,6 +179,33 @@ class MaintenanceTest {
         eventually("ready-to-stop matching-2");
     }
 
+    /** The first one's await-ready would end both claims, with the second one's stop still to come. */
+    @Test
+    void aNodeIsDrainedForOneCommandAtATime() {
+        succeed("drain matching-3");
+
+        assertThat(refusal("drain matching-3 --timeout 1")).contains("has been drained");
+
+        assertThat(refusal("ready-to-stop matching-2")).contains("matching-3: has been drained");
+        succeed("drain --undo matching-3");
+        eventually("ready-to-stop matching-2");
+    }
+
+    @Test
+    void evenWhileItIsDownForTheFirstOnesRestart() {
+        succeed("drain matching-3");
+        cluster.process("matching-3").stop();
+        try {
+            assertThat(refusal("drain matching-3 --timeout 1")).contains("has been drained");
+        } finally {
+            cluster.start("matching-3");
+        }
+
+        succeed("await-ready matching-3");
+        succeed("drain matching-3");
+        succeed("drain --undo matching-3");
+    }
+
     /** A cluster file in which these nodes have ports where nothing listens. */
     private Path fileThatMisses(String... names) throws IOException {
         String text = Files.readString(cluster.clusterFile());

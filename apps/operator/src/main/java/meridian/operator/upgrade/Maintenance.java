@@ -97,7 +97,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
     }
 
     private Optional<String> claimUnlessNeeded(NodeConfig node, String claimant) {
-        Optional<String> needed = safetyOfStopping(node).whyNeeded(node);
+        Optional<String> needed = whyNotToClaim(node, claimant);
         if (needed.isPresent()) {
             return needed;
         }
@@ -106,16 +106,27 @@ public record Maintenance(Cluster cluster, Duration patience) {
                 && cluster.action(node, StopClaims.CLAIM, by)
                         .path(StopClaims.ON_DISK)
                         .asBoolean();
-        if (!onItsDisk) {
+        // While the node is down for its restart, only the others can tell a second command that it is taken.
+        if (!onItsDisk || !claimant.equals(StopClaims.UPGRADE)) {
             tell(safety().statuses().stream().filter(NodeStatus::answered), node, StopClaims.CLAIM_ANOTHER, by);
         }
-        needed = safetyOfStopping(node).whyNeeded(node);
+        needed = whyNotToClaim(node, claimant);
         if (needed.isPresent()) {
             endClaims(safety().statuses(), node, by);
             // Two commands that saw each other's claims must not try again in step.
             Await.pause(Duration.ofMillis(ThreadLocalRandom.current().nextLong(LONGEST_BACK_OFF_MILLIS)));
         }
         return needed;
+    }
+
+    /** A node has one claimant at a time, since whoever awaits it ends every claim from before its restart. */
+    private Optional<String> whyNotToClaim(NodeConfig node, String claimant) {
+        List<NodeStatus> all = safety().statuses();
+        if (StopClaims.isClaimedByAnother(node, claimant, all)) {
+            return Optional.of("it "
+                    + StopClaims.explanation(all.get(cluster.config().nodes().indexOf(node))));
+        }
+        return new StopSafety(StopClaims.besides(node, all)).whyNeeded(node);
     }
 
     private void withdrawFromOthers(List<NodeStatus> all, NodeConfig node, Map<String, String> which) {

@@ -8,9 +8,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.Admin;
 import meridian.platform.Node;
@@ -20,7 +22,7 @@ import meridian.platform.NodeRole;
 /**
  * A node's note that somebody is about to stop it. A command claims its node first and looks at the others afterwards, so
  * of two commands at once at least one sees the other's claim. A restart does not end a claim, since it may be a crash
- * and the stop still to come: a command has to. The claim on a node that is silent, or cannot write, is left with all the others.
+ * and the stop still to come: a command has to. The claim is left with all the others too, for when the node is silent or cannot write.
  */
 public final class StopClaims {
     static final String CLAIM = "claim-stop";
@@ -42,6 +44,9 @@ public final class StopClaims {
     private static final String FACT = "about_to_stop";
     /** By each node's name, the age in milliseconds of the newest claim on it. Ages need no agreement between clocks. */
     private static final String OTHERS = "others_about_to_stop";
+
+    /** By each node's name, this one's included, who has a claim on it. */
+    private static final String CLAIMANTS = "stop_claimants";
 
     private static final String RESTARTED = "restarted_since_claimed";
     static final String AGE = "running_ms";
@@ -77,6 +82,7 @@ public final class StopClaims {
         admin.action(WITHDRAW, claims::withdraw);
         admin.fact(AGE, () -> millisSince(claims.startNanos));
         admin.fact(OTHERS, claims::agesByNode);
+        admin.fact(CLAIMANTS, claims::claimantsByNode);
         admin.action(CLAIM_ANOTHER, claims::claimAnother);
         admin.action(WITHDRAW_ANOTHER, claims::withdrawAnother);
     }
@@ -95,6 +101,17 @@ public final class StopClaims {
                                 .filter(keeper -> keepsAClaimOn(keeper, status.node()))
                                 .anyMatch(keeper ->
                                         ageOfClaim(keeper, status.node()).asLong() < status.number(AGE));
+    }
+
+    static boolean isClaimedByAnother(NodeConfig node, String claimant, List<NodeStatus> all) {
+        for (NodeStatus keeper : all) {
+            for (JsonNode by : keeper.json().path(CLAIMANTS).path(node.name())) {
+                if (!by.asText().equals(claimant)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     static boolean keepsAClaimOn(NodeStatus keeper, NodeConfig node) {
@@ -184,6 +201,11 @@ public final class StopClaims {
     private synchronized Map<String, Long> agesByNode() {
         return onOthers.stream()
                 .collect(Collectors.toMap(Claim::node, claim -> millisSince(claim.atNanos()), Math::min));
+    }
+
+    private synchronized Map<String, Set<String>> claimantsByNode() {
+        return Stream.concat(onItself.stream(), onOthers.stream())
+                .collect(Collectors.groupingBy(Claim::node, Collectors.mapping(Claim::by, Collectors.toSet())));
     }
 
     private synchronized Object claimAnother(Map<String, String> parameters) {
