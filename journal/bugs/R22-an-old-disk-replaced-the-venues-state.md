@@ -28,3 +28,17 @@ A replica that has files loads only once a relay of its machine follows the sequ
 A snapshotter that has had no record for 10 s serves no output. A snapshot is up to 6 KB longer, and a chunk 32 bytes.
 
 Output that the stream has left behind is judged by time. That assumes that venue time moved on, during the outage, beyond the last abandoned record, and that this outage is among the 256 longest.
+
+## Review
+
+A tester of the replicas found three holes in the first fix, all on real processes.
+
+**A snapshot of another history vouched for that history's output.** With one of a machine's two relays dead, the stream seemed to reach back further than it did. A snapshot that was too old to be judged was loaded, and the old output was judged by it. A trader read the other history's responses.
+Old output is now judged only by a snapshot that the stream vouches for, or by a core that the witnesses agree with. Until then the archive takes in no chunk, since one of this history would vouch for the rest at the next start.
+The tests are `OtherHistoryTest.norDoesADeadRelayVouchForItsOutput` and `itsOutputIsKnownAfterAReplayFromADeadRelaysFiles`, and `UndeliveredOutputTest.anArchiveThatMayNotServePublishesNothing`.
+
+**A snapshotter that waited for room never carried on, if it had no record for 10 s meanwhile.** The fix had caused this. An archive that might not serve did not look for room, and it might serve again only once its core had run.
+It now goes on looking (`UndeliveredOutputTest.anArchiveThatMayNotServeStillSeesThatThereIsRoom`).
+
+**Another history's mark of how far it had given up output stayed in force.** Neither snapshotter then replayed a gap before that number, and a trader was told that a fill was gone.
+The mark is now forgotten when a chunk is moved aside, or if there is no chunk to vouch for it (`OtherHistoryTest.whatItHadGivenUpIsForgotten`).

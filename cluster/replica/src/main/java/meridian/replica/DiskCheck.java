@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
+import meridian.replica.lineage.Lineage;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.lineage.StampedFile;
 import meridian.replica.snapshot.SavedState;
@@ -111,21 +112,21 @@ final class DiskCheck {
         return loadedOtherHistory;
     }
 
-    /** A state that follows on into the stream knows the history from before the stream's start. */
-    CompletableFuture<SavedState> judgeOldOutputBy(SavedState state, long oldestRecord) {
-        if (outputPassed || state.sequence() == 0) {
-            outputPassed |= oldestRecord <= 1; // By a relay that is not running. No other load will follow.
-            return CompletableFuture.completedFuture(state);
+    /**
+     * A state of this history knows it from before the stream's start. Having been loaded proves nothing: a relay that is not
+     * running may make the stream seem to reach back to any snapshot.
+     */
+    CompletableFuture<SavedState> judgeOldOutputBy(SavedState state) {
+        return !outputPassed && state.sequence() > 0 && judge(state.stamp()) == Verdict.SAME_HISTORY
+                ? round.judgeOldOutputBy(state.lineage()).thenApply(judged -> state)
+                : CompletableFuture.completedFuture(state);
+    }
+
+    /** If the stream could not vouch for the core's start, the witnesses do once they agree with it. */
+    void judgeOldOutputOnceCertified(Follower follower) {
+        if (!outputPassed && follower.standing().certified() > follower.start().sequence()) {
+            round.judgeOldOutputBy(follower.lineage());
         }
-        List<StampedFile> tooOld = round.tooOldOutput;
-        return inBackground(() -> moveAside(claimsOf(tooOld, true).stream()
-                        .filter(claim -> state.lineage().excludes(claim.stamp()))
-                        .map(Claim::file)
-                        .toList()))
-                .thenApply(moved -> {
-                    outputPassed = true;
-                    return state;
-                });
     }
 
     private Optional<String> whyNotReady() {
@@ -144,6 +145,7 @@ final class DiskCheck {
         private final List<StampedFile> foreign = new ArrayList<>();
         private final List<StampedFile> tooOldOutput = new ArrayList<>();
         private Queue<Claim> unjudged; // Null while the disk is at work.
+        private CompletableFuture<Void> oldOutputJudged; // Null until a lineage is known.
         private boolean begun;
         private boolean someOutputIsOurs;
         private boolean metUnreadable;
@@ -199,6 +201,17 @@ final class DiskCheck {
             contact.renew();
             outputPassed = someOutputIsOurs || tooOldOutput.isEmpty();
             passed = true;
+        }
+
+        CompletableFuture<Void> judgeOldOutputBy(Lineage lineage) {
+            if (oldOutputJudged == null) {
+                oldOutputJudged = inBackground(() -> moveAside(claimsOf(tooOldOutput, true).stream()
+                                .filter(claim -> lineage.excludes(claim.stamp()))
+                                .map(Claim::file)
+                                .toList()))
+                        .thenRun(() -> outputPassed |= round == this);
+            }
+            return oldOutputJudged;
         }
 
         private boolean awaitsRepair(long nowNanos) {

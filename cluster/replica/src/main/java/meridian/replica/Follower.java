@@ -44,7 +44,6 @@ final class Follower implements RecordHandler {
     private final Foresight foresight;
     private final ScrubPace scrubPace = new ScrubPace();
     private final IntPredicate savesMarkerOf;
-    private Lineage lineage;
     private long lastTimeNanos;
     private boolean atMarker;
     private boolean mayCutShort;
@@ -53,6 +52,7 @@ final class Follower implements RecordHandler {
     private int markerProposer;
     private boolean traded;
 
+    private volatile Lineage lineage;
     private volatile long tradedAtNanos;
     private volatile CoreSummary summary;
     private volatile boolean lentOut;
@@ -96,7 +96,7 @@ final class Follower implements RecordHandler {
                 : new Stamp(sequence, tail.digestAt(sequence), lastTimeNanos, lineage.originNanos());
     }
 
-    /** Another thread may ask while it {@link #isLentOut}. */
+    /** For any thread. */
     Lineage lineage() {
         return lineage;
     }

@@ -309,6 +309,7 @@ public final class Replica implements Duty {
         if (snapshotting == null) {
             keeper.poll(nowNanos, follower.applied(), coreThread.oldest(), Long.MAX_VALUE, () -> Long.MAX_VALUE);
         }
+        diskCheck.judgeOldOutputOnceCertified(follower);
         lookForTwin();
         decideWhetherLive(nowNanos, warm);
         status.onHeldBack(archiveHoldsCoreBack());
@@ -396,7 +397,7 @@ public final class Replica implements Duty {
         CompletableFuture<SavedState> loading = snapshotting == null
                 ? loader.load(output, oldestRecord, fencing.disputedAt().orElse(Long.MAX_VALUE))
                 : snapshotting.load(loader, output, oldestRecord);
-        loading.thenCompose(state -> diskCheck.judgeOldOutputBy(state, oldestRecord))
+        loading.thenCompose(diskCheck::judgeOldOutputBy)
                 .whenComplete((state, failure) -> mailbox.execute(() -> {
                     if (failure == null) {
                         followFrom(state);

@@ -45,6 +45,7 @@ final class Snapshotting {
     private final SnapshotSchedule schedule;
     private final SnapshotTurns turns;
     private final LongSupplier needsHistoryAfter;
+    private final BooleanSupplier mayServe;
     private ArchiveWriter outputs;
     private long coreStart;
     private long passedOverMarker;
@@ -63,6 +64,7 @@ final class Snapshotting {
         this.announcer = announcer;
         this.writer = writer;
         this.keeper = keeper;
+        this.mayServe = mayServe;
         archive = OutputArchive.start(node, mayServe);
         needsHistoryAfter = archive.files()::needsHistoryAfter;
         refill = archive.newRefill(peers, replicaThread, isForeign);
@@ -133,7 +135,10 @@ final class Snapshotting {
 
     void poll(long nowNanos, Follower follower, Progress progress, long oldestRecord) {
         archive.onVenueTime(follower.summary().timeNanos());
-        refill.poll(nowNanos, coreStart);
+        if (mayServe.getAsBoolean()) {
+            refill.poll(
+                    nowNanos, coreStart); // A chunk of this history would vouch for unjudged ones at the next start.
+        }
         replay.poll(nowNanos, coreStart, oldestRecord, progress.current(nowNanos));
         CoreSummary core = follower.summary();
         long marker = core.lastMarker();

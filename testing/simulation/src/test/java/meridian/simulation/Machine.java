@@ -20,6 +20,7 @@ import meridian.frontend.orders.OrderFrontEnd;
 import meridian.frontend.queries.QueryFrontEnd;
 import meridian.gateway.Gateway;
 import meridian.marketdata.MarketData;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -120,9 +121,14 @@ final class Machine implements AutoCloseable {
     }
 
     void start() {
+        start(venue.cluster);
+    }
+
+    /** With settings of its own. */
+    void start(ClusterConfig cluster) {
         int incarnation = venue.scheduler.between(1, Integer.MAX_VALUE - 1);
-        SimulatedNode node = new SimulatedNode(
-                venue.cluster, config, venue.newProcess(config.name(), host), venue.trace, incarnation);
+        SimulatedNode node =
+                new SimulatedNode(cluster, config, venue.newProcess(config.name(), host), venue.trace, incarnation);
         lives.add(node);
         stoppedByRecord = Long.MAX_VALUE;
         try {

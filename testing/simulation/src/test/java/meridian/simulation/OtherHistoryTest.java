@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
@@ -25,6 +26,7 @@ import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -81,6 +83,47 @@ class OtherHistoryTest {
         expectOnlyOurHistory(name -> name.startsWith("output"));
     }
 
+    /** A dead relay's files make the stream seem to reach back, so the replica loads the other history's snapshot, or none. */
+    @ParameterizedTest
+    @CsvSource({"ABANDONED_RECORDS, true", "ABANDONED_RECORDS, false", "ANOTHER_CLUSTER, true", "ANOTHER_CLUSTER, false"
+    })
+    void norDoesADeadRelayVouchForItsOutput(Source source, boolean withSnapshots) {
+        partFrom(source, 0);
+        Machine dead = machines(NodeRole.RELAY).get(1);
+        dead.process().kill();
+        runUntilTheStreamStartsAfter(otherEnd + 1);
+        otherDisk.keySet().removeIf(name -> !withSnapshots && name.startsWith("snapshots"));
+
+        restartWith(snapshotter(), otherDisk);
+        runFor(5);
+        dead.start();
+
+        expectOnlyOurHistory(name -> name.startsWith("output"));
+    }
+
+    /** The dead relay's files lead from the first record on to the running relay's, so the first core is never given up. */
+    @ParameterizedTest
+    @EnumSource(Source.class)
+    void itsOutputIsKnownAfterAReplayFromADeadRelaysFiles(Source source) {
+        partFrom(source, Long.MAX_VALUE);
+        LongStream.rangeClosed(1, 4).forEach(times -> runUntil(times * otherEnd));
+        Machine dead = machines(NodeRole.RELAY).get(1);
+        long deadEnd = dead.admin().number("sequence");
+        dead.process().kill();
+        restartSnapshottersWith(with(venue.cluster, Setting.RETAIN_MESSAGES, 2 * otherEnd));
+        runUntilTheStreamStartsAfter(otherEnd + 1);
+        restartSnapshottersWith(venue.cluster);
+        assertThat(machines(NodeRole.RELAY).get(0).admin().number("stream_oldest"))
+                .isLessThan(deadEnd);
+        otherDisk.keySet().removeIf(name -> name.startsWith("snapshots"));
+
+        restartWith(snapshotter(), otherDisk);
+        runFor(5);
+        dead.start();
+
+        expectOnlyOurHistory(name -> name.startsWith("output"));
+    }
+
     @ParameterizedTest
     @EnumSource(Source.class)
     void itsLastStateIsNotKeptForAnOperator(Source source) {
@@ -94,6 +137,22 @@ class OtherHistoryTest {
 
         assertThat(filesOf(witness, "snapshots")).doesNotContainKey(lastState);
         assertThat(filesOf(witness, "other-history")).hasSize(1);
+    }
+
+    /** No gap before that number would be replayed, by either snapshotter. */
+    @ParameterizedTest
+    @CsvSource({"ABANDONED_RECORDS, true", "ANOTHER_CLUSTER, true", "ANOTHER_CLUSTER, false"})
+    void whatItHadGivenUpIsForgotten(Source source, boolean withOutput) {
+        partFrom(source, Long.MAX_VALUE);
+        String marker = "output/0000000000001000000.given-up";
+        Map<String, byte[]> disk = new TreeMap<>(withOutput ? otherDisk : Map.of());
+        disk.put(marker, new byte[0]);
+
+        restartWith(snapshotter(), disk);
+        runFor(5);
+
+        assertThat(snapshotter().config().directory().resolve(marker)).doesNotExist();
+        simulation.settle();
     }
 
     /** Its holder has checked its disk long ago, as one would that ran on while the histories parted. */
@@ -169,15 +228,19 @@ class OtherHistoryTest {
                     tap.accept(server, fromServer);
                     return Fabric.Tap.NONE.onFrame(wire, server, fromServer, frame);
                 },
-                drawn -> {
-                    Map<Setting, Long> settings = new EnumMap<>(drawn.settings());
-                    settings.put(Setting.RETAIN_MESSAGES, retainedMessages);
-                    settings.put(Setting.SNAPSHOT_EVERY_MESSAGES, SNAPSHOT_EVERY);
-                    return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
-                });
+                drawn -> with(
+                        with(drawn, Setting.RETAIN_MESSAGES, retainedMessages),
+                        Setting.SNAPSHOT_EVERY_MESSAGES,
+                        SNAPSHOT_EVERY));
         simulation = new Simulation(venue);
         venue.machines.forEach(Machine::start);
         simulation.awaitOpening();
+    }
+
+    private static ClusterConfig with(ClusterConfig cluster, Setting setting, long value) {
+        Map<Setting, Long> settings = new EnumMap<>(cluster.settings());
+        settings.put(setting, value);
+        return new ClusterConfig(cluster.name(), cluster.operatorCredential(), cluster.nodes(), settings);
     }
 
     private void stopTheSequenceFor(int seconds) {
@@ -195,6 +258,13 @@ class OtherHistoryTest {
         restartWith(snapshotter(), disk);
         runFor(1);
         others.forEach(machine -> restartWith(machine, Map.of()));
+    }
+
+    private void restartSnapshottersWith(ClusterConfig cluster) {
+        for (Machine snapshotter : machines(NodeRole.SNAPSHOTTER)) {
+            snapshotter.process().kill();
+            snapshotter.start(cluster);
+        }
     }
 
     private static void restartWith(Machine replica, Map<String, byte[]> disk) {
@@ -264,6 +334,7 @@ class OtherHistoryTest {
         runUntil(sequence);
         simulation.await(() -> Optional.of("history stays")
                 .filter(why -> machines(NodeRole.RELAY).stream()
+                        .filter(relay -> relay.process().isAlive())
                         .anyMatch(relay -> relay.admin().number("stream_oldest") <= sequence)));
     }
 

@@ -55,6 +55,7 @@ final class ArchiveServer implements Duty, LinkHandler {
     public int doWork(long nowNanos) {
         if (!mayServe.getAsBoolean()) {
             List.copyOf(clients).forEach(client -> client.link.close());
+            upkeep.lookForRoom(nowNanos);
             return 0;
         }
         boolean beat = nowNanos - heartbeatNanos >= HEARTBEAT_NANOS;

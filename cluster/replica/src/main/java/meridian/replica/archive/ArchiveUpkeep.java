@@ -42,10 +42,24 @@ final class ArchiveUpkeep {
 
     /** Never blocks. */
     void poll(long nowNanos) {
+        startIfDue(nowNanos, this::work);
+    }
+
+    /** For an archive that may not serve, and so touches no file. Only a core that runs can end that, and it may await room. */
+    void lookForRoom(long nowNanos) {
+        if (store.awaitsRoom()) {
+            startIfDue(nowNanos, () -> {
+                undelivered.measureRoom();
+                busy = false;
+            });
+        }
+    }
+
+    private void startIfDue(long nowNanos, Runnable task) {
         if (!busy && nowNanos - dueNanos >= 0) {
             busy = true;
             dueNanos = nowNanos + INTERVAL_NANOS;
-            node.background().execute(this::work);
+            node.background().execute(task);
         }
     }
 

@@ -34,6 +34,7 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
     private final LongFunction<Stamp> stamps;
     private final Executor background;
     private final BooleanSupplier cutWanted;
+    private final BooleanSupplier mayPublish;
     private final int batchBytes;
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private final Queue<Chunk> uncertified = new ConcurrentLinkedQueue<>();
@@ -59,7 +60,9 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
             LongFunction<Stamp> stamps,
             int batchBytes,
             Executor background,
-            BooleanSupplier cutWanted) {
+            BooleanSupplier cutWanted,
+            BooleanSupplier mayPublish) {
+        this.mayPublish = mayPublish;
         this.stamps = stamps;
         this.store = store;
         this.background = background;
@@ -108,13 +111,17 @@ public final class ArchiveWriter implements OutputHandler, AutoCloseable {
         if (damage != null) {
             throw new DamagedStateException("output changed in memory on its way to the archive: " + damage);
         }
-        certified = certifiedSequence;
+        // Not among unjudged files: a chunk of this history would vouch for them at the next start, or thin them
+        // meanwhile.
+        if (certifiedSequence != certified && mayPublish.getAsBoolean()) {
+            certified = certifiedSequence;
+        }
         endGapsThrough(appliedSequence);
         if (unwritten.isEmpty() && cutWanted.getAsBoolean()) {
             cut(appliedSequence);
         }
         Chunk oldest = uncertified.peek();
-        if (!unwritten.isEmpty() || oldest != null && oldest.throughSequence() <= certifiedSequence) {
+        if (!unwritten.isEmpty() || oldest != null && oldest.throughSequence() <= certified) {
             schedule();
         }
     }

@@ -53,6 +53,9 @@ final class ChunkStore implements ArchivedFiles {
         deleteUncertified();
         List<Chunk> found =
                 files().stream().flatMap(file -> Chunk.named(file).stream()).toList();
+        if (found.isEmpty()) {
+            givenUp.forget();
+        }
         holdings = new Holdings(found, List.of(), 0);
         retireUnheld(found.stream());
     }
@@ -223,6 +226,7 @@ final class ChunkStore implements ArchivedFiles {
     /** For a chunk of another history. Its records then count as a gap, or as yet to come. */
     synchronized void moveOut(Chunk chunk, Path to) throws IOException {
         Path file = chunk.path(directory);
+        givenUp.forget();
         Files.move(file, to.resolve(file.getFileName()), REPLACE_EXISTING);
         index.remove(chunk);
         holdings = new Holdings(

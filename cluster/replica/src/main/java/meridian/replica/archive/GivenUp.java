@@ -45,6 +45,12 @@ final class GivenUp {
         }
     }
 
+    /** It has no stamp, and so is believed only as far as the chunks beside it are. */
+    void forget() throws IOException {
+        Files.deleteIfExists(file(through));
+        through = 0;
+    }
+
     private Path file(long sequence) {
         return directory.resolve(String.format(Locale.ROOT, "%019d%s", sequence, SUFFIX));
     }

@@ -31,11 +31,13 @@ public final class OutputArchive {
 
     private final Node node;
     private final ChunkStore store;
+    private final BooleanSupplier mayServe;
     private volatile boolean cutWanted;
     private long earlyCutNanos;
 
-    private OutputArchive(Node node) throws IOException {
+    private OutputArchive(Node node, BooleanSupplier mayServe) throws IOException {
         this.node = node;
+        this.mayServe = mayServe;
         this.store = new ChunkStore(
                 node.config().directory().resolve("output"), node.cluster().bytes(Setting.OUTPUT_ARCHIVE_MB));
         requireOwnFormat();
@@ -64,7 +66,7 @@ public final class OutputArchive {
     static OutputArchive start(Node node, BooleanSupplier mayServe, LongSupplier freeBytes) {
         OutputArchive archive;
         try {
-            archive = new OutputArchive(node);
+            archive = new OutputArchive(node, mayServe);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the output archive: " + e.getMessage(), e);
         }
@@ -152,7 +154,7 @@ public final class OutputArchive {
                             "the output since " + resumeAfter() + " must be copied from another snapshotter");
         }
         int batchBytes = (int) Math.min(MAX_BATCH_BYTES, store.maxBytes() / LEAST_CHUNKS);
-        return new ArchiveWriter(store, sequence, stamps, batchBytes, node.background(), this::takeCutWanted);
+        return new ArchiveWriter(store, sequence, stamps, batchBytes, node.background(), this::takeCutWanted, mayServe);
     }
 
     /** Whether somebody has asked for output that may still be in memory. */

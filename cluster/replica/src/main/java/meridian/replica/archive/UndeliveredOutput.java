@@ -62,10 +62,7 @@ final class UndeliveredOutput {
             return false;
         }
         List<Chunk> thinned = store.holdings().thinned;
-        boolean anyOwed = thinned.stream().anyMatch(chunk -> !chunk.isEmpty()) || store.owesUncertified();
-        long free = anyOwed ? freeBytes.getAsLong() : Long.MAX_VALUE;
-        // The stream still has the records of uncertified output, so waiting loses nothing.
-        store.awaitsRoom(free < reserveBytes && thinned.isEmpty() && !mayDropUncertified);
+        long free = measureRoom();
         boolean shortOfRoom = free < WARNING_RESERVES * reserveBytes;
         if (shortOfRoom != (shortSinceNanos != NEVER)) {
             shortSinceNanos = shortOfRoom ? nowNanos : NEVER;
@@ -75,6 +72,16 @@ final class UndeliveredOutput {
         return (store.isTooLarge() && store.thinOldest())
                 || (shortOfRoom && makeRoom(thinned, free, nowNanos))
                 || dropWhatIsOld(thinned, nowNanos);
+    }
+
+    /** Says whether the core must wait, and returns the free bytes as far as they matter. */
+    long measureRoom() {
+        List<Chunk> thinned = store.holdings().thinned;
+        boolean anyOwed = thinned.stream().anyMatch(chunk -> !chunk.isEmpty()) || store.owesUncertified();
+        long free = anyOwed ? freeBytes.getAsLong() : Long.MAX_VALUE;
+        // The stream still has the records of uncertified output, so waiting loses nothing.
+        store.awaitsRoom(free < reserveBytes && thinned.isEmpty() && !mayDropUncertified);
+        return free;
     }
 
     private void warn(boolean shortOfRoom, boolean old) {

@@ -54,6 +54,7 @@ final class SimulatedArchives {
     long head;
     long certifiedAtMost = Long.MAX_VALUE;
     long venueAheadNanos;
+    boolean mayServe = true;
     /** Of a disk that holds nothing else. */
     long diskBytes = Long.MAX_VALUE;
 
@@ -185,7 +186,7 @@ final class SimulatedArchives {
 
         Snapshotter(SimulatedNode node) {
             this.node = node;
-            archive = OutputArchive.start(node, () -> true, () -> diskBytes - usedBytes());
+            archive = OutputArchive.start(node, () -> mayServe, () -> diskBytes - usedBytes());
             long coreStart = head;
             writer = archive.writerAfter(coreStart, SimulatedArchives::stampAt);
             Network network = node.newNetwork();

@@ -213,6 +213,34 @@ class UndeliveredOutputTest {
         venue.expectMessages(RESPONSE, AWAY, 1, 10);
     }
 
+    /** It may serve again only once its core has had records, and the core waits for room. */
+    @Test
+    void anArchiveThatMayNotServeStillSeesThatThereIsRoom() {
+        startWithUncertifiedOutput();
+        leaveFree(0);
+        assertThat(venue.snapshotters[0].writer.hasRoom()).isFalse();
+        venue.mayServe = false;
+
+        leaveFree(100 * RESERVE_BYTES);
+
+        assertThat(venue.snapshotters[0].writer.hasRoom()).isTrue();
+    }
+
+    /** A chunk of this history would vouch for the older ones at the next start. */
+    @Test
+    void anArchiveThatMayNotServePublishesNothing() {
+        startWithUncertifiedOutput();
+        venue.mayServe = false;
+        venue.certifiedAtMost = Long.MAX_VALUE;
+        venue.runMillis(5_000);
+        assertThat(venue.snapshotters[0].gauge("archived")).isZero();
+
+        venue.mayServe = true;
+        venue.runMillis(5_000);
+
+        venue.expectMessages(RESPONSE, AWAY, 1, 10);
+    }
+
     @Test
     void aClientThatSendsNoReceiptsDoesNotFillTheDisk() {
         venue = new SimulatedArchives(layout().set(Setting.OUTPUT_RESERVE_MB, 1));
