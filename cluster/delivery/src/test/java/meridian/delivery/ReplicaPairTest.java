@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.platform.ClusterConfig;
@@ -41,7 +42,7 @@ class ReplicaPairTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final Fabric fabric = new Fabric(scheduler, (wire, server, fromServer, frame) -> damage(fromServer, frame));
     private final ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
-            .nodes(NodeRole.GATEWAY, 3)
+            .nodes(Set.of(NodeRole.GATEWAY, NodeRole.MARKETDATA), 3)
             .nodes(NodeRole.ORDERS, 1)
             .basePort(1_000)
             .build();
@@ -49,6 +50,7 @@ class ReplicaPairTest {
     private final List<Long> received = new ArrayList<>();
     private final List<Long> starts = new ArrayList<>();
 
+    private NodeRole role = NodeRole.GATEWAY;
     private SimulatedNode frontEnd;
     private ReplicaPair pair;
     private long longestWaitMillis;
@@ -65,7 +67,7 @@ class ReplicaPairTest {
         pair = new ReplicaPair(
                 frontEnd,
                 withHandshakes(network),
-                NodeRole.GATEWAY,
+                role,
                 AUDIENCE,
                 new DeliveryStatus(frontEnd.admin()),
                 new Recorder());
@@ -317,6 +319,19 @@ class ReplicaPairTest {
         assertNothingWasNoticed();
     }
 
+    @Test
+    void butASubscriberIsNotKeptWaitingForIt() {
+        frontEnd.process().kill();
+        replicas.forEach(replica -> replica.node.process().kill());
+        replicas.clear();
+        role = NodeRole.MARKETDATA;
+        start();
+
+        third().node.process().kill();
+
+        assertThat(replayFrom(5)).containsExactly("gone before 100");
+    }
+
     private List<String> replayFrom(long from) {
         List<String> heard = new ArrayList<>();
         pair.replay(new Replay(1, from, 1), new Replay.Reader() {
@@ -421,7 +436,7 @@ class ReplicaPairTest {
     }
 
     private long handshakeMillisAt(Object address) {
-        boolean never = frozen != null && address.equals(frozen.node.config().serviceAddress(NodeRole.GATEWAY));
+        boolean never = frozen != null && address.equals(frozen.node.config().serviceAddress(role));
         return never ? 60_000 : handshakeMillis;
     }
 
@@ -465,7 +480,7 @@ class ReplicaPairTest {
             Network network = node.newNetwork();
             outlets = new Outlets(
                     network,
-                    node.config().serviceAddress(NodeRole.GATEWAY),
+                    node.config().serviceAddress(role),
                     () -> certified,
                     () -> MILLISECONDS.toNanos(certified),
                     this::answer);
