@@ -43,7 +43,12 @@ On real processes, six outages then moved nothing, and the fast clock cost the f
 The rules change in both versions, so the histories were recorded again, and data and snapshots have format 4. If two feeds of three die together, the third is held to a step for 6 s instead of 3, and for longer if it sends less than a price a second.
 Beside a stuck feed, in a fall so steep that the sound ones disagree, the index follows the older of those.
 
+Starting the count again after a second's pause made another case worse. If two feeds stop in a fall of 0.5% a second and the third sends only every 2.9 s, the mark stands still for 23 s instead of 18, and the fund paid $125,000 instead of nothing.
+We kept it, because the bug that it mends takes one wrong feed and a short outage, and cost the whole fund and a healthy account.
+
+Two things have not been tried: ageing a word from its arrival and not from its observation, and counting time spoken alone by the venue's own ticks and not by the feed's prices. A tester of the last fix found the second and third case below.
+
 ## Still open
 
-If each sound feed's price is already over 3 s old when the other's arrives, neither bears the other out, and a quick wrong feed can hold the index still as one of two can. With a price every 3 s that takes feeds that are over 1.5 s late.
-Ageing a word from its arrival, and not from its observation, has not been tried: `BrokenFeedTest.orBeforeTheOthersNext`.
+Three feeds protect the fund only if they are prompt and send about a price a second. A quick wrong feed can hold the index still beside sound ones that are over 1.5 s late, or set the mark after an outage if their period and lateness add up to over 3 s; and a slow feed that outlives two others is not believed for up to 23 s.
+Each can cost the fund money, and the second can have a healthy account liquidated: `BrokenFeedTest.orBeforeTheOthersNext`, `evenIfTheSoundOnesWereALittleLate` and `aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds`.

@@ -173,6 +173,42 @@ class BrokenFeedTest {
         assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "M12: late feeds look silent before the outage begins",
+            withExceptions = AssertionError.class)
+    void evenIfTheSoundOnesWereALittleLate() {
+        send.advance(SECOND_NANOS);
+        send.index(SOUND, BOOK, MARK, send.nowNanos() - SECOND_NANOS * 8 / 10);
+        send.index(ALSO_SOUND, BOOK, MARK, send.nowNanos() - SECOND_NANOS * 8 / 10);
+        for (int tenth = 0; tenth < 24; tenth++) {
+            send.advance(SECOND_NANOS / 10);
+            price(BROKEN, 100);
+        }
+        send.advance(4 * SECOND_NANOS);
+
+        for (int tenth = 0; tenth < 59; tenth++) {
+            price(BROKEN, 50);
+            send.advance(SECOND_NANOS / 10);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK);
+    }
+
+    @Test
+    @ExpectedToFail(value = "M12: each price counts for a second at most", withExceptions = AssertionError.class)
+    void aSlowFeedThatOutlivesTwoOthersIsBelievedWithinTenSeconds() {
+        price(BROKEN, 100);
+        price(ALSO_SOUND, 100);
+
+        for (int turn = 0; turn < 5; turn++) {
+            price(SOUND, 100 - 2 * turn);
+            send.advance(SECOND_NANOS * 29 / 10);
+        }
+
+        assertThat(venue.core.markPrice(BOOK)).isEqualTo(MARK * 92 / 100);
+    }
+
     /** None has an opinion on the next, and none ever speaks alone. */
     @ParameterizedTest(name = "{0} of them")
     @ValueSource(ints = {2, 3})
