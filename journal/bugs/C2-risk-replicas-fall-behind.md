@@ -62,6 +62,23 @@ A replica that stays behind adds 3,750 records a second for 60,000 accounts, eve
 While every risk replica is behind, an order or a cancel can wait 800 ms for its turn, and orders are shed that the witnesses could have carried. A risk replica's key can cause that too. A replica's answer to a ping has one more field.
 Traders below maintenance may get more `Liquidated` notices with a quantity of 0.
 
+## Review
+
+A tester of the venue's money, on real processes, found two holes in the roll call.
+
+**A replica behind a slow link thought itself current.** Word of the head comes over the same link as the records. With 8 s of delay the replicas stayed ready and called no roll, and the fund lost $224,640.
+A risk replica now puts its monotonic time into its `NodeAlive`, and sees how long that takes to come back (`Echo`). Over 500 ms, its liquidator counts as behind, and over 2 s it is not ready. We did not compare venue time with the replica's clock, since either may be wrong.
+Queries are still answered then, from a state as old as the delay. `RiskBehindTest.behindASlowLinkOneCallsTheRollAndIsNotReady` and `atLeastItIsNotReadyThen` failed before, and the tester's case now loses nothing.
+The cost is that one slow announcement, as in an election, slows the replica's looks for up to a second, and may start a roll call.
+
+**A roll call passed over the names after a busy account.** Cancelled orders count as the core's work for a message, so 60 accounts with 1,000 orders each were liquidated one to a message, and the fund lost $133,099.
+The replica now ends a message where the orders that it has seen would use up half of that work. For the work that it cannot foresee, it spreads a round over about 128 messages even on a small venue. No rule changed.
+`KeepingUpTest.andForAccountsWithAThousandOrders` and `evenIfTheyHaveNotSeenThoseOrders` failed before, and the tester's case now loses nothing.
+The cost is more records from a replica that is behind: about 256 a second for a few hundred accounts, and up to 16,000 where many have both positions and orders.
+Closing this wholly needs the core to remember every name that it passes over, which changes the rules and the state, and has not been tried.
+
 ## Still open
 
-Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`). If both do, queries are refused.
+Only the faster risk replica sets the venue's pace, and only while it is under 3 to 6 s behind, so the other can fall over 2 s behind (`SlowRiskTest.soDoesTheSlower`), and if both do, queries are refused, or behind a slow link answered from an old state.
+On a venue of more than 128 accounts a roll call can still pass over the names after accounts whose many orders the replica has not yet seen, and the fund can pay (`KeepingUpTest.norOnALargerVenue`).
+A risk replica whose answers from the sequencers come a second late may hang up on them and propose nothing, which costs the fund money if it befalls all of them in a fall (`RiskBehindTest.orLaterThanTheStream`).

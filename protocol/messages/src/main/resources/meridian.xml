@@ -301,6 +301,7 @@
     <field name="witnesses" id="2" type="NodeIds"/>
     <field name="credential" id="3" type="CredentialBytes"/>
   </sbe:message>
+  <!-- A risk replica lengthens the block by 8 bytes that only it reads (Echo), so a new field must leave room for them. -->
   <sbe:message name="NodeAlive" id="62">
     <field name="incarnation" id="1" type="int32"/>
     <field name="oldestRules" id="2" type="uint8"/>

@@ -26,6 +26,7 @@ final class Agreement {
     private final Standing standing;
     private final RoleLine[] lines;
     private final Progress progress;
+    private final Echo echo;
     private final ChainInquiry inquiry;
     private final Attester attester; // Matching and risk replicas only.
     private final boolean matches;
@@ -45,6 +46,7 @@ final class Agreement {
         progress = new Progress(node.clock().nanoTime(), follower);
         polledNanos = node.clock().nanoTime();
         wokeNanos = polledNanos;
+        echo = new Echo(node.incarnation(), polledNanos);
         inquiry = new ChainInquiry(node, peers, follower);
         matches = node.config().has(NodeRole.MATCHING);
         attester = matches || node.config().has(NodeRole.RISK) ? new Attester(relays, follower.chains()) : null;
@@ -68,6 +70,8 @@ final class Agreement {
             inquiry.poll(nowNanos, ringHalfFull, progress.stalledNanos(nowNanos));
         }
         standing.onCertified(certifier.certified(), progress.current(nowNanos) && !follower.isLentOut());
+        echo.update(nowNanos, follower.announcement());
+        standing.setSeesLate(echo.isLate(nowNanos));
         standing.setRiskBehind(riskLag.isTooLong(nowNanos, certifier.certified()));
         if (news) {
             for (RoleLine line : lines) {
@@ -121,6 +125,10 @@ final class Agreement {
             }
         }
         return true;
+    }
+
+    Echo echo() {
+        return echo;
     }
 
     Progress progress() {

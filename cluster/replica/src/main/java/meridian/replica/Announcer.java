@@ -19,7 +19,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** What a replica says in its own name in the sequence. */
 final class Announcer {
-    private static final long ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long ALIVE_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long GENESIS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int FIRST_WITNESSES = 3;
@@ -46,13 +47,19 @@ final class Announcer {
         }
         // Out of step with any twin, so that neither's announcements can keep hiding behind the other's.
         nextAliveNanos = nowNanos + ALIVE_INTERVAL_NANOS - node.incarnation() % ALIVE_SPREAD_NANOS;
-        send(new NodeAliveEncoder()
+        new NodeAliveEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .incarnation(node.incarnation())
                 .oldestRules((short) 1)
                 .newestRules((short) Core.newestRules())
-                .heapMegabytes(HEAP_MEGABYTES)
-                .encodedLength());
+                .heapMegabytes(HEAP_MEGABYTES);
+        int blockLength = NodeAliveEncoder.BLOCK_LENGTH;
+        if (node.config().has(NodeRole.RISK)) {
+            buffer.putLong(Echo.TIME_OFFSET, nowNanos);
+            blockLength += Long.BYTES;
+            header.blockLength(blockLength);
+        }
+        send(blockLength);
     }
 
     /** Any matching replica that finds the venue unopened proposes this; the core takes the first. */

@@ -55,6 +55,7 @@ final class Follower implements RecordHandler {
     private volatile Lineage lineage;
     private volatile long tradedAtNanos;
     private volatile CoreSummary summary;
+    private volatile Echo.Announcement announcement;
     private volatile boolean lentOut;
     private volatile boolean loanAsked;
 
@@ -168,6 +169,11 @@ final class Follower implements RecordHandler {
             requests++;
             // Prices tick whether or not anybody is trading, and no trader waits for their outcomes.
             traded |= !isIndexPrice(payload, offset, length);
+        } else if (kind == RecordKind.SERVICE && writerId == nodeId) {
+            Echo.Announcement own = Echo.Announcement.in(payload, offset, length);
+            if (own != null) {
+                announcement = own;
+            }
         }
         if (core.control().witnessesJustChanged()) {
             certifier.witnessesChanged(sequence, core.control().witnesses());
@@ -252,6 +258,11 @@ final class Follower implements RecordHandler {
     /** At most a few milliseconds old. */
     CoreSummary summary() {
         return summary;
+    }
+
+    /** The last in this node's name that had a time, or null. */
+    Echo.Announcement announcement() {
+        return announcement;
     }
 
     ChainHistory chains() {

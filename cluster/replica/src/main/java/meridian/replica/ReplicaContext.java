@@ -38,6 +38,11 @@ public interface ReplicaContext {
     /** Whether the replica has heard from the witnesses lately and is close behind the head of the sequence. */
     boolean current();
 
+    /** For a risk replica only, which may be {@link #current()} even so. See {@link Echo}. */
+    default boolean seesLate() {
+        return false;
+    }
+
     /** See {@link RiskLag}. */
     default boolean riskIsBehind() {
         return false;

@@ -47,6 +47,7 @@ final class ReplicaStatus {
     private volatile boolean starved;
     private volatile boolean stoppedToSave;
     private volatile boolean heldBack;
+    private volatile long echoNanos;
     private long headMovedNanos;
     private long appliedMovedNanos;
 
@@ -97,6 +98,10 @@ final class ReplicaStatus {
         heldBack = byArchive;
     }
 
+    void onEcho(long delayNanos) {
+        echoNanos = delayNanos;
+    }
+
     void update(long nowNanos, Follower follower, Progress progress, long knownHead) {
         CoreSummary core = follower.summary();
         long newHead = Math.max(knownHead, core.sequence());
@@ -120,6 +125,7 @@ final class ReplicaStatus {
             admin.event(alarm ? "no_majority" : "majority_back", certified, "witnesses " + Arrays.toString(witnesses));
         }
         outOfTouch = progress.laggingNanos(nowNanos) > LAG_NANOS
+                || echoNanos > ALARM_NANOS
                 || (!follower.isLentOut() && progress.sinceCertifiedNanos(nowNanos) > ALARM_NANOS);
         updatedNanos = clock.nanoTime();
         if (core.lastSwitch() > lastSwitch && state == ReplicaState.LIVE) {
@@ -182,6 +188,9 @@ final class ReplicaStatus {
         if (starved) {
             return (heldBack ? "its archive can take no output after " : "the sequence has stopped reaching it at ")
                     + applied;
+        }
+        if (echoNanos > ALARM_NANOS && secondsToCatchUp == 0) {
+            return "catching up: its own records take " + TimeUnit.NANOSECONDS.toMillis(echoNanos) + " ms to come back";
         }
         return "catching up: " + (head - applied) + " behind"
                 + (secondsToCatchUp > 0 ? ", about " + secondsToCatchUp + " s left" : "");

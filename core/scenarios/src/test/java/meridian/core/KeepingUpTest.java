@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -339,6 +340,61 @@ class KeepingUpTest {
     @ValueSource(ints = {1, 8})
     void evenForAccountsThatFaceEverybody(int longs) throws IOException {
         evenIfAllThatTheySeeIsSecondsOld(longs, 60_000, 99, 8_000);
+    }
+
+    /** Their orders use up the core's work for a message, and it passes over the names after them. */
+    @ParameterizedTest(name = "{0} of them among {1} others")
+    @CsvSource({"60, 0", "600, 2000"})
+    void andForAccountsWithAThousandOrders(int longs, int others) throws IOException {
+        int[] busy = longsAmongOthers(longs, others);
+        restAThousandOrdersEach(busy);
+        risk.run(1_000);
+        risk.fallBehind(venue, 8_000);
+
+        fall(1, 16, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
+    @Test
+    void evenIfTheyHaveNotSeenThoseOrders() throws IOException {
+        fallAfterUnseenOrders(60, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: a roll call passes over names", withExceptions = AssertionError.class)
+    void norOnALargerVenue() throws IOException {
+        fallAfterUnseenOrders(600, 2_000);
+    }
+
+    private void fallAfterUnseenOrders(int longs, int others) throws IOException {
+        int[] busy = longsAmongOthers(longs, others);
+        risk.fallBehind(venue, 30_000);
+        restAThousandOrdersEach(busy);
+
+        fall(1, 16, Integer.MAX_VALUE, millis -> {});
+
+        expectNoLoss();
+    }
+
+    private int[] longsAmongOthers(int longs, int others) {
+        risk = new RiskReplicas(core, send, 1);
+        list(1);
+        send.listAsset(COINS, 0);
+        send.listing(BOOK + 1, InstrumentKind.Spot, COINS, 1).maxPrice(1).maxQuantity(1);
+        send.request(Sender.OPERATOR);
+        IntStream.range(0, others).forEach(idle -> open(1));
+        return IntStream.range(0, longs)
+                .map(each -> leveragedLong(BOOK, WHALE_DOLLARS / longs, hedge))
+                .toArray();
+    }
+
+    private void restAThousandOrdersEach(int[] sessions) {
+        for (int session : sessions) {
+            send.deposit(session - 1, COINS, 1_000);
+            IntStream.range(0, 1_000).forEach(each -> venue.order(session, BOOK + 1, Side.Sell, 1, 1));
+        }
+        assertThat(core.openOrders()).isEqualTo(1_000 * sessions.length);
     }
 
     private void trade(int longs, int shorts) {

@@ -1,7 +1,9 @@
 package meridian.simulator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** One process's place on the {@link Fabric}. A frame that cannot get through waits, as it does in TCP. */
@@ -9,6 +11,7 @@ public final class Host {
     private final String ipAddress;
     private final List<Host> unreachable = new ArrayList<>();
     private LongSupplier latencyNanos = () -> 0;
+    private final Map<Host, Long> arrivalDelayNanos = new HashMap<>();
     private LongSupplier freeBytes = () -> Long.MAX_VALUE;
     private int isolations;
 
@@ -56,6 +59,15 @@ public final class Host {
 
     public boolean talksWith(Host other) {
         return reaches(other) && other.reaches(this);
+    }
+
+    /** For what the sender sends to it from now on, on top of the sender's latency. */
+    public void delayArrivals(Host sender, long nanos) {
+        arrivalDelayNanos.put(sender, nanos);
+    }
+
+    long arrivalDelayNanos(Host sender) {
+        return arrivalDelayNanos.getOrDefault(sender, 0L);
     }
 
     long latencyNanos() {

@@ -106,7 +106,9 @@ final class SimulatedLink implements Link {
         if (flushedFrames == 0 || closed || peer.receivedBytes >= network.fabric.socketBytes) {
             return;
         }
-        long dueNanos = network.fabric.clock.nanoTime() + network.host.latencyNanos();
+        long dueNanos = network.fabric.clock.nanoTime()
+                + network.host.latencyNanos()
+                + peer.network.host.arrivalDelayNanos(network.host);
         for (; flushedFrames > 0 && peer.receivedBytes < network.fabric.socketBytes; flushedFrames--) {
             queuedBytes -= queued.element().length;
             byte[] frame = network.fabric.tap.onFrame(wire, server, accepted, queued.remove());

@@ -192,6 +192,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     @Override
+    public boolean seesLate() {
+        return standing.seesLate();
+    }
+
+    @Override
     public boolean riskIsBehind() {
         return standing.riskIsBehind();
     }

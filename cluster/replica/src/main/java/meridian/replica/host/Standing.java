@@ -11,6 +11,7 @@ public final class Standing {
     private volatile long certified;
     private volatile boolean live;
     private volatile boolean current;
+    private volatile boolean seesLate;
     private volatile boolean riskBehind;
     private volatile RuntimeException failure;
 
@@ -35,6 +36,11 @@ public final class Standing {
     /** For the replica's thread. */
     public void setLive(boolean isLive) {
         live = isLive;
+    }
+
+    /** For the replica's thread. */
+    public void setSeesLate(boolean isLate) {
+        seesLate = isLate;
     }
 
     /** For the replica's thread. */
@@ -69,6 +75,10 @@ public final class Standing {
 
     boolean current() {
         return current;
+    }
+
+    boolean seesLate() {
+        return seesLate;
     }
 
     boolean riskIsBehind() {

@@ -141,6 +141,11 @@ public abstract class ExchangeView {
         return account.find(accountId) && !margin.isHealthy(account);
     }
 
+    /** How many orders a liquidation of the account would begin by cancelling: none, unless it has a position. */
+    public final int ordersBeforeLiquidating(int accountId) {
+        return account.find(accountId) && !account.isFlat() ? account.openOrders() : 0;
+    }
+
     /** The lowest ID above this one of a perpetual on which the account may have a position, or 0. */
     public final int nextPosition(int accountId, int instrumentId) {
         return account.find(accountId) && !account.isFlat() ? state.positions.nextId(accountId, instrumentId) : 0;

@@ -112,7 +112,7 @@ public final class Liquidator {
         rollCall.step(nowNanos);
         int most = isLongBehind(nowNanos) ? MESSAGES_PER_STEP / 2 : 0;
         for (int sent = 0; sent < most && rollCall.isDue() && proposer.hasRoom(); sent++) {
-            send(rollCall.next());
+            send(rollCall.next(most - sent));
         }
     }
 
@@ -141,6 +141,7 @@ public final class Liquidator {
     private void onSlice(Scan.Slice slice) {
         scanRestsUntilNanos = slice.restUntilNanos();
         rollCall.add(slice.newAccounts());
+        rollCall.weigh(slice.busy());
         for (Distress found : slice.distressed()) {
             ReviewQueue queue = found.urgent() || urgent.has(found.accountId()) ? urgent : others;
             if (queue.lacks(found)) {

@@ -34,7 +34,7 @@ public interface Proposer {
         return new Proposer() {
             @Override
             public boolean current() {
-                return replica.current();
+                return replica.current() && !replica.seesLate();
             }
 
             @Override

@@ -1,19 +1,32 @@
 package meridian.risk.liquidation;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import meridian.core.trading.Liquidations;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 
 /**
  * What is left to a replica that stays behind. By the time that it sees a fall, the margins may be used up. So it names all the
  * accounts that it knows, over and over, and the core liquidates those that are nearly bankrupt by then. That takes no looks.
+ *
+ * <p>The core does a bounded amount of work for one message, and passes over the names that are left. So a message ends with an account
+ * that has many orders.
  */
 final class RollCall {
+    /** A whole message of accounts with no more than this cannot use up the core's work with their orders. */
+    static final int FEW_ORDERS = 8;
+
+    /** Half of the core's work for a message. The rest is for executions. */
+    private static final int MOST_ORDERS_AHEAD = 500;
+    /** A small venue's names are spread over about so many, for the work that this replica cannot foresee. */
+    private static final int MESSAGES_PER_ROUND = 128;
     /** In a fall of 1% a second, the last quarter of the maintenance margin lasts over twice as long. */
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final IntArrayList accounts = new IntArrayList();
+    private final Int2IntHashMap orders = new Int2IntHashMap(0);
     private final SplittableRandom random;
     private long steppedNanos;
     private long dueNanos;
@@ -33,6 +46,17 @@ final class RollCall {
         }
     }
 
+    /** @param busy as in {@link Scan.Slice} */
+    void weigh(IntArrayList busy) {
+        for (int index = 0; index < busy.size(); index += 2) {
+            if (busy.getInt(index + 1) == 0) {
+                orders.remove(busy.getInt(index));
+            } else {
+                orders.put(busy.getInt(index), busy.getInt(index + 1));
+            }
+        }
+    }
+
     void step(long nowNanos) {
         // What could not be sent in its time is not made up for.
         dueNanos = dueNanos - steppedNanos < 0 ? steppedNanos : dueNanos;
@@ -43,13 +67,20 @@ final class RollCall {
         return !accounts.isEmpty() && steppedNanos - dueNanos > 0;
     }
 
-    Proposal next() {
-        int[] names = new int[Math.min(Ranking.NAMES_PER_MESSAGE, accounts.size())];
-        for (int place = 0; place < names.length; place++) {
-            names[place] = accounts.getInt(next);
+    /** A replica that gets too little time to send more messages fills them, so that a round takes no longer for all this. */
+    Proposal next(int messagesLeftInStep) {
+        int most = Math.min(Ranking.NAMES_PER_MESSAGE, accounts.size());
+        long dueNames = Math.min(ROUND_NANOS, steppedNanos - dueNanos) * accounts.size() / ROUND_NANOS;
+        long least = Math.min(most, 1 + dueNames / messagesLeftInStep);
+        int wanted = Math.min(most, 1 + (accounts.size() - 1) / MESSAGES_PER_ROUND);
+        int[] names = new int[most];
+        int count = 0;
+        for (long work = 0; count < least || (count < wanted && work < MOST_ORDERS_AHEAD); count++) {
+            names[count] = accounts.getInt(next);
+            work += orders.get(names[count]);
             next = (next + 1) % accounts.size();
         }
-        dueNanos += ROUND_NANOS * names.length / accounts.size();
-        return new Proposal(Liquidations.ROLL_CALL, 0, 0, 0, names);
+        dueNanos += ROUND_NANOS * count / accounts.size();
+        return new Proposal(Liquidations.ROLL_CALL, 0, 0, 0, Arrays.copyOf(names, count));
     }
 }
