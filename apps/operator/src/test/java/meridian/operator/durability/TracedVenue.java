@@ -55,8 +55,9 @@ public final class TracedVenue {
             cluster.form(Set.of());
             cluster.awaitReady(Duration.ofMinutes(2));
             ExampleVenue.seed(cluster.venue());
+            // Not the market maker: it quotes perpetuals, and may buy nothing once their prices have gone stale.
             try (TraderClient trader =
-                    cluster.venue().as(ExampleVenue.MARKET_MAKER).trader(response -> {})) {
+                    cluster.venue().as(ExampleVenue.SIMULATED_TRADERS.get(0)).trader(response -> {})) {
                 Files.write(
                         directory.resolve(ACCEPTED_FILE),
                         new TracedVenue(trader).trade(cluster).toByteArray());
