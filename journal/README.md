@@ -219,7 +219,6 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
-- [D24](bugs/D24-nobody-takes-put-back-beside-a-removed-member.md) When the best log is that of a removed sequencer, nobody takes `put-back`
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -228,16 +227,17 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
-- [P23](bugs/P23-two-gaps-in-standbys.md) Two gaps in standbys and waiting logins
-- [R20](bugs/R20-three-gaps-in-starting-from-snapshots.md) Three gaps in how a replica starts from a snapshot
 
 ### Partly fixed
 
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
+- [D27](bugs/D27-another-clusters-disk-won-an-election.md) One sequencer on another cluster's disk could overwrite two sound ones
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
+- [F18](bugs/F18-a-restart-from-the-last-fill-was-refused.md) `DropCopyClient` was refused when it started again from its last fill
+- [F20](bugs/F20-a-new-listing-was-refused-as-unknown.md) While market data lagged, a new listing was refused as unknown
 - [K12](bugs/K12-a-wild-price-was-believed.md) One wild price after a true jump was believed, and two in a row still are
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
 - [K20](bugs/K20-the-stream-grows-without-snapshotters.md) The stream grew until the disk was full while no snapshotter ran
@@ -249,14 +249,11 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
-- [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
+- [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
-- [O10](bugs/O10-sweeps-cost-nothing.md) One client could put seconds of matching in front of everybody
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
-- [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
-- [S23](bugs/S23-a-copy-of-a-key-acted-for-the-originals-sessions.md) a copy of a running front end's key could act as any session that had logged in there, the operator's too
 
 ### Fixed
 
@@ -278,6 +275,9 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [D20](bugs/D20-put-back-on-two-members.md) `put-back` on several members at once made different checkpoints that passed for the same history
 - [D21](bugs/D21-a-new-submitter-in-every-batch.md) One link could send each batch under a new submitter's name, and have every sequencer search its whole table for each
 - [D22](bugs/D22-slow-handshakes-between-nodes-were-given-up.md) Nodes gave up TLS handshakes with each other that were only slow, and so made them slower
+- [D24](bugs/D24-nobody-takes-put-back-beside-a-removed-member.md) When the best log is that of a removed sequencer, nobody takes `put-back`
+- [D25](bugs/D25-a-late-append-undid-a-change-of-members.md) A late copy of an append made a sequencer forget a change of members that its log still held
+- [D26](bugs/D26-an-override-dropped-a-silent-survivors-history.md) `override` ended history at nothing if the last sound sequencer was silent for half a second
 - [F1](bugs/F1-quiet-books-starved-busy-feeds.md) Quiet books took all of a connection's turns at history, and its busy feeds stayed dead while heartbeats went on
 - [F2](bugs/F2-fix-numbers-passed-2-to-the-31.md) A firm's FIX numbers passed 2^31, and a stock engine got no report ever again
 - [F4](bugs/F4-refused-logons-skipped-reports.md) Each refused Logon made QuickFIX for C++ skip one report
@@ -291,6 +291,8 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [F14](bugs/F14-a-move-waited-for-history.md) Subscribers to many books were 18 s behind after a move
 - [F15](bugs/F15-strangers-could-take-every-file.md) Strangers at the port for market data could hold more sockets than the process has files
 - [F16](bugs/F16-a-clearing-key-used-up-fix-numbers.md) A stolen clearing front end's key could use up any firm's FIX numbers
+- [F17](bugs/F17-a-query-from-a-listener-lost-fills.md) A query from a listener lost fills without a sign
+- [F19](bugs/F19-an-exception-in-a-listener-lost-messages.md) After an exception in a listener, clients lost messages without a sign
 - [K3](bugs/K3-nothing-looked-for-damage.md) Nothing looked for damage in stored history, and a damaged chunk was never mended
 - [K5](bugs/K5-undelivered-output-was-dropped-by-size.md) Responses and reports that nobody had been sent were dropped with everything else, after minutes at peak
 - [K6](bugs/K6-compact-headers-zeroed-passwords.md) With compact object headers, the benchmark sequenced wrong credentials, and the cause had only been guessed
@@ -317,17 +319,20 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [L15](bugs/L15-nothing-timed-an-upgrade.md) Nothing had checked the two seconds in an upgrade of this design
 - [M1](bugs/M1-an-old-price-counted-as-fresh.md) A price from before an outage counted as fresh after it
 - [M2](bugs/M2-collateral-left-on-a-distrusted-price.md) Collateral could leave at a mark that the venue itself distrusted
+- [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
 - [M4, K21](bugs/M4-accepted-input-exhausted-the-heaps.md) Scattered account IDs, a large capacity or many positions took every replica out of memory
 - [M8, K13](bugs/M8-one-order-leaned-the-mark.md) A small order that never traded moved other people's money
 - [M9](bugs/M9-each-withdrawal-visited-every-account.md) Each withdrawal visited every account, so a batch of them stopped trading
 - [M10](bugs/M10-mass-cancels-book-by-book.md) Mass cancels book by book got round the limit on their work
 - [M11, K18](bugs/M11-requests-walked-every-position.md) Fills of an overdrawn account, and orders that just missed the margin, walked all of its books
+- [M13](bugs/M13-an-accounts-orders-put-off-its-liquidation.md) An account's own orders put off its liquidation
 - [O1](bugs/O1-an-election-wedged-a-busy-session.md) One election wedged a session that kept to its allowance
 - [O2, P1, K23, O12, O13, P7, L2](bugs/O2-front-ends-guessed-whose-the-trouble-was.md) Front ends guessed whether their trouble was their own
 - [O3, O4, O5](bugs/O3-clients-gave-up-their-scouts.md) Clients gave up scouts that were getting somewhere
 - [O6](bugs/O6-behind-once-behind-for-ever.md) A busy session that fell behind its responses once never caught up
 - [O8](bugs/O8-late-requests-waited-for-timely-ones.md) Busy desks spent credits on orders while late requests waited
 - [O9, L5](bugs/O9-one-firms-cancels-delayed-others.md) One firm's cancels of nothing made other sessions wait
+- [O10](bugs/O10-sweeps-cost-nothing.md) One client could put seconds of matching in front of everybody
 - [O11](bugs/O11-a-failover-waited-for-replays.md) With cancel-on-disconnect, a failover waited for its cancellations to be replayed
 - [O15](bugs/O15-first-orders-after-a-restart-expired.md) The first orders after a client's restart expired at once
 - [O16](bugs/O16-three-small-faults-around-the-trader-client.md) `awaitOutcomes` believed the caller's future, permitted copies were waste, and a runbook promised too much of a drain
@@ -343,6 +348,7 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [P15](bugs/P15-a-neighbour-hid-that-the-machine-was-cut-off.md) What a desk heard from its own machine hid that the machine was cut off
 - [P18](bugs/P18-one-that-could-not-win-kept-the-others-from-standing.md) A sequencer that could not win an election kept a majority from holding one
 - [P21](bugs/P21-an-interrupted-restore-passed-for-damage.md) A sequencer that was killed while it fetched a peer's checkpoint took its sound disk for a damaged one
+- [P23](bugs/P23-two-gaps-in-standbys.md) Two gaps in standbys and waiting logins
 - [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
 - [R4, K9](bugs/R4-ready-while-far-behind.md) A witness that was seconds behind said "ready", and `ready-to-stop` let another be stopped
 - [R5, F5, K4](bugs/R5-gone-although-it-is-kept.md) Clients were told that output was gone while it was on a snapshotter that was away
@@ -360,6 +366,14 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [R17](bugs/R17-a-relays-shared-memory-was-deleted.md) Once a relay's file in /dev/shm was deleted, no replica of that machine could start, and the relay said "ready"
 - [R18](bugs/R18-a-replaying-snapshotter-lost-output.md) Snapshotters that were restarted during a long replay lost output that the stream had held
 - [R19](bugs/R19-a-slow-replay-was-not-skipped.md) A replica went on with a slow replay although a later snapshot was on offer
+- [R20](bugs/R20-three-gaps-in-starting-from-snapshots.md) Three gaps in how a replica starts from a snapshot
+- [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
+- [R22](bugs/R22-an-old-disk-replaced-the-venues-state.md) One replica's old disk replaced the venue's state
+- [R23](bugs/R23-a-gap-in-the-archive-was-never-replayed.md) Output was `gone` although the stream still had its records
+- [R24](bugs/R24-history-went-behind-one-archive.md) With one snapshotter away, history was dropped behind a single copy of its output
+- [R25](bugs/R25-a-replicas-own-pause-passed-for-a-stall.md) A replica that woke from a pause could close its roles before it had heard from the witnesses
+- [R26](bugs/R26-a-last-state-was-deleted-on-a-peers-word.md) The last state was deleted on a peer's word
+- [R27](bugs/R27-a-wrong-witness-was-not-reported.md) A witness that had gone wrong was not reported
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -371,12 +385,20 @@ One page for each bug, in [bugs/](bugs): who found it, how it showed, its cause,
 - [S10](bugs/S10-a-new-authority-made-no-keys.md) after a new authority was made, `keys` left every key as it was, and the change could not be rolled
 - [S11](bugs/S11-password-hashes-were-readable.md) fast hashes of every password were readable by every local user, printed in dumps, and needed by front ends
 - [S13](bugs/S13-drain-into-a-full-front-end.md) `drain` said that a front end could stop when the others were full
+- [S14](bugs/S14-two-drains-closed-the-venue.md) Two `drain` commands at once closed the venue, and left it closed
 - [S16](bugs/S16-traders-locked-the-operator-out.md) traders within their limits took every place for queries, and the operator's commands failed
 - [S17](bugs/S17-a-changed-password-was-reported-wrong.md) if its answer was lost, `change-password` said that the password was wrong, although the change was made
 - [S18](bugs/S18-a-symbol-of-digits-named-another-listing.md) A symbol of up to four digits named another listing
 - [S19](bugs/S19-an-order-was-said-to-rest.md) `order` said that an order rested, and then cancelled it by logging out
 - [S20](bugs/S20-tools-passed-without-hearing-the-nodes.md) `readdress` and `hashes` passed the runbooks' tests without having heard the nodes
 - [S22](bugs/S22-a-venue-with-no-front-end-was-ready.md) An upgrade from a build without front ends left a venue that was ready and served nobody
+- [S23](bugs/S23-a-copy-of-a-key-acted-for-the-originals-sessions.md) a copy of a running front end's key could act as any session that had logged in there, the operator's too
 - [S25](bugs/S25-a-refusal-was-reported-as-silence.md) A query that was refused was reported as "no front end answered"
 - [S26](bugs/S26-the-runbook-threw-away-undelivered-output.md) The runbook for records that are lost for good threw away all undelivered output
 - [S27](bugs/S27-a-revocation-that-reached-nobody.md) `status` did not warn of a revocation that had been copied to no machine
+- [S28](bugs/S28-a-revocation-was-lost.md) Of several `keys --revoke` at once, one was reported as done and lost
+- [S29](bugs/S29-set-index-named-the-wrong-price.md) `set-index` said that the venue had taken one price, while the index moved to another
+- [S30](bugs/S30-a-backup-of-links-was-written-over.md) A backup of hard links was written over
+- [S31](bugs/S31-two-witness-commands-went-below-three.md) Two `witness --remove` at once left two witnesses
+- [S32](bugs/S32-history-needed-every-snapshotter.md) The tools of history failed while one snapshotter was down
+- [S33](bugs/S33-the-durability-test-had-thirty-seconds.md) `DurabilityTest` failed whenever it traded for more than 30 s
