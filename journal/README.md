@@ -184,6 +184,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [195](195-two-hundred-rounds-of-faults.md) Two hundred rounds of random faults on real processes
 - [198](198-the-promises-checked-again.md) The promises, checked again
 - [199](199-the-promises-checked-a-third-time.md) The promises, checked a third time
+- [200](200-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes
 
 ## Relays, retention and diagnosis
 
