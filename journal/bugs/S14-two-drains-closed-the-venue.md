@@ -1,6 +1,6 @@
 # S14: Two `drain` commands at once closed the venue, and left it closed
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the reviewer of security and the operator's tools, at c2afe8e.
 
@@ -44,3 +44,9 @@ So a node now has one claimant at a time: a `drain` looks for another's claim be
 `aNodeIsDrainedForOneCommandAtATime` and `evenWhileItIsDownForTheFirstOnesRestart` failed first.
 
 Every `drain` is now an action at every node. The claim of an interrupted roll must be ended before that node is drained again.
+
+A tester of that fix found the two things below, on real processes. Neither harmed trading.
+
+## Still open
+
+A node that is silent during `await-ready` keeps its copy of the claim, so the next `drain` is refused until `await-ready` is given again. A `drain` also fails, safely, if another node stops just as it acts: `MaintenanceTest.aClaimEndsAlthoughAnotherNodeWasSilentJustThen` shows the first.

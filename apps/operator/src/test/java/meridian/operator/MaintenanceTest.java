@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on whose word an operator stops a node or goes on with a runbook say only what they know. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -148,6 +149,22 @@ class MaintenanceTest {
                 .contains("matching-3: has been drained");
         succeed("await-ready matching-3");
         eventually("ready-to-stop matching-2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "S14: a node that was silent keeps its copy of the claim",
+            withExceptions = AssertionError.class)
+    void aClaimEndsAlthoughAnotherNodeWasSilentJustThen() throws IOException {
+        succeed("drain matching-3");
+        cluster.process("matching-3").kill();
+        cluster.start("matching-3");
+        cluster.awaitReady(PATIENCE);
+
+        Shell.succeed(fileThatMisses("snapshotter-1"), "await-ready matching-3");
+
+        assertThat(Shell.on(cluster.directory(), "ready-to-stop matching-2").output())
+                .doesNotContain("has been drained");
     }
 
     @Test
