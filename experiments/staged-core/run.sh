@@ -4,6 +4,8 @@
 #   run.sh COMMAND...           any other command, from the top of that copy
 #   STALE=1 run.sh ...          with stale-figures.patch too
 #   KEEP=DIRECTORY run.sh ...   make the copy there, and leave it
+# STALE is off because that design lost; journal/171 has its figures. Set it to time that design again. KEEP gains nothing to measure,
+# and is off so that copies do not pile up. Set it to read the patched tree.
 set -euo pipefail
 
 readonly COMMIT=6eceaef

@@ -28,6 +28,8 @@ public final class LoadGenerator implements AutoCloseable {
             "-XX:+UseParallelGC",
             "-XX:ParallelGCThreads=3",
             "-XX:+UseTransparentHugePages",
+            // Adaptive sizing would fit the generations to the load; that gain was not measured, and no journal entry
+            // weighs it. It is off so that they keep their sizes through a run. Turn it on only to find better sizes.
             "-XX:-UseAdaptiveSizePolicy",
             "-XX:MaxTenuringThreshold=0",
             "-XX:+AlwaysPreTouch",
