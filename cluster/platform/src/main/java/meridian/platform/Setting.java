@@ -14,7 +14,7 @@ public enum Setting {
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),
     // Keeps all history for audits and offline replay; there is no gain in speed to measure. It is off because nothing
     // ever empties the archive, which grows by about 55 bytes a message. Turn it on if history must outlast retention,
-    // and somebody moves the files away (journal/095, journal/bugs/D3).
+    // and somebody moves the files away (journal/095, journal/145, journal/bugs/D3).
     ARCHIVE_STREAM(
             0, 0, 1, "1 moves stream files that are past retention into stream-archive instead of deleting them"),
     HISTORY_MB_PER_S(

@@ -38,9 +38,10 @@ public final class LoadProcess implements Subcommand {
     @Option(names = "--threads", defaultValue = "1", description = "How many of the shares to take. Default: 1.")
     private int threads;
 
-    // Keeps the load's own cold code from being counted as the venue's lateness. Cold code made a replica five to
-    // eleven times slower; the gain for the load was not measured. It is off because it takes seconds that a light run
-    // does not win back. Turn it on above about 10,000 requests a second, as the benchmark does (journal/064).
+    // Keeps the load's own cold code from being counted as the venue's lateness. Cold code made a replica five times
+    // slower, and a desk eleven; the gain for the load was not measured. It is off because it takes seconds that a
+    // light run does not win back. Turn it on above about 10,000 requests a second, as the benchmark does
+    // (journal/064).
     @Option(names = "--warm-up", description = "First rehearse for a few seconds on a scratch venue. For high rates.")
     private boolean warmUp;
 
